@@ -1,0 +1,46 @@
+package dev.gtflow.protocol.cluster;
+
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.net.Peer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * This node's replica of the committed metadata. It may lag, but never goes back during one run.
+ * Main loop only; collections iterate in a deterministic order.
+ */
+public interface ClusterView {
+  String getLocalNodeId();
+
+  long getLocalStartId();
+
+  /** Returns all nodes, in any state, ordered by identifier. */
+  Collection<NodeInfo> getNodes();
+
+  Optional<NodeInfo> findNode(String nodeId);
+
+  /** Returns the servers of the committed membership, in any state, ordered by identifier. */
+  List<NodeInfo> getServers();
+
+  Collection<JobInfo> getJobs();
+
+  Optional<JobInfo> findJob(long jobId);
+
+  Optional<JobInfo> findJob(String name);
+
+  Optional<TaskAssignment> findAssignment(TaskId task);
+
+  /** Returns the assignments to this run of this node. */
+  Collection<TaskAssignment> getLocalAssignments();
+
+  /** Calls {@code listener} after each batch of changes. */
+  Cancellable addListener(Runnable listener);
+
+  /** Returns the address of the task's owner. */
+  default Optional<Peer> findOwnerAddress(TaskId task) {
+    return findAssignment(task)
+        .flatMap(assignment -> findNode(assignment.nodeId()))
+        .map(NodeInfo::address);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.gtflow.protocol.cluster;
+
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Changes jobs. Main loop only. Each call retries until its outcome is known, and completes once
+ * the local {@link ClusterView} shows it.
+ */
+public interface JobCatalog {
+  /** Error code: the name is in use, the job is missing, or its version is not the expected one. */
+  String JOB_CONFLICT = "job_conflict";
+
+  /** Creates a job with a new identifier, and assigns its tasks. */
+  CompletableFuture<JobInfo> createJob(
+      String name, JobState state, List<TaskGroup> groups, Bytes definition);
+
+  /**
+   * Replaces the job that has the identifier and version of {@code job}. New groups are assigned;
+   * omitted groups are deleted with their logs.
+   *
+   * @param restartTasks whether every remaining task gets a new epoch in the same commit
+   */
+  CompletableFuture<JobInfo> updateJob(JobInfo job, boolean restartTasks);
+
+  /** Deletes the job and its logs, if it exists. */
+  CompletableFuture<Void> deleteJob(long jobId);
+
+  /** Gives the task a new epoch, if {@code epoch} is still its current one. */
+  CompletableFuture<Void> restartTask(TaskId task, long epoch);
+}

@@ -1,0 +1,10 @@
+package dev.gtflow.protocol.cluster;
+
+/** A job's life cycle. Its tasks have owners in every state, so that their logs are repaired. */
+public enum JobState {
+  /** The jar is being stored. */
+  DEPLOYING,
+  RUNNING,
+  /** Tasks process nothing; sinks stay readable. */
+  STOPPED
+}

@@ -1,0 +1,33 @@
+package dev.gtflow.protocol.cluster;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The segment chains, in the same replica as the {@link ClusterView}. Main loop only. */
+public interface LogCatalog {
+  /** Error code: the task has a higher epoch, or no longer exists. */
+  String STALE_EPOCH = "stale_epoch";
+
+  /** Error code: the chain's version is not the expected one. */
+  String VERSION_CONFLICT = "version_conflict";
+
+  /**
+   * Returns the chain, or {@link LogChain#EMPTY}. A node that has seen its assignment sees the
+   * chain as of that commit or later.
+   */
+  LogChain getChain(LogId log);
+
+  /** Returns every published chain. */
+  Map<LogId, LogChain> getChains();
+
+  /** Returns whether the log's task was removed for good; false if it is merely unknown yet. */
+  boolean isDeleted(LogId log);
+
+  /**
+   * Replaces the chain if both the task's epoch and the chain's version match. Retries until the
+   * outcome is known, and fails only with {@link #STALE_EPOCH} or {@link #VERSION_CONFLICT}.
+   */
+  CompletableFuture<LogChain> publishChain(
+      LogId log, long epoch, long expectedVersion, List<Segment> segments);
+}

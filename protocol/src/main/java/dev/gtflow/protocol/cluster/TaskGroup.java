@@ -1,0 +1,14 @@
+package dev.gtflow.protocol.cluster;
+
+/** Tasks that run the same code on different partitions. Placement spreads each group evenly. */
+public record TaskGroup(int id, Kind kind, int partitionCount) {
+  /** What the tasks run. */
+  public enum Kind {
+    /** Fused stages of the job. */
+    CHAIN,
+    /** Partitions records on behalf of HTTP producers. */
+    RELAY,
+    /** Owns the log that holds a jar. */
+    ARTIFACT
+  }
+}

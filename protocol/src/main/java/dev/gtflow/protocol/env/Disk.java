@@ -1,0 +1,52 @@
+package dev.gtflow.protocol.env;
+
+import dev.gtflow.protocol.wire.Bytes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A process's data directory. Paths are relative and use "/". Every call blocks, so none belongs on
+ * the main loop. Creation, renaming and deletion are durable when they return.
+ */
+public interface Disk {
+  /** Opens a file, creating it and its parent directories if they are missing. */
+  DiskFile open(String path) throws IOException;
+
+  boolean exists(String path) throws IOException;
+
+  /** Returns the sorted names of the files in {@code directory}; none if it is missing. */
+  List<String> list(String directory) throws IOException;
+
+  /** Atomically replaces {@code targetPath}, which must be in the same directory. */
+  void rename(String sourcePath, String targetPath) throws IOException;
+
+  /** Deletes the file if it exists. */
+  void delete(String path) throws IOException;
+
+  long getFreeBytes() throws IOException;
+
+  /** Returns the content of a small file, or empty if it is missing. */
+  default Optional<Bytes> readFile(String path) throws IOException {
+    if (!exists(path)) {
+      return Optional.empty();
+    }
+    try (DiskFile file = open(path)) {
+      byte[] content = new byte[Math.toIntExact(file.getSize())];
+      file.read(0, ByteBuffer.wrap(content));
+      return Optional.of(Bytes.wrap(content));
+    }
+  }
+
+  /** Durably replaces a small file: a crash leaves either the old or the new content. */
+  default void replaceFile(String path, Bytes content) throws IOException {
+    String temporaryPath = path + ".tmp";
+    try (DiskFile file = open(temporaryPath)) {
+      file.truncate(0);
+      file.write(0, content.asByteBuffer());
+      file.sync();
+    }
+    rename(temporaryPath, path);
+  }
+}

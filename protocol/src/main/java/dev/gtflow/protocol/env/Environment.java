@@ -1,0 +1,29 @@
+package dev.gtflow.protocol.env;
+
+import dev.gtflow.protocol.net.Network;
+import java.util.random.RandomGenerator;
+
+/**
+ * Every source of nondeterminism in one process. Protocol classes use nothing else, so they run
+ * unchanged on a machine and in a seeded simulation.
+ */
+public interface Environment {
+  /** Returns the loop that owns the network. It must never block. */
+  EventLoop getMainLoop();
+
+  /** Creates a loop with a thread of its own, for disk access or user code. */
+  EventLoop createLoop(String name);
+
+  /** Returns the time of day, which may jump. Safety must not depend on it. */
+  long getWallClockMillis();
+
+  /** Creates an unpredictably seeded generator for use on one loop. */
+  RandomGenerator createRandom();
+
+  Disk getDisk();
+
+  Network getNetwork();
+
+  /** Stops the process at once, because continuing after {@code cause} would be unsafe. */
+  void halt(Throwable cause);
+}

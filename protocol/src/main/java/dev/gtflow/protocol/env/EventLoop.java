@@ -1,0 +1,18 @@
+package dev.gtflow.protocol.env;
+
+import java.util.concurrent.Executor;
+
+/**
+ * Runs actions one at a time, so that the state they share needs no locks. Any thread may submit;
+ * one thread's submissions run in order. An action that throws halts the process.
+ */
+public interface EventLoop extends Executor {
+  /** Returns monotonic, non-negative time, comparable among the loops of one process. */
+  long nowNanos();
+
+  /** Runs {@code action} on this loop after at least {@code delayNanos}. */
+  Cancellable schedule(long delayNanos, Runnable action);
+
+  /** Runs the actions already submitted, drops timers and ignores later submissions. */
+  void close();
+}

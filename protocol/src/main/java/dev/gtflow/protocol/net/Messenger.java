@@ -1,0 +1,283 @@
+package dev.gtflow.protocol.net;
+
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.MalformedDataException;
+import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Typed messages and requests over a {@link Network}. One per process; main loop only. Messages may
+ * be lost, duplicated or reordered. No handler or future runs inside {@link #send} or {@link
+ * #call}.
+ *
+ * <p>A frame is a varint type, a varint call identifier (0 if no response is expected) and the
+ * record in its {@link WireFormat}.
+ */
+public final class Messenger {
+  private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
+  private static final int RESPONSE_TYPE = 0;
+  private static final int FAILURE_TYPE = 1;
+  private static final long NO_CALL = 0;
+
+  private record Failure(String code, String message) {}
+
+  private interface Dispatcher {
+    void dispatch(Peer sender, long callId, Object message);
+  }
+
+  private record Handler(Class<?> type, Permission required, Dispatcher dispatcher) {}
+
+  private final EventLoop loop;
+  private final Network network;
+  private final PendingCalls calls;
+  private final Map<Integer, Handler> handlers = new HashMap<>();
+  private final List<DisconnectListener> disconnectListeners = new ArrayList<>();
+
+  public Messenger(Environment environment) {
+    loop = environment.getMainLoop();
+    network = environment.getNetwork();
+    calls = new PendingCalls(loop, environment.createRandom());
+    network.setReceiver(new FrameReceiver());
+  }
+
+  public Peer getLocalPeer() {
+    return network.getLocalPeer();
+  }
+
+  /** See {@link Network#getLastReceiveNanos}. */
+  public long getLastReceiveNanos(Peer peer) {
+    return peer.equals(getLocalPeer()) ? loop.nowNanos() : network.getLastReceiveNanos(peer);
+  }
+
+  /** See {@link Network#getQueuedBytes}. Retransmitting is useless while this is positive. */
+  public long getQueuedBytes(Peer peer) {
+    return network.getQueuedBytes(peer);
+  }
+
+  public Cancellable addDisconnectListener(DisconnectListener listener) {
+    disconnectListeners.add(listener);
+    return () -> disconnectListeners.remove(listener);
+  }
+
+  /** Sets the only handler of a one-way message type. Without a handler, messages are dropped. */
+  public <M extends Message> void subscribe(
+      Class<M> type, Permission required, BiConsumer<Peer, M> handler) {
+    register(
+        new Handler(
+            type,
+            required,
+            (sender, callId, message) -> handler.accept(sender, type.cast(message))));
+  }
+
+  /**
+   * Sets the only handler of a request type. Its future may complete on any loop. A {@link
+   * RequestException} that it throws or completes with reaches the caller.
+   */
+  public <M extends Message> void serve(
+      Class<M> type,
+      Permission required,
+      BiFunction<Peer, M, CompletableFuture<? extends Record>> handler) {
+    boolean isUrgent = getMessageType(type).urgent();
+    Dispatcher dispatcher =
+        (sender, callId, request) -> {
+          CompletableFuture<? extends Record> result;
+          try {
+            result = handler.apply(sender, type.cast(request));
+          } catch (RequestException e) {
+            result = CompletableFuture.failedFuture(e);
+          }
+          Executor executor = result.isDone() ? Runnable::run : loop;
+          result.whenCompleteAsync(
+              (response, failure) -> respond(sender, callId, response, failure, isUrgent),
+              executor);
+        };
+    register(new Handler(type, required, dispatcher));
+  }
+
+  public void send(Peer peer, Message message) {
+    MessageType type = getMessageType(message.getClass());
+    transmit(peer, type.id(), NO_CALL, message, type.urgent());
+  }
+
+  /**
+   * Sends a request once. The future completes on the main loop, with a record of exactly {@code
+   * responseType} or with a {@link RequestException}.
+   */
+  public <R extends Record> CompletableFuture<R> call(
+      Peer peer, Message request, Class<R> responseType, long timeoutNanos) {
+    MessageType type = getMessageType(request.getClass());
+    CompletableFuture<R> future = new CompletableFuture<>();
+    long callId = calls.add(peer, request.getClass(), responseType, future, timeoutNanos);
+    transmit(peer, type.id(), callId, request, type.urgent());
+    return future;
+  }
+
+  private void register(Handler handler) {
+    int typeId = getMessageType(handler.type()).id();
+    Handler previous = handlers.putIfAbsent(typeId, handler);
+    if (previous != null) {
+      throw new IllegalStateException(
+          "message type " + typeId + " already has a handler, for " + previous.type().getName());
+    }
+  }
+
+  private static MessageType getMessageType(Class<?> type) {
+    MessageType messageType = type.getAnnotation(MessageType.class);
+    if (messageType == null || messageType.id() <= FAILURE_TYPE) {
+      throw new IllegalArgumentException(
+          type.getName() + " needs a @MessageType with an id above " + FAILURE_TYPE);
+    }
+    return messageType;
+  }
+
+  private void respond(
+      Peer peer, long callId, Record response, @Nullable Throwable failure, boolean isUrgent) {
+    if (failure != null) {
+      sendFailure(peer, callId, failure);
+      return;
+    }
+    try {
+      transmit(peer, RESPONSE_TYPE, callId, response, isUrgent);
+    } catch (RuntimeException e) {
+      sendFailure(peer, callId, e);
+    }
+  }
+
+  private void sendFailure(Peer peer, long callId, Throwable cause) {
+    RequestException failure = RequestException.from(cause);
+    if (failure.getCode().equals(RequestException.INTERNAL)) {
+      LOG.error("a request from {} failed unexpectedly", peer, cause);
+    }
+    if (callId != NO_CALL) {
+      transmit(
+          peer, FAILURE_TYPE, callId, new Failure(failure.getCode(), failure.getMessage()), true);
+    }
+  }
+
+  private void transmit(Peer peer, int typeId, long callId, Object body, boolean isUrgent) {
+    if (peer.equals(getLocalPeer())) {
+      loop.execute(() -> deliver(peer, typeId, callId, body));
+      return;
+    }
+    List<Bytes> parts =
+        WireWriter.collectParts(
+            writer -> {
+              writer.writeVarInt(typeId);
+              writer.writeVarLong(callId);
+              writeBody(writer, body.getClass(), body);
+            });
+    long length = Bytes.sumLengths(parts);
+    if (length > Network.MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          body.getClass().getSimpleName()
+              + " has "
+              + length
+              + " bytes; the frame limit is "
+              + Network.MAX_FRAME_BYTES);
+    }
+    network.send(peer, parts, isUrgent);
+  }
+
+  private static <T> void writeBody(WireWriter writer, Class<T> type, Object body) {
+    WireFormat.of(type).write(writer, type.cast(body));
+  }
+
+  private void deliver(Peer sender, int typeId, long callId, Object body) {
+    Handler handler = handlers.get(typeId);
+    if (body instanceof Failure failure) {
+      calls.fail(callId, new RequestException(failure.code(), failure.message()));
+    } else if (typeId == RESPONSE_TYPE) {
+      calls.complete(callId, body);
+    } else if (handler == null) {
+      refuseUnknownType(sender, typeId, callId);
+    } else {
+      handler.dispatcher().dispatch(sender, callId, body);
+    }
+  }
+
+  private void refuseUnknownType(Peer sender, int typeId, long callId) {
+    String message = getLocalPeer() + " is starting, or does not serve message type " + typeId;
+    sendFailure(sender, callId, new RequestException(RequestException.UNAVAILABLE, message));
+  }
+
+  private final class FrameReceiver implements Network.Receiver {
+    @Override
+    public boolean onFrame(Peer sender, Permission permission, Bytes frame) {
+      WireReader reader = new WireReader(frame);
+      int typeId;
+      long callId;
+      Object body;
+      try {
+        typeId = reader.readVarInt();
+        callId = reader.readVarLong();
+        Class<?> bodyType =
+            typeId <= FAILURE_TYPE
+                ? findResponseType(sender, typeId, callId)
+                : admitMessage(sender, permission, typeId, callId);
+        if (bodyType == null) {
+          return true;
+        }
+        body = WireFormat.of(bodyType).decode(reader.readRaw(reader.getRemaining()));
+      } catch (MalformedDataException e) {
+        LOG.warn("malformed frame from {}: {}", sender, e.getMessage());
+        return false;
+      }
+      deliver(sender, typeId, callId, body);
+      return true;
+    }
+
+    private @Nullable Class<?> findResponseType(Peer sender, int typeId, long callId) {
+      Class<?> responseType = calls.findResponseType(callId, sender);
+      return responseType != null && typeId == FAILURE_TYPE ? Failure.class : responseType;
+    }
+
+    /** Returns the message's class, or refuses the message and returns null. */
+    private @Nullable Class<?> admitMessage(
+        Peer sender, Permission permission, int typeId, long callId) {
+      Handler handler = handlers.get(typeId);
+      if (handler == null) {
+        refuseUnknownType(sender, typeId, callId);
+        return null;
+      }
+      if (!permission.includes(handler.required())) {
+        String message =
+            handler.type().getSimpleName()
+                + " requires a token with permission "
+                + handler.required()
+                + ", but this token has "
+                + permission;
+        sendFailure(sender, callId, new RequestException(RequestException.FORBIDDEN, message));
+        return null;
+      }
+      return handler.type();
+    }
+
+    @Override
+    public void onDisconnect(Peer peer, DisconnectCause cause, String detail) {
+      String code =
+          cause == DisconnectCause.REJECTED
+              ? RequestException.UNAUTHENTICATED
+              : RequestException.DISCONNECTED;
+      calls.failAll(
+          peer, new RequestException(code, "connection to " + peer + " failed: " + detail));
+      for (DisconnectListener listener : List.copyOf(disconnectListeners)) {
+        listener.onDisconnect(peer, cause, detail);
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.gtflow.protocol.net;
+
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.List;
+
+/**
+ * Best-effort delivery of frames between authenticated processes, connecting on demand. Main loop
+ * only; no callback runs inside a call to this interface.
+ */
+public interface Network {
+  /** The largest frame, in bytes. */
+  int MAX_FRAME_BYTES = 16 << 20;
+
+  /** The result of {@link #getLastReceiveNanos} for an unconnected peer; safe to subtract. */
+  long NEVER = Long.MIN_VALUE / 2;
+
+  /** Consumes inbound frames. */
+  interface Receiver extends DisconnectListener {
+    /** Handles one frame, and returns false if it is malformed, which ends the connection. */
+    boolean onFrame(Peer sender, Permission permission, Bytes frame);
+  }
+
+  Peer getLocalPeer();
+
+  void setReceiver(Receiver receiver);
+
+  /** Queues one frame, the concatenation of {@code parts}. */
+  void send(Peer peer, List<Bytes> parts, boolean isUrgent);
+
+  /** Returns when any bytes last arrived from {@code peer}, or {@link #NEVER}. */
+  long getLastReceiveNanos(Peer peer);
+
+  /** Returns the bytes queued for {@code peer} that its socket has not yet accepted. */
+  long getQueuedBytes(Peer peer);
+}

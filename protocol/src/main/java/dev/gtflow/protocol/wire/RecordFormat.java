@@ -1,0 +1,91 @@
+package dev.gtflow.protocol.wire;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.RecordComponent;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a record as its components in declaration order. */
+final class RecordFormat implements ValueFormat {
+  private static final int MAX_DEPTH = 64;
+
+  private final Class<?> type;
+  private final Constructor<?> constructor;
+  private final Field[] fields;
+  private final boolean[] isNullable;
+  private volatile ValueFormat @Nullable [] formats;
+
+  RecordFormat(Class<?> type) {
+    this.type = type;
+    RecordComponent[] components = type.getRecordComponents();
+    Class<?>[] componentTypes = new Class<?>[components.length];
+    fields = new Field[components.length];
+    isNullable = new boolean[components.length];
+    try {
+      for (int index = 0; index < components.length; index++) {
+        componentTypes[index] = components[index].getType();
+        // Unlike accessor methods, fields are read without generating a class for each.
+        fields[index] = type.getDeclaredField(components[index].getName());
+        fields[index].setAccessible(true);
+        isNullable[index] =
+            components[index].getAnnotatedType().isAnnotationPresent(Nullable.class);
+      }
+      constructor = type.getDeclaredConstructor(componentTypes);
+      constructor.setAccessible(true);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("cannot access record " + type.getName(), e);
+    }
+  }
+
+  @Override
+  public void write(WireWriter writer, Object value) {
+    ValueFormat[] componentFormats = getComponentFormats();
+    try {
+      for (int index = 0; index < fields.length; index++) {
+        Object component = fields[index].get(value);
+        if (isNullable[index]) {
+          writer.writeBoolean(component != null);
+        } else if (component == null) {
+          throw new IllegalArgumentException(fields[index] + " is null but not @Nullable");
+        }
+        if (component != null) {
+          componentFormats[index].write(writer, component);
+        }
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("cannot read record " + type.getName(), e);
+    }
+  }
+
+  @Override
+  public Object read(WireReader reader, int depth) {
+    if (depth > MAX_DEPTH) {
+      throw new MalformedDataException("records are nested deeper than " + MAX_DEPTH);
+    }
+    ValueFormat[] componentFormats = getComponentFormats();
+    Object[] components = new Object[fields.length];
+    for (int index = 0; index < components.length; index++) {
+      if (!isNullable[index] || reader.readBoolean()) {
+        components[index] = componentFormats[index].read(reader, depth + 1);
+      }
+    }
+    try {
+      return constructor.newInstance(components);
+    } catch (ReflectiveOperationException e) {
+      throw new MalformedDataException("invalid " + type.getSimpleName() + ": " + e.getCause(), e);
+    }
+  }
+
+  // Resolved on first use, because a record may contain its own type.
+  private ValueFormat[] getComponentFormats() {
+    ValueFormat[] resolved = formats;
+    if (resolved == null) {
+      resolved = new ValueFormat[fields.length];
+      for (int index = 0; index < fields.length; index++) {
+        resolved[index] = ValueFormats.getFormat(fields[index].getGenericType());
+      }
+      formats = resolved;
+    }
+    return resolved;
+  }
+}
