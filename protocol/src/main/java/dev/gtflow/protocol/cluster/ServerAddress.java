@@ -1,0 +1,6 @@
+package dev.gtflow.protocol.cluster;
+
+import dev.gtflow.protocol.net.Peer;
+
+/** An entry of the configured server list, which a node uses before it has any metadata. */
+public record ServerAddress(String nodeId, Peer address) {}
