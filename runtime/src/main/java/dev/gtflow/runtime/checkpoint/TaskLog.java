@@ -1,0 +1,29 @@
+package dev.gtflow.runtime.checkpoint;
+
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A fenced log, used from a task's loop. Futures complete on that loop and never fail: operations
+ * are retried, and a task whose log is fenced stops.
+ */
+public interface TaskLog {
+  /** Returns the index of the first entry that is not trimmed. */
+  long getFirstIndex();
+
+  /** Returns the index that the next appended entry gets. */
+  long getEndIndex();
+
+  /** Appends an entry. Futures complete in order, when the entry is durable. */
+  CompletableFuture<Void> append(Bytes entry);
+
+  /** Reads consecutive durable entries: at least one, and about {@code maxBytes} at most. */
+  CompletableFuture<List<Bytes>> read(long fromIndex, int maxBytes);
+
+  /** Allows the entries below {@code index} to be deleted. */
+  void trim(long index);
+
+  /** Completes once a write quorum has confirmed that no higher epoch has sealed the log. */
+  CompletableFuture<Void> confirmOwnership();
+}

@@ -1,0 +1,29 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.protocol.wire.Bytes;
+
+/**
+ * The record batches waiting for one input of the operator chain, in arrival order. The submitter
+ * bounds the queue through its own flow control.
+ */
+public interface InputQueue {
+  /** Learns how far a batch has been processed. */
+  @FunctionalInterface
+  interface ProgressListener {
+    /**
+     * Called for each consecutive slice of the batch, after the chain has processed it and before
+     * the next checkpoint. A checkpoint can fall between two slices, so input positions must advance
+     * here.
+     *
+     * @param records the processed slice; usually the whole batch
+     * @param isBatchComplete whether this is the last slice
+     */
+    void onProcessed(Bytes records, int recordCount, boolean isBatchComplete);
+  }
+
+  /** Appends a well-formed, non-empty batch of (unsigned varint length, encoded record) pairs. */
+  void submit(Bytes batch, ProgressListener listener);
+
+  /** Returns the number of submitted bytes that are not yet processed. */
+  long getQueuedBytes();
+}

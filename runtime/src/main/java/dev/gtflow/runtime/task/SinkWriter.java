@@ -1,0 +1,13 @@
+package dev.gtflow.runtime.task;
+
+/** Receives the records that the operator chain emits to one sink, on the task's loop. */
+public interface SinkWriter {
+  /** Copies one encoded record, which has no length prefix. It never refuses or blocks. */
+  void write(byte[] array, int offset, int length);
+
+  /**
+   * Returns false to pause the inputs that feed this sink. Call {@link TaskContext#wake} when
+   * capacity returns.
+   */
+  boolean hasCapacity();
+}

@@ -1,0 +1,31 @@
+package dev.gtflow.runtime.task;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A part of one task that follows its life cycle. Every method is called on the task's loop. */
+public interface TaskComponent {
+  /**
+   * Called after the checkpoint log is replayed. The task processes no input and receives no routed
+   * action until every component's future completes, on the task's loop.
+   */
+  default CompletableFuture<Void> finishRestore() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns why this component cannot make progress, if it cannot. */
+  default Optional<String> getStallCause() {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns a future that completes when the receiving tasks have acknowledged everything that this
+   * component has accepted so far.
+   */
+  default CompletableFuture<Void> flush() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Releases resources when the task is fenced, moved or deleted. Nothing is called afterwards. */
+  default void close() {}
+}

@@ -1,0 +1,65 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.TaskLog;
+import java.util.concurrent.CompletableFuture;
+
+/** One epoch of one task, as its components see it. Call it on the task's loop only. */
+public interface TaskContext {
+  TaskId getTaskId();
+
+  long getEpoch();
+
+  TaskGroup getGroup();
+
+  /** Returns the job as of this epoch's start. A changed definition or state takes a new epoch. */
+  JobInfo getJob();
+
+  /** Returns the task's loop. Its actions and timers are dropped once the task has stopped. */
+  EventLoop getLoop();
+
+  /**
+   * Returns whether input is processed and checkpointed. It is not while the task restores, is
+   * suspended or is read-only; committed output is still served in the last two states.
+   */
+  boolean isProcessing();
+
+  /** Registers a component, which a {@link TaskRouter} finds by its exact class. Install only. */
+  void addComponent(TaskComponent component);
+
+  /** Registers the owner of the checkpoint section {@code sectionName}. Install only. */
+  void addParticipant(String sectionName, CheckpointParticipant participant);
+
+  /** Returns the queue that feeds the records of a source of this task into the chain. */
+  InputQueue getSourceQueue(String sourceName);
+
+  /** Sets the destination of a sink of this task. Install only. */
+  void setSinkWriter(String sinkName, SinkWriter writer);
+
+  /** Opens the task's output log under this epoch. It is closed with the task. */
+  CompletableFuture<TaskLog> openOutputLog();
+
+  /** Sends from the main loop. The sends of one pass of the task's loop share one wake-up. */
+  void send(Peer peer, Message message);
+
+  /** Runs {@code action} on the main loop, in order with {@link #send}. */
+  void executeOnMainLoop(Runnable action);
+
+  /**
+   * Makes the task retry paused input and checkpoint any changes. It is implied after routed
+   * actions, durability callbacks and {@link TaskLog} completions.
+   */
+  void wake();
+
+  /** Checkpoints once the queued input is processed, because a sender is waiting for that. */
+  void requestCheckpoint();
+
+  /** Stops processing and checkpointing until the next epoch, and shows {@code cause} in status. */
+  void suspend(String cause);
+}

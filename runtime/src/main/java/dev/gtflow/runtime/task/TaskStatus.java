@@ -1,0 +1,25 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.Optional;
+
+/**
+ * What an operator sees of a local task.
+ *
+ * @param stallCause why the task makes no progress; for a suspended task, the failure
+ * @param processedRecordCount input records processed in this epoch
+ * @param queuedInputBytes received but not processed
+ * @param retainedOutputBytes emitted to channels but not acknowledged
+ * @param checkpointCount entries made durable in this epoch
+ * @param lagMillis age of the oldest change that is not yet durable, or 0
+ */
+public record TaskStatus(
+    TaskId task,
+    long epoch,
+    TaskState state,
+    Optional<String> stallCause,
+    long processedRecordCount,
+    long queuedInputBytes,
+    long retainedOutputBytes,
+    long checkpointCount,
+    long lagMillis) {}
