@@ -1,0 +1,117 @@
+package dev.gtflow.simulator;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A file's bytes in the page cache, and the history needed to return to what was synced. */
+final class FileContent {
+  private static final int SECTOR_BYTES = 512;
+
+  /** A write of {@code data}, or a truncation at {@code position} if that is null. */
+  private record Change(
+      int position, byte @Nullable [] data, byte[] previousData, int previousSize) {}
+
+  private final List<Change> unsyncedChanges = new ArrayList<>();
+  private byte[] bytes = new byte[0];
+  private int size;
+
+  int getSize() {
+    return size;
+  }
+
+  void read(int position, ByteBuffer target) {
+    target.put(bytes, position, target.remaining());
+  }
+
+  void write(int position, byte[] data) {
+    recordChange(position, data, position + data.length);
+    applyWrite(position, data, 0, data.length);
+  }
+
+  void truncate(int newSize) {
+    if (newSize < size) {
+      recordChange(newSize, null, size);
+      resize(newSize);
+    }
+  }
+
+  void sync() {
+    unsyncedChanges.clear();
+  }
+
+  void flipBit(int position, int bit) {
+    bytes[Objects.checkIndex(position, size)] ^= (byte) (1 << bit);
+  }
+
+  FileContent copy() {
+    FileContent copy = new FileContent();
+    copy.applyWrite(0, bytes, 0, size);
+    return copy;
+  }
+
+  /** Keeps a random prefix of the unsynced changes, and some sectors of the next write. */
+  void dropUnsyncedChanges(RandomGenerator random) {
+    for (int index = unsyncedChanges.size() - 1; index >= 0; index--) {
+      Change change = unsyncedChanges.get(index);
+      applyWrite(change.position(), change.previousData(), 0, change.previousData().length);
+      resize(change.previousSize());
+    }
+    int keptCount = random.nextInt(unsyncedChanges.size() + 1);
+    for (Change change : unsyncedChanges.subList(0, keptCount)) {
+      byte[] data = change.data();
+      if (data == null) {
+        resize(change.position());
+      } else {
+        applyWrite(change.position(), data, 0, data.length);
+      }
+    }
+    if (keptCount < unsyncedChanges.size() && random.nextBoolean()) {
+      applyTornWrite(unsyncedChanges.get(keptCount), random);
+    }
+    unsyncedChanges.clear();
+  }
+
+  private void applyTornWrite(Change change, RandomGenerator random) {
+    byte[] data = change.data();
+    if (data == null) {
+      return;
+    }
+    boolean isInOrder = random.nextBoolean();
+    int end = isInOrder ? random.nextInt(data.length + 1) : data.length;
+    int offset = 0;
+    while (offset < end) {
+      int position = change.position() + offset;
+      int length = Math.min(end - offset, SECTOR_BYTES - position % SECTOR_BYTES);
+      if (isInOrder || random.nextBoolean()) {
+        applyWrite(position, data, offset, length);
+      }
+      offset += length;
+    }
+  }
+
+  private void recordChange(int position, byte @Nullable [] data, int end) {
+    byte[] previousData = Arrays.copyOfRange(bytes, Math.min(position, size), Math.min(end, size));
+    unsyncedChanges.add(new Change(position, data, previousData, size));
+  }
+
+  private void applyWrite(int position, byte[] data, int offset, int length) {
+    if (length > 0) {
+      resize(Math.max(size, position + length));
+      System.arraycopy(data, offset, bytes, position, length);
+    }
+  }
+
+  private void resize(int newSize) {
+    if (newSize > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(newSize, bytes.length * 2));
+    } else if (newSize < size) {
+      Arrays.fill(bytes, newSize, size, (byte) 0);
+    }
+    size = newSize;
+  }
+}

@@ -1,0 +1,172 @@
+package dev.gtflow.simulator;
+
+import dev.gtflow.protocol.net.DisconnectCause;
+import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One process's connections. */
+final class SimulatedEndpoint implements Network {
+  private static final class Connection {
+    final SimulatedEndpoint remote;
+    long lastArrivalNanos;
+    long lastReceiveNanos = NEVER;
+
+    Connection(SimulatedEndpoint remote) {
+      this.remote = remote;
+    }
+  }
+
+  private final Simulator simulator;
+  private final SimulatedNetwork network;
+  private final Peer address;
+  private final Permission permission;
+  private final SimulatedLoop loop;
+  private final Map<Peer, Connection> connections = new LinkedHashMap<>();
+  private @Nullable Receiver receiver;
+  private boolean isOpen = true;
+  private boolean sendsResets;
+  private long frameCount;
+
+  SimulatedEndpoint(
+      Simulator simulator,
+      SimulatedNetwork network,
+      Peer address,
+      Permission permission,
+      SimulatedLoop loop) {
+    this.simulator = simulator;
+    this.network = network;
+    this.address = address;
+    this.permission = permission;
+    this.loop = loop;
+  }
+
+  @Override
+  public Peer getLocalPeer() {
+    return address;
+  }
+
+  @Override
+  public void setReceiver(Receiver receiver) {
+    this.receiver = receiver;
+  }
+
+  @Override
+  public void send(Peer peer, List<Bytes> parts, boolean isUrgent) {
+    if (!isOpen) {
+      return;
+    }
+    frameCount++;
+    simulator.chargeTime(network.getSendCostNanos());
+    SimulatedEndpoint listener = network.findEndpoint(peer);
+    if (listener == null) {
+      network.transmitControl(peer, address, () -> reportDisconnect(peer, DisconnectCause.REFUSED));
+      return;
+    }
+    boolean isEstablished = connections.containsKey(peer);
+    Connection connection = connections.computeIfAbsent(peer, key -> new Connection(listener));
+    WireWriter frame = new WireWriter((int) Bytes.sumLengths(parts));
+    parts.forEach(frame::writeRaw);
+    connection.lastArrivalNanos =
+        network.transmitFrame(
+            address,
+            peer,
+            frame.getSize(),
+            connection.lastArrivalNanos,
+            () -> handleArrival(connection, frame.toBytes(), isEstablished));
+  }
+
+  @Override
+  public long getLastReceiveNanos(Peer peer) {
+    Connection connection = connections.get(peer);
+    return connection == null ? NEVER : connection.lastReceiveNanos;
+  }
+
+  @Override
+  public long getQueuedBytes(Peer peer) {
+    return 0;
+  }
+
+  long getFrameCount() {
+    return frameCount;
+  }
+
+  boolean isOpen() {
+    return isOpen;
+  }
+
+  void close(boolean resetsConnections) {
+    isOpen = false;
+    sendsResets = resetsConnections;
+    if (resetsConnections) {
+      for (Connection connection : connections.values()) {
+        connection.remote.receiveReset(this, DisconnectCause.CLOSED);
+      }
+    }
+    connections.clear();
+    receiver = null;
+  }
+
+  private void handleArrival(Connection connection, Bytes frame, boolean wasEstablished) {
+    SimulatedEndpoint remote = connection.remote;
+    if (remote.isOpen) {
+      remote.receiveFrame(this, frame);
+    } else if (remote.sendsResets || network.findEndpoint(remote.address) != remote) {
+      receiveReset(remote, wasEstablished ? DisconnectCause.CLOSED : DisconnectCause.REFUSED);
+    }
+  }
+
+  private void receiveFrame(SimulatedEndpoint sender, Bytes frame) {
+    loop.enqueue(
+        () -> {
+          frameCount++;
+          simulator.chargeTime(network.getReceiveCostNanos());
+          acceptConnection(sender);
+          if (receiver != null && !receiver.onFrame(sender.address, sender.permission, frame)) {
+            throw new AssertionError(
+                address + " received a malformed frame from " + sender.address);
+          }
+        });
+  }
+
+  private void acceptConnection(SimulatedEndpoint sender) {
+    if (!sender.isOpen) {
+      return;
+    }
+    Connection previous = connections.get(sender.address);
+    if (previous != null && previous.remote != sender && receiver != null) {
+      connections.remove(sender.address);
+      receiver.onDisconnect(sender.address, DisconnectCause.CLOSED, "the peer restarted");
+    }
+    connections.computeIfAbsent(sender.address, key -> new Connection(sender)).lastReceiveNanos =
+        simulator.nowNanos();
+  }
+
+  private void receiveReset(SimulatedEndpoint remote, DisconnectCause cause) {
+    network.transmitControl(
+        remote.address,
+        address,
+        () -> {
+          Connection connection = connections.get(remote.address);
+          if (connection != null && connection.remote == remote) {
+            connections.remove(remote.address);
+            reportDisconnect(remote.address, cause);
+          }
+        });
+  }
+
+  private void reportDisconnect(Peer peer, DisconnectCause cause) {
+    loop.enqueue(
+        () -> {
+          if (receiver != null) {
+            receiver.onDisconnect(peer, cause, "simulated " + cause);
+          }
+        });
+  }
+}

@@ -1,0 +1,116 @@
+package dev.gtflow.simulator;
+
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import java.util.ArrayDeque;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** An event loop in virtual time. Random wake-up delays vary how the loops interleave. */
+final class SimulatedLoop implements EventLoop {
+  private static final long MAX_WAKE_UP_NANOS = 100_000;
+  private static final long ACTION_NANOS = 1_000;
+
+  private static final class Timer implements Runnable, Cancellable {
+    private @Nullable Runnable action;
+
+    Timer(Runnable action) {
+      this.action = action;
+    }
+
+    @Override
+    public void run() {
+      if (action != null) {
+        action.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      action = null;
+    }
+  }
+
+  private final Simulator simulator;
+  private final SimulatedProcess process;
+  private final RandomGenerator random;
+  private final ArrayDeque<Runnable> actions = new ArrayDeque<>();
+  private boolean isAwake;
+  private boolean isRunningAction;
+  private boolean isClosed;
+  private long busyUntilNanos;
+
+  SimulatedLoop(Simulator simulator, SimulatedProcess process) {
+    this.simulator = simulator;
+    this.process = process;
+    this.random = simulator.createRandom();
+  }
+
+  @Override
+  public long nowNanos() {
+    return simulator.nowNanos();
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    if (isClosed) {
+      return;
+    }
+    if (isRunningAction) {
+      enqueue(action);
+    } else {
+      // The submitter may have been charged time, which must pass first.
+      simulator.schedule(0, () -> enqueue(action));
+    }
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable action) {
+    Timer timer = new Timer(action);
+    simulator.schedule(
+        delayNanos,
+        () -> {
+          if (!isClosed && timer.action != null) {
+            enqueue(timer);
+          }
+        });
+    return timer;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  void enqueue(Runnable action) {
+    if (!process.isAlive()) {
+      return;
+    }
+    actions.add(action);
+    if (!isAwake) {
+      isAwake = true;
+      long busyNanos = Math.max(0, busyUntilNanos - simulator.nowNanos());
+      simulator.schedule(busyNanos + random.nextLong(MAX_WAKE_UP_NANOS), this::runNextAction);
+    }
+  }
+
+  private void runNextAction() {
+    if (!process.isAlive()) {
+      actions.clear();
+      return;
+    }
+    if (process.isPaused()) {
+      process.runOnResume(
+          () -> simulator.schedule(random.nextLong(MAX_WAKE_UP_NANOS), this::runNextAction));
+      return;
+    }
+    isRunningAction = true;
+    process.runAction(actions.remove());
+    isRunningAction = false;
+    busyUntilNanos = simulator.nowNanos();
+    isAwake = !actions.isEmpty();
+    if (isAwake) {
+      simulator.schedule(ACTION_NANOS, this::runNextAction);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.gtflow.simulator;
+
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The links between simulated processes: ordered and reliable until faults are set. */
+public final class SimulatedNetwork {
+  private record Link(Peer source, Peer target) {}
+
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private final Map<Peer, SimulatedEndpoint> endpoints = new HashMap<>();
+  private final Set<Link> blockedLinks = new HashSet<>();
+  private final Set<Peer> isolatedPeers = new HashSet<>();
+  private NetworkFaults faults = NetworkFaults.NONE;
+  private long minLatencyNanos = 100_000;
+  private long maxLatencyNanos = 700_000;
+  private long sendCostNanos;
+  private long receiveCostNanos;
+  private long frameCount;
+  private long byteCount;
+
+  SimulatedNetwork(Simulator simulator, RandomGenerator random) {
+    this.simulator = simulator;
+    this.random = random;
+  }
+
+  public void setFaults(NetworkFaults faults) {
+    this.faults = faults;
+  }
+
+  /** Sets the range of the one-way latency. */
+  public void setLatency(Duration min, Duration max) {
+    minLatencyNanos = min.toNanos();
+    maxLatencyNanos = max.toNanos();
+  }
+
+  /** Sets how long each frame keeps the sender's and the receiver's main loop busy. */
+  public void setFrameCost(Duration sendCost, Duration receiveCost) {
+    sendCostNanos = sendCost.toNanos();
+    receiveCostNanos = receiveCost.toNanos();
+  }
+
+  /** Silently drops what {@code source} sends to {@code target}; the reverse is unaffected. */
+  public void blockLink(Peer source, Peer target) {
+    blockedLinks.add(new Link(source, target));
+  }
+
+  /** Blocks both directions between every member of one side and every member of the other. */
+  public void partition(Collection<Peer> firstSide, Collection<Peer> secondSide) {
+    for (Peer first : firstSide) {
+      for (Peer second : secondSide) {
+        blockLink(first, second);
+        blockLink(second, first);
+      }
+    }
+  }
+
+  /** Silently drops everything to and from {@code peer}, clients included. */
+  public void isolate(Peer peer) {
+    isolatedPeers.add(peer);
+  }
+
+  /** Ends every partition; {@link NetworkFaults} stay. */
+  public void heal() {
+    blockedLinks.clear();
+    isolatedPeers.clear();
+  }
+
+  public long getFrameCount() {
+    return frameCount;
+  }
+
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  long getSendCostNanos() {
+    return sendCostNanos;
+  }
+
+  long getReceiveCostNanos() {
+    return receiveCostNanos;
+  }
+
+  SimulatedEndpoint attach(Peer address, Permission permission, SimulatedLoop loop) {
+    SimulatedEndpoint endpoint = new SimulatedEndpoint(simulator, this, address, permission, loop);
+    SimulatedEndpoint previous = endpoints.put(address, endpoint);
+    if (previous != null && previous.isOpen()) {
+      throw new IllegalStateException("a process is already running at " + address);
+    }
+    return endpoint;
+  }
+
+  @Nullable SimulatedEndpoint findEndpoint(Peer address) {
+    return endpoints.get(address);
+  }
+
+  /**
+   * Schedules a frame's arrivals, and returns the time before which the next one may not arrive.
+   */
+  long transmitFrame(Peer source, Peer target, int length, long earliestNanos, Runnable arrival) {
+    frameCount++;
+    byteCount += length;
+    long delayNanos = Math.max(drawLatency(), earliestNanos - simulator.nowNanos());
+    if (random.nextDouble() >= faults.lossRate()) {
+      boolean isDelayed = random.nextDouble() < faults.delayRate();
+      transmit(source, target, delayNanos + (isDelayed ? drawExtraDelay() : 0), arrival);
+    }
+    if (random.nextDouble() < faults.duplicationRate()) {
+      transmit(source, target, delayNanos + drawExtraDelay(), arrival);
+    }
+    return simulator.nowNanos() + delayNanos;
+  }
+
+  /** Schedules the arrival of a connection reset, which only a partition can drop. */
+  void transmitControl(Peer source, Peer target, Runnable arrival) {
+    transmit(source, target, maxLatencyNanos + drawLatency(), arrival);
+  }
+
+  private void transmit(Peer source, Peer target, long delayNanos, Runnable arrival) {
+    if (isReachable(source, target)) {
+      simulator.schedule(delayNanos, arrival);
+    }
+  }
+
+  private boolean isReachable(Peer source, Peer target) {
+    return (blockedLinks.isEmpty() || !blockedLinks.contains(new Link(source, target)))
+        && (isolatedPeers.isEmpty()
+            || !(isolatedPeers.contains(source) || isolatedPeers.contains(target)));
+  }
+
+  private long drawLatency() {
+    return random.nextLong(minLatencyNanos, maxLatencyNanos + 1);
+  }
+
+  // Cubing makes most delays short, which reorders neighbours, and a few long enough to cross
+  // epochs.
+  private long drawExtraDelay() {
+    return (long) (Math.pow(random.nextDouble(), 3) * (double) faults.maxDelay().toNanos());
+  }
+}

@@ -1,0 +1,159 @@
+package dev.gtflow.simulator;
+
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a node or client. An exception that escapes from any of its loops fails the test. */
+public final class SimulatedProcess implements Environment {
+  private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
+  private static final ThreadLocal<@Nullable SimulatedProcess> RUNNING = new ThreadLocal<>();
+
+  private final Simulator simulator;
+  private final SimulatedDisk disk;
+  private final SimulatedLoop mainLoop;
+  private final SimulatedEndpoint endpoint;
+  private final List<Runnable> resumeActions = new ArrayList<>();
+  private Consumer<Throwable> haltHandler = this::failTest;
+  private long clockOffsetMillis;
+  private boolean isAlive = true;
+  private boolean isPaused;
+
+  SimulatedProcess(Simulator simulator, Peer address, Permission permission, SimulatedDisk disk) {
+    this.simulator = simulator;
+    this.disk = disk;
+    mainLoop = new SimulatedLoop(simulator, this);
+    endpoint = simulator.getNetwork().attach(address, permission, mainLoop);
+    disk.setPowerSwitch(this::losePower);
+  }
+
+  /** Returns the process whose action is running on this thread, to label log messages. */
+  public static Optional<SimulatedProcess> findRunning() {
+    return Optional.ofNullable(RUNNING.get());
+  }
+
+  @Override
+  public EventLoop getMainLoop() {
+    return mainLoop;
+  }
+
+  @Override
+  public EventLoop createLoop(String name) {
+    return new SimulatedLoop(simulator, this);
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return WALL_CLOCK_ORIGIN_MILLIS
+        + clockOffsetMillis
+        + TimeUnit.NANOSECONDS.toMillis(simulator.nowNanos());
+  }
+
+  @Override
+  public RandomGenerator createRandom() {
+    return simulator.createRandom();
+  }
+
+  @Override
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  @Override
+  public Network getNetwork() {
+    return endpoint;
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    if (isAlive) {
+      kill();
+      haltHandler.accept(cause);
+    }
+  }
+
+  /** Replaces the default reaction to {@link #halt}, which is to fail the test. */
+  public void setHaltHandler(Consumer<Throwable> handler) {
+    haltHandler = handler;
+  }
+
+  public Peer getAddress() {
+    return endpoint.getLocalPeer();
+  }
+
+  public boolean isAlive() {
+    return isAlive;
+  }
+
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  /** Returns how many frames this process has sent and received. */
+  public long getFrameCount() {
+    return endpoint.getFrameCount();
+  }
+
+  /** Acts as SIGKILL: peers see their connections reset, and unsynced writes stay in the cache. */
+  public void kill() {
+    if (isAlive) {
+      isAlive = false;
+      endpoint.close(true);
+    }
+  }
+
+  /**
+   * Cuts the power: the address is silent until a restart, and unsynced writes are lost or torn.
+   */
+  public void losePower() {
+    isAlive = false;
+    endpoint.close(false);
+    disk.dropUnsyncedWrites();
+  }
+
+  /** Acts as SIGSTOP: timers and inbound frames wait. */
+  public void pause() {
+    isPaused = true;
+  }
+
+  public void resume() {
+    isPaused = false;
+    resumeActions.forEach(Runnable::run);
+    resumeActions.clear();
+  }
+
+  public void stepWallClock(Duration step) {
+    clockOffsetMillis += step.toMillis();
+  }
+
+  void runOnResume(Runnable action) {
+    resumeActions.add(action);
+  }
+
+  void runAction(Runnable action) {
+    RUNNING.set(this);
+    try {
+      action.run();
+    } catch (PowerLoss | RuntimeException e) {
+      if (isAlive) {
+        failTest(e);
+      }
+    } finally {
+      RUNNING.set(null);
+    }
+  }
+
+  private void failTest(Throwable cause) {
+    throw new AssertionError("process " + getAddress() + " halted: " + cause, cause);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.gtflow.simulator;
+
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import java.time.Duration;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Runs simulated processes on one thread in virtual time. Equal seeds give equal runs. Between the
+ * {@code run} calls, a test may call into any process's objects directly.
+ */
+public final class Simulator {
+  private record Event(long timeNanos, long sequence, Runnable action)
+      implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return timeNanos != other.timeNanos
+          ? Long.compare(timeNanos, other.timeNanos)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
+
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final SplittableRandom random;
+  private final SimulatedNetwork network;
+  private long nowNanos = Duration.ofHours(1).toNanos();
+  private long chargedNanos;
+  private long eventCount;
+  private long traceHash;
+
+  public Simulator(long seed) {
+    random = new SplittableRandom(seed);
+    network = new SimulatedNetwork(this, random.split());
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public SplittableRandom createRandom() {
+    return random.split();
+  }
+
+  public SimulatedDisk createDisk() {
+    return new SimulatedDisk(this, random.split());
+  }
+
+  /** Starts a node process. To restart one, pass the same address and disk again. */
+  public SimulatedProcess startNode(Peer address, SimulatedDisk disk) {
+    return new SimulatedProcess(this, address, Permission.NODE, disk);
+  }
+
+  /** Starts a client process with a new address. */
+  public SimulatedProcess startClient(Permission permission) {
+    Peer address = new Peer("client-" + Long.toHexString(random.nextLong()), 0);
+    return new SimulatedProcess(this, address, permission, createDisk());
+  }
+
+  /** Returns the virtual time, including what the running action has been charged. */
+  public long nowNanos() {
+    return nowNanos + chargedNanos;
+  }
+
+  /** Runs {@code action} later, outside any process. */
+  public void schedule(long delayNanos, Runnable action) {
+    long timeNanos = nowNanos() + Math.min(Math.max(0, delayNanos), Long.MAX_VALUE / 2);
+    events.add(new Event(timeNanos, eventCount++, action));
+  }
+
+  /**
+   * Makes the running action take longer: its loop stays busy and its later effects are delayed.
+   */
+  public void chargeTime(long nanos) {
+    chargedNanos += nanos;
+  }
+
+  public void runFor(Duration duration) {
+    runUntil(() -> false, duration);
+  }
+
+  /** Runs until {@code condition} holds after some event; returns false at the timeout. */
+  public boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = nowNanos + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      Event event = events.peek();
+      chargedNanos = 0;
+      if (event == null || event.timeNanos() > deadlineNanos) {
+        nowNanos = deadlineNanos;
+        return false;
+      }
+      events.remove();
+      nowNanos = event.timeNanos();
+      traceHash = traceHash * 1_000_003 + nowNanos;
+      event.action().run();
+      chargedNanos = 0;
+    }
+    return true;
+  }
+
+  /** Runs until {@code future} completes, and returns its value as {@code join} does. */
+  public <T> T await(CompletableFuture<T> future, Duration timeout) {
+    if (!runUntil(future::isDone, timeout)) {
+      throw new AssertionError("the future did not complete within " + timeout);
+    }
+    return future.join();
+  }
+
+  /** Returns a digest of all event times so far, to verify that a seed replays. */
+  public long getTraceHash() {
+    return traceHash;
+  }
+}
