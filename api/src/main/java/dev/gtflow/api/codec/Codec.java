@@ -1,0 +1,41 @@
+package dev.gtflow.api.codec;
+
+/**
+ * Converts values to and from bytes. Codecs are stateless and thread-safe; {@link Codecs} has the
+ * standard ones. The bytes must have the layout that {@link #getSchema} describes.
+ *
+ * <p>A value has two forms. The <em>field</em> form is self-delimiting. The <em>record</em> form is
+ * used for records and keys, whose length is stored elsewhere; there, text and byte arrays omit
+ * their length prefix.
+ */
+public interface Codec<T> {
+  Schema getSchema();
+
+  /** Appends the field form. */
+  void write(Encoder encoder, T value);
+
+  /** Reads the field form. */
+  T read(Decoder decoder);
+
+  /** Appends the record form. */
+  default void writeRecord(Encoder encoder, T value) {
+    write(encoder, value);
+  }
+
+  /** Reads the record form, which extends to the end of {@code decoder}. */
+  default T readRecord(Decoder decoder) {
+    return read(decoder);
+  }
+
+  /** Returns the record form in a new array. */
+  default byte[] encode(T value) {
+    Encoder encoder = new Encoder();
+    writeRecord(encoder, value);
+    return encoder.toByteArray();
+  }
+
+  /** Decodes the record form. {@link Text} values in the result are views of {@code array}. */
+  default T decode(byte[] array, int offset, int length) {
+    return readRecord(new Decoder().reset(array, offset, length));
+  }
+}

@@ -1,0 +1,151 @@
+package dev.gtflow.api.codec;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The standard codecs. */
+public final class Codecs {
+  public static final Codec<Boolean> BOOLEAN =
+      new FunctionCodec<>(
+          Schema.ofScalar(Schema.Kind.BOOLEAN), Encoder::writeBoolean, Decoder::readBoolean);
+  public static final Codec<Integer> INT =
+      new FunctionCodec<>(Schema.ofScalar(Schema.Kind.INT), Encoder::writeInt, Decoder::readInt);
+  public static final Codec<Long> LONG =
+      new FunctionCodec<>(Schema.ofScalar(Schema.Kind.LONG), Encoder::writeLong, Decoder::readLong);
+  public static final Codec<Double> DOUBLE =
+      new FunctionCodec<>(
+          Schema.ofScalar(Schema.Kind.DOUBLE), Encoder::writeDouble, Decoder::readDouble);
+
+  /** Text as zero-copy views. This is the codec of line sources. */
+  public static final Codec<Text> TEXT = new TextCodec(Schema.ofScalar(Schema.Kind.STRING));
+
+  public static final Codec<String> STRING = ofConverted(TEXT, Text::toString, Text::of);
+  public static final Codec<byte[]> BYTES =
+      ofConverted(
+          new TextCodec(Schema.ofScalar(Schema.Kind.BYTES)),
+          Text::toByteArray,
+          bytes -> Text.wrap(bytes, 0, bytes.length));
+
+  private Codecs() {}
+
+  /**
+   * Returns the codec of a Java record. Components may be boolean, int, long, double, their boxes,
+   * String, {@link Text}, byte[], enums, other records, and Optional, List or Map of these. None
+   * may be null.
+   */
+  public static <T extends Record> Codec<T> ofRecord(Class<T> type) {
+    return new RecordCodecFactory().createRecordCodec(type);
+  }
+
+  /** Returns a codec that stores {@code T} as {@code S}, such as an Instant as a long. */
+  public static <S, T> Codec<T> ofConverted(
+      Codec<S> storedCodec, Function<S, T> fromStored, Function<T, S> toStored) {
+    return new ConvertedCodec<>(storedCodec, fromStored, toStored);
+  }
+
+  /** Returns the codec of an enum class. */
+  public static <T> Codec<T> ofEnum(Class<T> type) {
+    if (!type.isEnum()) {
+      throw new CodecException(type.getName() + " is not an enum");
+    }
+    T[] constants = type.getEnumConstants();
+    List<String> names = Stream.of(constants).map(constant -> ((Enum<?>) constant).name()).toList();
+    return new FunctionCodec<>(
+        new Schema(Schema.Kind.ENUM, type.getSimpleName(), List.of(), names),
+        (encoder, value) -> encoder.writeUnsigned(((Enum<?>) value).ordinal()),
+        decoder -> {
+          long ordinal = decoder.readUnsigned();
+          if (ordinal < 0 || ordinal >= constants.length) {
+            throw new CodecException(type.getSimpleName() + " has no ordinal " + ordinal);
+          }
+          return constants[(int) ordinal];
+        });
+  }
+
+  public static <T> Codec<Optional<T>> ofOptional(Codec<T> elementCodec) {
+    return new FunctionCodec<>(
+        createContainerSchema(
+            Schema.Kind.OPTIONAL, new Schema.Field("element", elementCodec.getSchema())),
+        (encoder, value) -> {
+          encoder.writeBoolean(value.isPresent());
+          if (value.isPresent()) {
+            elementCodec.write(encoder, value.get());
+          }
+        },
+        decoder ->
+            decoder.readBoolean() ? Optional.of(elementCodec.read(decoder)) : Optional.empty());
+  }
+
+  public static <T> Codec<List<T>> ofList(Codec<T> elementCodec) {
+    return new FunctionCodec<>(
+        createContainerSchema(
+            Schema.Kind.LIST, new Schema.Field("element", elementCodec.getSchema())),
+        (encoder, list) -> {
+          encoder.writeUnsigned(list.size());
+          list.forEach(element -> elementCodec.write(encoder, element));
+        },
+        decoder -> {
+          int elementCount = decoder.readLength();
+          List<T> list = new ArrayList<>(elementCount);
+          for (int index = 0; index < elementCount; index++) {
+            list.add(elementCodec.read(decoder));
+          }
+          return Collections.unmodifiableList(list);
+        });
+  }
+
+  /** Returns a map codec that preserves iteration order. */
+  public static <K, V> Codec<Map<K, V>> ofMap(Codec<K> keyCodec, Codec<V> valueCodec) {
+    return new FunctionCodec<>(
+        createContainerSchema(
+            Schema.Kind.MAP,
+            new Schema.Field("key", keyCodec.getSchema()),
+            new Schema.Field("value", valueCodec.getSchema())),
+        (encoder, map) -> {
+          encoder.writeUnsigned(map.size());
+          for (Map.Entry<K, V> entry : map.entrySet()) {
+            keyCodec.write(encoder, entry.getKey());
+            valueCodec.write(encoder, entry.getValue());
+          }
+        },
+        decoder -> {
+          Map<K, V> map = new LinkedHashMap<>();
+          for (int remaining = decoder.readLength(); remaining > 0; remaining--) {
+            map.put(keyCodec.read(decoder), valueCodec.read(decoder));
+          }
+          return Collections.unmodifiableMap(map);
+        });
+  }
+
+  private static Schema createContainerSchema(Schema.Kind kind, Schema.Field... fields) {
+    return new Schema(kind, kind.name().toLowerCase(Locale.ROOT), List.of(fields), List.of());
+  }
+
+  // The implementations are records because the JIT compiler constant-folds record fields.
+  private record FunctionCodec<T>(
+      Schema schema, BiConsumer<Encoder, T> writer, Function<Decoder, T> reader)
+      implements Codec<T> {
+    @Override
+    public Schema getSchema() {
+      return schema;
+    }
+
+    @Override
+    public void write(Encoder encoder, T value) {
+      writer.accept(encoder, value);
+    }
+
+    @Override
+    public T read(Decoder decoder) {
+      return reader.apply(decoder);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.gtflow.api.codec;
+
+import java.util.Objects;
+
+/** A reusable read cursor over a range of a byte array. */
+public final class Decoder {
+  private static final byte[] EMPTY = {};
+
+  private byte[] array = EMPTY;
+  private int position;
+  private int limit;
+
+  /** Moves to a new range. Decoded {@link Text} values are views, so it must not change later. */
+  public Decoder reset(byte[] source, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, source.length);
+    // Consecutive records share an array; skipping the store avoids the GC write barrier.
+    if (array != source) {
+      array = source;
+    }
+    position = offset;
+    limit = offset + length;
+    return this;
+  }
+
+  public int getRemaining() {
+    return limit - position;
+  }
+
+  public boolean readBoolean() {
+    return array[consumeBytes(1)] != 0;
+  }
+
+  public int readInt() {
+    long value = readLong();
+    if (value != (int) value) {
+      throw new CodecException("value " + value + " is outside the range of int");
+    }
+    return (int) value;
+  }
+
+  public long readLong() {
+    long zigzag = readUnsigned();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /** Reads an unsigned varint. */
+  public long readUnsigned() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte next = array[consumeBytes(1)];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new CodecException("varint is longer than 10 bytes");
+  }
+
+  /** Reads a length or an element count, which cannot exceed the number of remaining bytes. */
+  public int readLength() {
+    long length = readUnsigned();
+    if (length < 0 || length > getRemaining()) {
+      throw createTruncationException(length);
+    }
+    return (int) length;
+  }
+
+  public double readDouble() {
+    return Double.longBitsToDouble(Words.getWord(array, consumeBytes(Long.BYTES)));
+  }
+
+  /** Returns a view of the next {@code length} bytes. */
+  public Text readRaw(int length) {
+    return Text.wrap(array, consumeBytes(length), length);
+  }
+
+  private int consumeBytes(int byteCount) {
+    int start = position;
+    if (byteCount > limit - start) {
+      throw createTruncationException(byteCount);
+    }
+    position = start + byteCount;
+    return start;
+  }
+
+  private CodecException createTruncationException(long byteCount) {
+    return new CodecException(
+        "value needs "
+            + Long.toUnsignedString(byteCount)
+            + " bytes, but "
+            + getRemaining()
+            + " remain");
+  }
+}

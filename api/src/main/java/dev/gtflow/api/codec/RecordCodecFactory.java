@@ -1,0 +1,145 @@
+package dev.gtflow.api.codec;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Derives a {@link RecordCodec} from a record's declaration. Reflection happens only here. */
+final class RecordCodecFactory {
+  private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
+  private static final Map<Type, Codec<?>> SCALAR_CODECS =
+      Map.ofEntries(
+          Map.entry(boolean.class, Codecs.BOOLEAN),
+          Map.entry(Boolean.class, Codecs.BOOLEAN),
+          Map.entry(int.class, Codecs.INT),
+          Map.entry(Integer.class, Codecs.INT),
+          Map.entry(long.class, Codecs.LONG),
+          Map.entry(Long.class, Codecs.LONG),
+          Map.entry(double.class, Codecs.DOUBLE),
+          Map.entry(Double.class, Codecs.DOUBLE),
+          Map.entry(String.class, Codecs.STRING),
+          Map.entry(Text.class, Codecs.TEXT),
+          Map.entry(byte[].class, Codecs.BYTES));
+  private static final Map<Class<?>, String> PRIMITIVE_METHOD_SUFFIXES =
+      Map.of(
+          boolean.class, "Boolean", int.class, "Int", long.class, "Long", double.class, "Double");
+
+  private final Set<Class<?>> enclosingRecords = new HashSet<>();
+
+  <T> Codec<T> createRecordCodec(Class<T> type) {
+    RecordComponent[] components = type.getRecordComponents();
+    if (components.length == 0) {
+      throw new CodecException("record " + type.getSimpleName() + " needs at least one component");
+    }
+    if (!enclosingRecords.add(type)) {
+      throw new CodecException(
+          "record " + type.getSimpleName() + " is recursive, which schemas cannot describe");
+    }
+    try {
+      return composeHandles(type, components);
+    } catch (ReflectiveOperationException e) {
+      throw new CodecException("cannot access record " + type.getName(), e);
+    } finally {
+      enclosingRecords.remove(type);
+    }
+  }
+
+  private <T> Codec<T> composeHandles(Class<T> type, RecordComponent[] components)
+      throws ReflectiveOperationException {
+    MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, LOOKUP);
+    Class<?>[] componentTypes =
+        Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+    MethodHandle constructor = lookup.findConstructor(type, methodType(void.class, componentTypes));
+    MethodHandle reader =
+        MethodHandles.dropArguments(constructor, components.length, Decoder.class);
+    MethodHandle writer = MethodHandles.empty(methodType(void.class, Encoder.class, type));
+    List<Schema.Field> fields = new ArrayList<>();
+    // foldArguments runs its combiner first, so composing backwards executes in declaration order.
+    for (int index = components.length - 1; index >= 0; index--) {
+      RecordComponent component = components[index];
+      Codec<?> codec = createCodec(component.getGenericType(), component);
+      fields.add(0, new Schema.Field(component.getName(), codec.getSchema()));
+      MethodHandle componentWriter =
+          MethodHandles.filterArguments(
+              findWriter(component.getType(), codec), 1, lookup.unreflect(component.getAccessor()));
+      writer = MethodHandles.foldArguments(writer, componentWriter);
+      reader = MethodHandles.foldArguments(reader, index, findReader(component.getType(), codec));
+    }
+    return new RecordCodec<>(
+        type,
+        new Schema(Schema.Kind.RECORD, type.getSimpleName(), fields, List.of()),
+        writer.asType(methodType(void.class, Encoder.class, Object.class)),
+        reader.asType(methodType(Object.class, Decoder.class)));
+  }
+
+  private static MethodHandle findWriter(Class<?> type, Codec<?> codec)
+      throws ReflectiveOperationException {
+    if (type.isPrimitive()) {
+      return LOOKUP.findVirtual(
+          Encoder.class,
+          "write" + PRIMITIVE_METHOD_SUFFIXES.get(type),
+          methodType(void.class, type));
+    }
+    return LOOKUP
+        .findVirtual(Codec.class, "write", methodType(void.class, Encoder.class, Object.class))
+        .bindTo(codec)
+        .asType(methodType(void.class, Encoder.class, type));
+  }
+
+  private static MethodHandle findReader(Class<?> type, Codec<?> codec)
+      throws ReflectiveOperationException {
+    if (type.isPrimitive()) {
+      return LOOKUP.findVirtual(
+          Decoder.class, "read" + PRIMITIVE_METHOD_SUFFIXES.get(type), methodType(type));
+    }
+    return LOOKUP
+        .findVirtual(Codec.class, "read", methodType(Object.class, Decoder.class))
+        .bindTo(codec)
+        .asType(methodType(type, Decoder.class));
+  }
+
+  private Codec<?> createCodec(Type type, RecordComponent component) {
+    Codec<?> scalarCodec = SCALAR_CODECS.get(type);
+    if (scalarCodec != null) {
+      return scalarCodec;
+    }
+    if (type instanceof Class<?> enumType && enumType.isEnum()) {
+      return Codecs.ofEnum(enumType);
+    }
+    if (type instanceof Class<?> recordType && recordType.isRecord()) {
+      return createRecordCodec(recordType);
+    }
+    if (type instanceof ParameterizedType generic) {
+      Type[] arguments = generic.getActualTypeArguments();
+      if (generic.getRawType().equals(Optional.class)) {
+        return Codecs.ofOptional(createCodec(arguments[0], component));
+      }
+      if (generic.getRawType().equals(List.class)) {
+        return Codecs.ofList(createCodec(arguments[0], component));
+      }
+      if (generic.getRawType().equals(Map.class)) {
+        return Codecs.ofMap(
+            createCodec(arguments[0], component), createCodec(arguments[1], component));
+      }
+    }
+    throw new CodecException(
+        "component "
+            + component.getDeclaringRecord().getSimpleName()
+            + "."
+            + component.getName()
+            + " uses unsupported type "
+            + type.getTypeName()
+            + "; use boolean, int, long, double, String, Text, byte[], an enum, a record, Optional, List or Map");
+  }
+}

@@ -1,0 +1,85 @@
+package dev.gtflow.api.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/**
+ * The layout of a codec's bytes as plain data, so that records can be compared and printed without
+ * the job's classes.
+ *
+ * @param name the name shown in messages; for records and enums, the simple class name
+ * @param fields a record's components; the element of a list or optional; a map's key and value
+ * @param constants an enum's constant names, by ordinal
+ */
+public record Schema(Kind kind, String name, List<Field> fields, List<String> constants) {
+  /** The encodings. Lengths, counts and ordinals are unsigned varints. */
+  public enum Kind {
+    /** One byte, 0 or 1. */
+    BOOLEAN,
+    /** A zigzag varint. */
+    INT,
+    /** A zigzag varint. */
+    LONG,
+    /** Eight little-endian IEEE 754 bytes. */
+    DOUBLE,
+    /** A length and UTF-8 bytes. The record form omits the length. */
+    STRING,
+    /** A length and bytes. The record form omits the length. */
+    BYTES,
+    /** An ordinal. */
+    ENUM,
+    /** A boolean, then the element if it is true. */
+    OPTIONAL,
+    /** A count, then the elements. */
+    LIST,
+    /** A count, then alternating keys and values. */
+    MAP,
+    /** The fields in order. */
+    RECORD
+  }
+
+  /** A named part of a composite schema. */
+  public record Field(String name, Schema schema) {}
+
+  public Schema {
+    fields = List.copyOf(fields);
+    constants = List.copyOf(constants);
+  }
+
+  static Schema ofScalar(Kind kind) {
+    return new Schema(kind, kind.name().toLowerCase(Locale.ROOT), List.of(), List.of());
+  }
+
+  /** Returns the first 64 bits of the SHA-256 hash of {@link #describeStructure}. */
+  public long computeFingerprint() {
+    try {
+      byte[] hash =
+          MessageDigest.getInstance("SHA-256").digest(describeStructure().getBytes(UTF_8));
+      return ByteBuffer.wrap(hash).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the Java platform must provide SHA-256", e);
+    }
+  }
+
+  /** Returns the whole structure, such as {@code Alert(truckId: string, seq: long)}. */
+  public String describeStructure() {
+    return switch (kind) {
+      case BOOLEAN, INT, LONG, DOUBLE, STRING, BYTES -> name;
+      case ENUM -> name + "{" + String.join(", ", constants) + "}";
+      case OPTIONAL, LIST, MAP ->
+          fields.stream()
+              .map(field -> field.schema().describeStructure())
+              .collect(Collectors.joining(", ", name + "<", ">"));
+      case RECORD ->
+          fields.stream()
+              .map(field -> field.name() + ": " + field.schema().describeStructure())
+              .collect(Collectors.joining(", ", name + "(", ")"));
+    };
+  }
+}

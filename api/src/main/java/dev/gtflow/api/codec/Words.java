@@ -1,0 +1,33 @@
+package dev.gtflow.api.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Access to byte arrays as little-endian 64-bit words. */
+public final class Words {
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Words() {}
+
+  public static long getWord(byte[] array, int offset) {
+    return (long) WORD.get(array, offset);
+  }
+
+  public static void setWord(byte[] array, int offset, long word) {
+    WORD.set(array, offset, word);
+  }
+
+  /** Returns {@code length} bytes, from 0 to 7, in the low bytes of a word; the rest are zero. */
+  public static long getPartialWord(byte[] array, int offset, int length) {
+    if (offset <= array.length - Long.BYTES) {
+      return getWord(array, offset) & ~(-1L << (length * Byte.SIZE));
+    }
+    long word = 0;
+    for (int index = length - 1; index >= 0; index--) {
+      word = (word << Byte.SIZE) | (array[offset + index] & 0xFF);
+    }
+    return word;
+  }
+}

@@ -1,0 +1,13 @@
+package dev.gtflow.api.graph;
+
+/**
+ * A typed edge from an output of one stage to an input of another. Several channels from one output
+ * each get every record; several channels into one input are merged.
+ */
+public record Channel(
+    String name,
+    String fromStage,
+    int outputIndex,
+    String toStage,
+    int inputIndex,
+    ChannelType type) {}

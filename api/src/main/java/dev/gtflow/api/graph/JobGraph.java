@@ -1,0 +1,30 @@
+package dev.gtflow.api.graph;
+
+import java.util.List;
+import java.util.Optional;
+
+/** The stages and channels of a job as plain data. It may be ill-typed until it is checked. */
+public record JobGraph(List<Stage> stages, List<Channel> channels) {
+  public Optional<Stage> findStage(String stageName) {
+    return stages.stream().filter(stage -> stage.name().equals(stageName)).findFirst();
+  }
+
+  public Stage getStage(String stageName) {
+    return findStage(stageName)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "the job has no stage \""
+                        + stageName
+                        + "\"; its stages are "
+                        + stages.stream().map(Stage::name).toList()));
+  }
+
+  public List<Channel> getChannelsInto(String stageName) {
+    return channels.stream().filter(channel -> channel.toStage().equals(stageName)).toList();
+  }
+
+  public List<Channel> getChannelsFrom(String stageName) {
+    return channels.stream().filter(channel -> channel.fromStage().equals(stageName)).toList();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.gtflow.api.graph;
+
+import dev.gtflow.api.codec.Partitioner;
+
+/**
+ * How a producer finds a record's key without the job's code.
+ *
+ * @param delimiter for DELIMITED_FIELD, the ASCII character between fields
+ * @param fieldIndex for DELIMITED_FIELD, the zero-based index of the key field
+ */
+public record SourceKeyRule(Kind kind, int delimiter, int fieldIndex) {
+  public static final SourceKeyRule NONE = new SourceKeyRule(Kind.NONE, 0, 0);
+  public static final SourceKeyRule PRODUCER_SUPPLIED =
+      new SourceKeyRule(Kind.PRODUCER_SUPPLIED, 0, 0);
+
+  /** The origin of the key. */
+  public enum Kind {
+    /** Records have no key and may go to any partition. */
+    NONE,
+    /** A field of the line, without surrounding U+0020. A missing field is the empty key. */
+    DELIMITED_FIELD,
+    /** The producer passes the key, in its codec's record form, with each record. */
+    PRODUCER_SUPPLIED
+  }
+
+  public SourceKeyRule {
+    if (delimiter < 0 || delimiter > Byte.MAX_VALUE || fieldIndex < 0) {
+      throw new IllegalArgumentException(
+          "delimiter "
+              + delimiter
+              + " must be ASCII and fieldIndex "
+              + fieldIndex
+              + " must not be negative");
+    }
+  }
+
+  public static SourceKeyRule ofField(char delimiter, int fieldIndex) {
+    return new SourceKeyRule(Kind.DELIMITED_FIELD, delimiter, fieldIndex);
+  }
+
+  /** Returns the partition of a line under a DELIMITED_FIELD rule. */
+  public int computePartition(byte[] line, int offset, int length, int partitionCount) {
+    int keyStart = findKeyStart(line, offset, offset + length);
+    int keyEnd = findKeyEnd(line, keyStart, offset + length);
+    return Partitioner.computePartition(line, keyStart, keyEnd - keyStart, partitionCount);
+  }
+
+  /** Returns the array index of the key's first byte under a DELIMITED_FIELD rule. */
+  public int findKeyStart(byte[] line, int lineStart, int lineEnd) {
+    int position = lineStart;
+    for (int skippedFields = 0; skippedFields < fieldIndex && position < lineEnd; position++) {
+      if (line[position] == delimiter) {
+        skippedFields++;
+      }
+    }
+    while (position < lineEnd && line[position] == ' ' && delimiter != ' ') {
+      position++;
+    }
+    return position;
+  }
+
+  /** Returns the array index after the last byte of the key that starts at {@code keyStart}. */
+  public int findKeyEnd(byte[] line, int keyStart, int lineEnd) {
+    int position = keyStart;
+    while (position < lineEnd && line[position] != delimiter) {
+      position++;
+    }
+    while (position > keyStart && line[position - 1] == ' ') {
+      position--;
+    }
+    return position;
+  }
+}

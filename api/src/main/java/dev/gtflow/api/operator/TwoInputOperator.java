@@ -1,0 +1,8 @@
+package dev.gtflow.api.operator;
+
+/** A keyed operator with two inputs, which share state. Their interleaving is unspecified. */
+public interface TwoInputOperator<A, B> extends Operator {
+  void processFirst(A record);
+
+  void processSecond(B record);
+}

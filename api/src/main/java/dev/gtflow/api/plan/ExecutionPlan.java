@@ -1,0 +1,41 @@
+package dev.gtflow.api.plan;
+
+import dev.gtflow.api.graph.JobGraph;
+import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.graph.StageKind;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A checked job graph, divided into chains. It is plain data, so nodes and clients use it without
+ * the job's classes.
+ *
+ * @param chains in topological order
+ */
+public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan> chains) {
+  public Optional<ChainPlan> findChain(int groupId) {
+    return chains.stream().filter(chain -> chain.groupId() == groupId).findFirst();
+  }
+
+  public ChainPlan getChain(int groupId) {
+    return findChain(groupId)
+        .orElseThrow(() -> new IllegalArgumentException("the plan has no group " + groupId));
+  }
+
+  /** Returns the chain that runs a stage, source or sink. */
+  public ChainPlan getChainOf(String stageName) {
+    Stage stage = graph.getStage(stageName);
+    return chains.stream()
+        .filter(chain -> chain.stages().contains(stage))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  public Optional<Stage> findSource(String sourceName) {
+    return graph.findStage(sourceName).filter(stage -> stage.kind() == StageKind.SOURCE);
+  }
+
+  public Optional<Stage> findSink(String sinkName) {
+    return graph.findStage(sinkName).filter(stage -> stage.kind() == StageKind.SINK);
+  }
+}

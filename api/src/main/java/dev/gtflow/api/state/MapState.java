@@ -1,0 +1,20 @@
+package dev.gtflow.api.state;
+
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A map of immutable values for each key. Map keys are equal if their encodings are. */
+public interface MapState<M, V> {
+  boolean isEmpty();
+
+  @Nullable V get(M mapKey);
+
+  void put(M mapKey, V value);
+
+  void remove(M mapKey);
+
+  /** Visits the entries in unspecified order. {@code action} must not modify the map. */
+  void forEach(BiConsumer<? super M, ? super V> action);
+
+  void clear();
+}

@@ -1,0 +1,17 @@
+package dev.gtflow.api.state;
+
+import org.jspecify.annotations.Nullable;
+
+/** One immutable value for each key. */
+public interface ValueState<T> {
+  @Nullable T get();
+
+  default T getOrDefault(T defaultValue) {
+    T value = get();
+    return value == null ? defaultValue : value;
+  }
+
+  void set(T value);
+
+  void clear();
+}
