@@ -33,6 +33,8 @@ final class SimulatedEndpoint implements Network {
   private boolean isOpen = true;
   private boolean sendsResets;
   private long frameCount;
+  private long sentByteCount;
+  private long receivedByteCount;
 
   SimulatedEndpoint(
       Simulator simulator,
@@ -73,6 +75,7 @@ final class SimulatedEndpoint implements Network {
     Connection connection = connections.computeIfAbsent(peer, key -> new Connection(listener));
     WireWriter frame = new WireWriter((int) Bytes.sumLengths(parts));
     parts.forEach(frame::writeRaw);
+    sentByteCount += frame.getSize();
     connection.lastArrivalNanos =
         network.transmitFrame(
             address,
@@ -91,6 +94,16 @@ final class SimulatedEndpoint implements Network {
   @Override
   public long getQueuedBytes(Peer peer) {
     return 0;
+  }
+
+  @Override
+  public long getSentByteCount() {
+    return sentByteCount;
+  }
+
+  @Override
+  public long getReceivedByteCount() {
+    return receivedByteCount;
   }
 
   long getFrameCount() {
@@ -127,6 +140,7 @@ final class SimulatedEndpoint implements Network {
         () -> {
           frameCount++;
           simulator.chargeTime(network.getReceiveCostNanos());
+          receivedByteCount += frame.length();
           acceptConnection(sender);
           if (receiver != null && !receiver.onFrame(sender.address, sender.permission, frame)) {
             throw new AssertionError(

@@ -32,4 +32,9 @@ public interface Network {
 
   /** Returns the bytes queued for {@code peer} that its socket has not yet accepted. */
   long getQueuedBytes(Peer peer);
+
+  /** Returns the bytes sent to all peers so far, before encryption. */
+  long getSentByteCount();
+
+  long getReceivedByteCount();
 }

@@ -1,0 +1,66 @@
+package dev.gtflow.protocol.system;
+
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An {@link EventLoop} on a single-threaded executor, which by itself would swallow failures. */
+final class ExecutorLoop implements EventLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(ExecutorLoop.class);
+  private static final long ORIGIN_NANOS = Math.min(0, System.nanoTime());
+
+  private final ScheduledExecutorService executor;
+  private final Runnable shutdown;
+  private final Consumer<Throwable> haltHandler;
+
+  ExecutorLoop(
+      ScheduledExecutorService executor, Runnable shutdown, Consumer<Throwable> haltHandler) {
+    this.executor = executor;
+    this.shutdown = shutdown;
+    this.haltHandler = haltHandler;
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime() - ORIGIN_NANOS;
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    try {
+      executor.execute(() -> runAction(action));
+    } catch (RejectedExecutionException e) {
+      LOG.trace("a closed loop ignored an action", e);
+    }
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable action) {
+    try {
+      Future<?> timer =
+          executor.schedule(() -> runAction(action), delayNanos, TimeUnit.NANOSECONDS);
+      return () -> timer.cancel(false);
+    } catch (RejectedExecutionException e) {
+      return Cancellable.NONE;
+    }
+  }
+
+  @Override
+  public void close() {
+    shutdown.run();
+  }
+
+  private void runAction(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException | Error e) {
+      haltHandler.accept(e);
+    }
+  }
+}

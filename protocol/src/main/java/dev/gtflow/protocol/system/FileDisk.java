@@ -1,0 +1,163 @@
+package dev.gtflow.protocol.system;
+
+import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.protocol.env.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** A {@link Disk} on a directory, locked against other processes until it is closed. */
+public final class FileDisk implements Disk, AutoCloseable {
+  // The JDK copies a heap buffer through a cached direct buffer of the same size.
+  private static final int MAX_HEAP_TRANSFER_BYTES = 512 << 10;
+
+  private final Path root;
+  private final FileChannel lockFile;
+
+  public FileDisk(Path directory) throws IOException {
+    root = directory.toAbsolutePath();
+    createDirectories(root);
+    lockFile =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lockFile.tryLock() == null) {
+      lockFile.close();
+      throw new IOException("data directory " + root + " is in use by another process");
+    }
+  }
+
+  @Override
+  public DiskFile open(String path) throws IOException {
+    Path file = root.resolve(path);
+    createDirectories(getParent(file));
+    boolean isNew = !Files.exists(file) || Files.size(file) == 0;
+    FileChannel channel =
+        FileChannel.open(
+            file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    if (isNew) {
+      syncParent(file);
+    }
+    return new OpenFile(file, channel);
+  }
+
+  @Override
+  public boolean exists(String path) {
+    return Files.exists(root.resolve(path));
+  }
+
+  @Override
+  public List<String> list(String directory) throws IOException {
+    if (!exists(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(root.resolve(directory))) {
+      return files
+          .filter(Files::isRegularFile)
+          .map(file -> file.getFileName().toString())
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public void rename(String sourcePath, String targetPath) throws IOException {
+    syncParent(
+        Files.move(
+            root.resolve(sourcePath), root.resolve(targetPath), StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  @Override
+  public void delete(String path) throws IOException {
+    if (Files.deleteIfExists(root.resolve(path))) {
+      syncParent(root.resolve(path));
+    }
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  @Override
+  public void close() {
+    try {
+      lockFile.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      createDirectories(getParent(directory));
+      syncParent(Files.createDirectories(directory));
+    }
+  }
+
+  // fsync(2): syncing a file does not make its directory entry durable.
+  private static void syncParent(Path path) throws IOException {
+    try (FileChannel directory = FileChannel.open(getParent(path), StandardOpenOption.READ)) {
+      directory.force(true);
+    }
+  }
+
+  private static Path getParent(Path path) {
+    return Objects.requireNonNull(path.getParent());
+  }
+
+  private record OpenFile(Path path, FileChannel channel) implements DiskFile {
+    @Override
+    public long getSize() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void read(long position, ByteBuffer target) throws IOException {
+      long origin = position - target.position();
+      while (target.hasRemaining()) {
+        int byteCount = channel.read(sliceTransfer(target), origin + target.position());
+        if (byteCount < 0) {
+          throw new EOFException(path + " ends before position " + (origin + target.limit()));
+        }
+        target.position(target.position() + byteCount);
+      }
+    }
+
+    @Override
+    public void write(long position, ByteBuffer source) throws IOException {
+      long origin = position - source.position();
+      while (source.hasRemaining()) {
+        int byteCount = channel.write(sliceTransfer(source), origin + source.position());
+        source.position(source.position() + byteCount);
+      }
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      channel.truncate(size);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+
+    private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
+      int limit = buffer.isDirect() ? Integer.MAX_VALUE : MAX_HEAP_TRANSFER_BYTES;
+      return buffer.slice(buffer.position(), Math.min(buffer.remaining(), limit));
+    }
+  }
+}

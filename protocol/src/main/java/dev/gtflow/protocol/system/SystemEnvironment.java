@@ -1,0 +1,132 @@
+package dev.gtflow.protocol.system;
+
+import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.transport.NetworkSettings;
+import dev.gtflow.protocol.transport.SocketNetwork;
+import dev.gtflow.protocol.transport.Sockets;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Environment} of a real process: threads, files and sockets. */
+public final class SystemEnvironment implements Environment, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SystemEnvironment.class);
+
+  private final SecureRandom seedSource = new SecureRandom();
+  private final Consumer<Throwable> haltHandler;
+  private final @Nullable FileDisk disk;
+  private final EventLoopGroup socketLoop = Sockets.createLoop("gtflow-main");
+  private final EventLoop mainLoop;
+  private final SocketNetwork network;
+
+  private SystemEnvironment(
+      NetworkSettings settings, @Nullable FileDisk disk, Consumer<Throwable> haltHandler)
+      throws IOException {
+    this.disk = disk;
+    this.haltHandler = haltHandler;
+    mainLoop = new ExecutorLoop(socketLoop.next(), this::close, haltHandler);
+    try {
+      network = new SocketNetwork(settings, socketLoop, mainLoop, haltHandler);
+      network.listen();
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Locks the data directory and listens. {@link #halt} exits the JVM with status 1. */
+  public static SystemEnvironment createForNode(NetworkSettings settings, Path dataDirectory)
+      throws IOException {
+    return new SystemEnvironment(settings, new FileDisk(dataDirectory), SystemEnvironment::exitJvm);
+  }
+
+  /** Creates an environment without a disk. The JVM is the user's, so halting is left to them. */
+  public static SystemEnvironment createForClient(
+      NetworkSettings settings, Consumer<Throwable> haltHandler) throws IOException {
+    return new SystemEnvironment(settings, null, haltHandler);
+  }
+
+  @Override
+  public EventLoop getMainLoop() {
+    return mainLoop;
+  }
+
+  /** Returns the main loop as Netty sees it, so that other servers can share its thread. */
+  public EventLoopGroup getSocketLoop() {
+    return socketLoop;
+  }
+
+  @Override
+  public EventLoop createLoop(String name) {
+    ScheduledThreadPoolExecutor executor =
+        new ScheduledThreadPoolExecutor(
+            1,
+            action -> {
+              Thread thread = new Thread(action, name);
+              thread.setDaemon(true);
+              return thread;
+            });
+    executor.setRemoveOnCancelPolicy(true);
+    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    return new ExecutorLoop(executor, executor::shutdown, haltHandler);
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator createRandom() {
+    return new SplittableRandom(seedSource.nextLong());
+  }
+
+  @Override
+  public Disk getDisk() {
+    return Objects.requireNonNull(disk, "a client has no data directory");
+  }
+
+  @Override
+  public Network getNetwork() {
+    return network;
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    haltHandler.accept(cause);
+  }
+
+  /** Closes every socket and stops the main loop. Other loops are closed by their creators. */
+  @Override
+  public void close() {
+    boolean isOnLoop = socketLoop.next().inEventLoop();
+    socketLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    if (!isOnLoop) {
+      socketLoop.terminationFuture().awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+    if (disk != null) {
+      disk.close();
+    }
+  }
+
+  private static void exitJvm(Throwable cause) {
+    try {
+      LOG.error("stopping the node: {}", cause.getMessage(), cause);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package dev.gtflow.protocol.transport;
+
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.net.DisconnectCause;
+import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.MalformedDataException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import java.net.ConnectException;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One socket: runs the handshake, and then passes frames to the network. */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  private final SocketNetwork network;
+  private final Channel channel;
+  private final @Nullable Link dialedLink;
+  private final FrameDecoder decoder = new FrameDecoder();
+  private @Nullable Handshake handshake;
+  private Cancellable handshakeTimer = Cancellable.NONE;
+  private @Nullable Link link;
+  private boolean isClosed;
+
+  /** Creates an outbound connection for {@code dialedLink}, or an inbound one if that is null. */
+  Connection(SocketNetwork network, Channel channel, @Nullable Link dialedLink) {
+    this.network = network;
+    this.channel = channel;
+    this.dialedLink = dialedLink;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    handshakeTimer =
+        network
+            .getLoop()
+            .schedule(
+                TimeUnit.MILLISECONDS.toNanos(Sockets.TIMEOUT_MILLIS),
+                () ->
+                    close(
+                        DisconnectCause.UNREACHABLE,
+                        "no handshake within " + Sockets.TIMEOUT_MILLIS + " ms"));
+    handshake =
+        network.createHandshake(
+            dialedLink == null ? null : dialedLink.getPeer(), this::writeHandshakeStep);
+    handshake.start();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    network.countReceivedBytes(input.readableBytes());
+    try {
+      while (input.isReadable() && !isClosed && (link == null || !link.isClosed())) {
+        Link receivingLink = link;
+        Bytes frame = readFrame(input);
+        if (receivingLink != null) {
+          receivingLink.recordReceive(network.getLoop().nowNanos());
+          if (frame != null) {
+            network.deliverFrame(receivingLink, frame);
+          }
+        }
+      }
+    } catch (RuntimeException | Error e) {
+      network.halt(e);
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (link != null && channel.isWritable()) {
+      network.scheduleFlush(link);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close(
+        DisconnectCause.CLOSED,
+        link == null
+            ? "closed during the handshake; check that both sides agree on TLS"
+            : "closed by the peer");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    close(classifyFailure(failure), String.valueOf(failure.getMessage()));
+  }
+
+  static DisconnectCause classifyFailure(Throwable failure) {
+    if (failure.getCause() instanceof SSLException) {
+      return DisconnectCause.REJECTED;
+    }
+    // Neither the JDK nor Netty has an exception type for each errno.
+    String text = String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT);
+    if (failure instanceof ConnectException && text.contains("refused")) {
+      return DisconnectCause.REFUSED;
+    }
+    return text.contains("reset") || text.contains("broken pipe")
+        ? DisconnectCause.CLOSED
+        : DisconnectCause.UNREACHABLE;
+  }
+
+  /** Returns the next complete frame, after giving it to the handshake if that is unfinished. */
+  private @Nullable Bytes readFrame(ByteBuf input) {
+    try {
+      Bytes frame =
+          decoder.decodeFrame(
+              input, link == null ? Handshake.MAX_STEP_BYTES : Network.MAX_FRAME_BYTES);
+      Handshake.Identity identity =
+          frame == null || handshake == null ? null : handshake.handleFrame(frame, mayBeNode());
+      if (identity != null) {
+        handshakeTimer.cancel();
+        handshake = null;
+        link = network.attachChannel(channel, identity);
+      }
+      return frame;
+    } catch (MalformedDataException e) {
+      close(
+          link == null ? DisconnectCause.REJECTED : DisconnectCause.MALFORMED,
+          String.valueOf(e.getMessage()));
+    } catch (Handshake.RejectedException e) {
+      close(DisconnectCause.REJECTED, String.valueOf(e.getMessage()));
+    }
+    return null;
+  }
+
+  private boolean mayBeNode() {
+    if (!network.usesTls()) {
+      return true;
+    }
+    try {
+      return channel
+              .pipeline()
+              .get(SslHandler.class)
+              .engine()
+              .getSession()
+              .getPeerCertificates()
+              .length
+          > 0;
+    } catch (SSLPeerUnverifiedException e) {
+      return false;
+    }
+  }
+
+  private void writeHandshakeStep(Bytes step) {
+    channel.writeAndFlush(
+        Unpooled.copiedBuffer(FrameQueue.createHeader(List.of(step)).toArray(), step.toArray()));
+  }
+
+  private void close(DisconnectCause cause, String detail) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    handshakeTimer.cancel();
+    if (link != null) {
+      network.closeLink(link, cause, detail);
+    } else if (dialedLink != null) {
+      network.handleDialFailure(dialedLink, cause, detail);
+    } else if (cause == DisconnectCause.REJECTED) {
+      LOG.warn("refused a connection from {}: {}", channel.remoteAddress(), detail);
+    }
+    channel.close();
+  }
+}

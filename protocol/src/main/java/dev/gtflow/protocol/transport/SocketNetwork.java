@@ -1,0 +1,280 @@
+package dev.gtflow.protocol.transport;
+
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.DisconnectCause;
+import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.wire.Bytes;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Network} on TCP. All frames queued for a peer in one pass of the loop share a write. */
+public final class SocketNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(SocketNetwork.class);
+  private static final long REDIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  // A last resort: the protocols above bound their own unacknowledged bytes.
+  private static final long MAX_QUEUED_BYTES =
+      Math.max(2L * MAX_FRAME_BYTES, Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 3));
+
+  private final NetworkSettings settings;
+  private final EventLoopGroup socketLoop;
+  private final EventLoop loop;
+  private final Consumer<Throwable> haltHandler;
+  private final @Nullable SslContext clientTls;
+  private final long instanceId = Handshake.createInstanceId();
+  private final Executor resolver = createResolver();
+  private final Map<Peer, Link> links = new HashMap<>();
+  private final Set<Link> unflushedLinks = new LinkedHashSet<>();
+  private final Set<Peer> recentlyFailedPeers = new HashSet<>();
+  private @Nullable Receiver receiver;
+  private long queuedBytes;
+  private long sentByteCount;
+  private long receivedByteCount;
+
+  /** Creates a network on {@code socketLoop}, which {@code loop} must wrap. */
+  public SocketNetwork(
+      NetworkSettings settings,
+      EventLoopGroup socketLoop,
+      EventLoop loop,
+      Consumer<Throwable> haltHandler)
+      throws IOException {
+    this.settings = settings;
+    this.socketLoop = socketLoop;
+    this.loop = loop;
+    this.haltHandler = haltHandler;
+    clientTls = settings.tls() == null ? null : settings.tls().createClientContext();
+  }
+
+  /** Accepts connections, if the settings have a bind address. Not for the main loop. */
+  public void listen() throws IOException {
+    if (settings.bindAddress() != null) {
+      SslContext tls =
+          settings.tls() == null ? null : settings.tls().createServerContext(ClientAuth.OPTIONAL);
+      Sockets.bind(
+          Sockets.createServerBootstrap(socketLoop).childHandler(createInitializer(tls, null)),
+          settings.bindAddress());
+    }
+  }
+
+  @Override
+  public Peer getLocalPeer() {
+    return settings.address();
+  }
+
+  @Override
+  public void setReceiver(Receiver receiver) {
+    this.receiver = receiver;
+  }
+
+  @Override
+  public void send(Peer peer, List<Bytes> parts, boolean isUrgent) {
+    Link link = links.computeIfAbsent(peer, this::createDialedLink);
+    queuedBytes += link.getQueue().add(parts, isUrgent);
+    scheduleFlush(link);
+  }
+
+  @Override
+  public long getLastReceiveNanos(Peer peer) {
+    Link link = links.get(peer);
+    return link == null ? NEVER : link.getLastReceiveNanos();
+  }
+
+  @Override
+  public long getQueuedBytes(Peer peer) {
+    Link link = links.get(peer);
+    return link == null ? 0 : link.getQueue().getByteCount();
+  }
+
+  @Override
+  public long getSentByteCount() {
+    return sentByteCount;
+  }
+
+  @Override
+  public long getReceivedByteCount() {
+    return receivedByteCount;
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  boolean usesTls() {
+    return clientTls != null;
+  }
+
+  void halt(Throwable cause) {
+    haltHandler.accept(cause);
+  }
+
+  void countReceivedBytes(int byteCount) {
+    receivedByteCount += byteCount;
+  }
+
+  Handshake createHandshake(@Nullable Peer target, Consumer<Bytes> output) {
+    return new Handshake(settings, instanceId, target, output);
+  }
+
+  /** Adds an authenticated socket to its peer's link. */
+  Link attachChannel(Channel channel, Handshake.Identity identity) {
+    Link previous = links.get(identity.address());
+    if (previous != null && !previous.matchesIdentity(identity)) {
+      closeLink(previous, DisconnectCause.CLOSED, "the peer restarted");
+    }
+    if (identity.address().isClient()) {
+      Sockets.enableKeepAlive(channel);
+    }
+    Link link = links.computeIfAbsent(identity.address(), Link::new);
+    link.addChannel(channel, identity);
+    link.recordReceive(loop.nowNanos());
+    scheduleFlush(link);
+    return link;
+  }
+
+  void deliverFrame(Link link, Bytes frame) {
+    if (receiver != null && !receiver.onFrame(link.getPeer(), link.getPermission(), frame)) {
+      closeLink(link, DisconnectCause.MALFORMED, "the peer sent a malformed message");
+    }
+  }
+
+  void scheduleFlush(Link link) {
+    if (link.getQueue().getByteCount() > 0
+        && unflushedLinks.add(link)
+        && unflushedLinks.size() == 1) {
+      loop.execute(this::flushLinks);
+    }
+  }
+
+  void handleDialFailure(Link link, DisconnectCause cause, String detail) {
+    if (link.isEstablished()) {
+      return;
+    }
+    if (recentlyFailedPeers.add(link.getPeer())) {
+      loop.schedule(REDIAL_DELAY_NANOS, () -> recentlyFailedPeers.remove(link.getPeer()));
+    }
+    closeLink(link, cause, detail);
+  }
+
+  void closeLink(Link link, DisconnectCause cause, String detail) {
+    if (!links.remove(link.getPeer(), link)) {
+      return;
+    }
+    LOG.debug("link to {} ended, {}: {}", link.getPeer(), cause, detail);
+    queuedBytes -= link.close();
+    try {
+      if (receiver != null && !socketLoop.isShuttingDown()) {
+        receiver.onDisconnect(link.getPeer(), cause, detail);
+      }
+    } catch (RuntimeException | Error e) {
+      halt(e);
+    }
+  }
+
+  private void flushLinks() {
+    List<Link> pendingLinks = List.copyOf(unflushedLinks);
+    unflushedLinks.clear();
+    for (Link link : pendingLinks) {
+      long writtenBytes = link.flush();
+      queuedBytes -= writtenBytes;
+      sentByteCount += writtenBytes;
+    }
+    while (queuedBytes > MAX_QUEUED_BYTES) {
+      Link longest =
+          Collections.max(
+              links.values(), Comparator.comparingLong(link -> link.getQueue().getByteCount()));
+      LOG.warn(
+          "dropping {} bytes queued for {}", longest.getQueue().getByteCount(), longest.getPeer());
+      closeLink(
+          longest, DisconnectCause.OVERFLOW, "send queues exceed " + MAX_QUEUED_BYTES + " bytes");
+    }
+  }
+
+  private Link createDialedLink(Peer peer) {
+    Link link = new Link(peer);
+    if (peer.isClient()) {
+      loop.execute(
+          () -> handleDialFailure(link, DisconnectCause.CLOSED, "the client is not connected"));
+    } else {
+      // A name lookup can block for seconds, which the main loop must not.
+      Runnable resolve =
+          () -> {
+            InetSocketAddress address = new InetSocketAddress(peer.host(), peer.port());
+            loop.execute(() -> dial(link, address));
+          };
+      loop.schedule(
+          recentlyFailedPeers.contains(peer) ? REDIAL_DELAY_NANOS : 0,
+          () -> resolver.execute(resolve));
+    }
+    return link;
+  }
+
+  private void dial(Link link, InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      handleDialFailure(
+          link, DisconnectCause.UNREACHABLE, "unknown host " + address.getHostString());
+    } else if (!link.isEstablished() && !link.isClosed()) {
+      Sockets.createBootstrap(socketLoop)
+          .handler(createInitializer(clientTls, link))
+          .connect(address)
+          .addListener(
+              result -> {
+                if (!result.isSuccess()) {
+                  handleDialFailure(
+                      link,
+                      Connection.classifyFailure(result.cause()),
+                      String.valueOf(result.cause().getMessage()));
+                }
+              });
+    }
+  }
+
+  private ChannelInitializer<Channel> createInitializer(
+      @Nullable SslContext tls, @Nullable Link dialedLink) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        Sockets.configure(channel);
+        if (tls != null) {
+          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        channel.pipeline().addLast(new Connection(SocketNetwork.this, channel, dialedLink));
+      }
+    };
+  }
+
+  private static Executor createResolver() {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            4,
+            4,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("gtflow-resolver", true));
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+}

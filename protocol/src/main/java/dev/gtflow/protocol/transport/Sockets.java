@@ -1,0 +1,93 @@
+package dev.gtflow.protocol.transport;
+
+import dev.gtflow.protocol.net.Peer;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+
+/** Selects and configures Netty's transport: epoll where it is available, and NIO elsewhere. */
+public final class Sockets {
+  /** The size of one socket read or write: large enough to amortize the call, and fits in L2. */
+  static final int TRANSFER_BYTES = 256 << 10;
+
+  /** Bounds connecting, the handshake, and how long sent data may stay unacknowledged. */
+  static final int TIMEOUT_MILLIS = 10_000;
+
+  private static final int CLIENT_KEEPALIVE_SECONDS = 60;
+
+  // One arena of 1 MiB chunks: buffers live only during a transfer, and nodes must stay small.
+  private static final ByteBufAllocator ALLOCATOR =
+      new PooledByteBufAllocator(true, 1, 1, 8192, 7, 16, 4, false);
+
+  private Sockets() {}
+
+  /** Creates a loop with one daemon thread. */
+  public static EventLoopGroup createLoop(String threadName) {
+    return new MultiThreadIoEventLoopGroup(
+        1,
+        new DefaultThreadFactory(threadName, true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** Returns a bootstrap for a listening socket that can reuse a killed process's port. */
+  public static ServerBootstrap createServerBootstrap(EventLoopGroup loop) {
+    return new ServerBootstrap()
+        .group(loop)
+        .channel(
+            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true);
+  }
+
+  /** Binds, and names the address if that fails. */
+  public static Channel bind(ServerBootstrap bootstrap, Peer address) throws IOException {
+    ChannelFuture result = bootstrap.bind(address.host(), address.port()).awaitUninterruptibly();
+    if (!result.isSuccess()) {
+      throw new IOException("cannot listen on " + address + ": " + result.cause(), result.cause());
+    }
+    return result.channel();
+  }
+
+  static Bootstrap createBootstrap(EventLoopGroup loop) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+        .disableResolver()
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TIMEOUT_MILLIS);
+  }
+
+  static void configure(Channel channel) {
+    channel
+        .config()
+        .setAllocator(ALLOCATOR)
+        .setRecvByteBufAllocator(
+            new FixedRecvByteBufAllocator(TRANSFER_BYTES).maxMessagesPerRead(8));
+    // Without this, TCP's retransmission back-off would outlast a healed partition by minutes.
+    if (channel instanceof EpollSocketChannel socket) {
+      socket.config().setTcpUserTimeout(TIMEOUT_MILLIS);
+    }
+  }
+
+  /** Detects a vanished client, to which the node would otherwise never send again. */
+  static void enableKeepAlive(Channel channel) {
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    if (channel instanceof EpollSocketChannel socket) {
+      socket.config().setTcpKeepIdle(CLIENT_KEEPALIVE_SECONDS);
+    }
+  }
+}

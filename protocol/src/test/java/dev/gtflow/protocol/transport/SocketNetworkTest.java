@@ -1,0 +1,200 @@
+package dev.gtflow.protocol.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.MessageType;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.system.SystemEnvironment;
+import dev.gtflow.protocol.wire.Bytes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class SocketNetworkTest {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final Map<Permission, String> TOKENS =
+      Map.of(
+          Permission.NODE,
+          "node-token",
+          Permission.PRODUCE,
+          "produce-token",
+          Permission.READ,
+          "read-token");
+
+  @MessageType(id = 900)
+  record Echo(Bytes payload) implements Message {}
+
+  @MessageType(id = 901)
+  record Unserved() implements Message {}
+
+  private record Endpoint(SystemEnvironment environment, Messenger messenger) {
+    CompletableFuture<Echo> call(Peer peer, Message request) {
+      return CompletableFuture.supplyAsync(
+              () -> messenger.call(peer, request, Echo.class, TIMEOUT_NANOS),
+              environment.getMainLoop())
+          .thenCompose(response -> response);
+    }
+
+    RequestException callForFailure(Peer peer, Message request) {
+      return call(peer, request)
+          .handle((response, failure) -> RequestException.from(failure))
+          .join();
+    }
+  }
+
+  @TempDir Path directory;
+  private final List<SystemEnvironment> environments = new ArrayList<>();
+  private final Queue<Throwable> haltCauses = new ConcurrentLinkedQueue<>();
+  private final Echo greeting = new Echo(Bytes.encodeUtf8("hello"));
+  private Peer address;
+  private Endpoint node;
+
+  @BeforeEach
+  void startFirstNode() throws IOException {
+    address = findFreeAddress();
+    node = startNode(address);
+  }
+
+  @AfterEach
+  void closeEnvironments() {
+    environments.forEach(SystemEnvironment::close);
+    assertThat(haltCauses).isEmpty();
+  }
+
+  @Test
+  void carriesFramesOfEverySize() throws IOException {
+    Endpoint client = startClient("produce-token");
+    Map<Echo, CompletableFuture<Echo>> calls = new LinkedHashMap<>();
+    for (int length : new int[] {0, 1, 1023, 1024, 262_136, 262_144, 15 << 20, 7}) {
+      byte[] payload = new byte[length];
+      new Random(length).nextBytes(payload);
+      Echo request = new Echo(Bytes.wrap(payload));
+      calls.put(request, client.call(address, request));
+    }
+    calls.forEach((request, response) -> assertThat(response.join()).isEqualTo(request));
+  }
+
+  @Test
+  void refusesAnOversizedFrameAtTheSender() throws IOException {
+    Echo request = new Echo(Bytes.wrap(new byte[Network.MAX_FRAME_BYTES]));
+    assertThat(startClient("produce-token").callForFailure(address, request))
+        .hasMessageContaining("frame limit");
+  }
+
+  @Test
+  void refusesAWrongToken() throws IOException {
+    RequestException failure = startClient("wrong").callForFailure(address, greeting);
+    assertThat(failure.getCode()).isEqualTo(RequestException.UNAUTHENTICATED);
+    assertThat(failure).hasMessageContaining("token is not valid");
+  }
+
+  @Test
+  void refusesATokenWithoutThePermission() throws IOException {
+    assertThat(startClient("read-token").callForFailure(address, greeting).getCode())
+        .isEqualTo(RequestException.FORBIDDEN);
+  }
+
+  @Test
+  void refusesAClientThatClaimsANodeAddress() throws IOException {
+    Endpoint client =
+        startClient(new NetworkSettings(findFreeAddress(), null, "produce-token", Map.of(), null));
+    assertThat(client.callForFailure(address, greeting))
+        .hasMessageContaining("needs the node token");
+  }
+
+  @Test
+  void reportsAnUnservedRequest() throws IOException {
+    assertThat(startClient("read-token").callForFailure(address, new Unserved()).getCode())
+        .isEqualTo(RequestException.UNAVAILABLE);
+  }
+
+  @Test
+  void closesAConnectionThatSpeaksAnotherProtocol() throws IOException {
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    assertThat(startClient("produce-token").call(address, greeting).join()).isEqualTo(greeting);
+  }
+
+  @Test
+  void reconnectsAfterARestart() throws IOException {
+    Endpoint client = startClient("produce-token");
+    client.call(address, greeting).join();
+    node.environment().close();
+    assertThat(client.callForFailure(address, greeting).getCode())
+        .isEqualTo(RequestException.DISCONNECTED);
+    startNode(address);
+    assertThat(client.call(address, greeting).join()).isEqualTo(greeting);
+  }
+
+  @Test
+  void connectsNodesThatDialEachOtherAtOnce() throws IOException {
+    Peer otherAddress = findFreeAddress();
+    Endpoint other = startNode(otherAddress);
+    List<CompletableFuture<Echo>> responses =
+        List.of(
+            node.call(otherAddress, greeting),
+            other.call(address, greeting),
+            node.call(address, greeting));
+    assertThat(responses).allSatisfy(response -> assertThat(response.join()).isEqualTo(greeting));
+  }
+
+  private Endpoint startNode(Peer peer) throws IOException {
+    NetworkSettings settings = NetworkSettings.forNode(peer, peer, TOKENS, null);
+    return startEndpoint(
+        SystemEnvironment.createForNode(settings, directory.resolve("node-" + peer.port())));
+  }
+
+  private Endpoint startClient(String token) throws IOException {
+    return startClient(NetworkSettings.forClient(token, null));
+  }
+
+  private Endpoint startClient(NetworkSettings settings) throws IOException {
+    return startEndpoint(SystemEnvironment.createForClient(settings, haltCauses::add));
+  }
+
+  private Endpoint startEndpoint(SystemEnvironment environment) {
+    environments.add(environment);
+    return CompletableFuture.supplyAsync(
+            () -> {
+              Messenger messenger = new Messenger(environment);
+              messenger.serve(
+                  Echo.class,
+                  Permission.PRODUCE,
+                  (peer, request) -> CompletableFuture.completedFuture(request));
+              return new Endpoint(environment, messenger);
+            },
+            environment.getMainLoop())
+        .join();
+  }
+
+  private static Peer findFreeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Peer("127.0.0.1", socket.getLocalPort());
+    }
+  }
+}
