@@ -1,7 +1,6 @@
 package dev.gtflow.protocol.cluster;
 
 import dev.gtflow.protocol.wire.Bytes;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,12 +13,10 @@ public record JobInfo(
     long id, String name, long version, JobState state, List<TaskGroup> groups, Bytes definition) {
   /** Returns every task of every group. */
   public List<TaskId> listTasks() {
-    List<TaskId> tasks = new ArrayList<>();
-    for (TaskGroup group : groups) {
-      for (int partition = 0; partition < group.partitionCount(); partition++) {
-        tasks.add(new TaskId(id, group.id(), partition));
-      }
-    }
-    return tasks;
+    return groups.stream().flatMap(group -> group.listTasks(id).stream()).toList();
+  }
+
+  public JobInfo withNextVersion() {
+    return new JobInfo(id, name, version + 1, state, groups, definition);
   }
 }

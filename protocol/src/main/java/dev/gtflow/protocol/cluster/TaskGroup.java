@@ -1,5 +1,8 @@
 package dev.gtflow.protocol.cluster;
 
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** Tasks that run the same code on different partitions. Placement spreads each group evenly. */
 public record TaskGroup(int id, Kind kind, int partitionCount) {
   /** What the tasks run. */
@@ -10,5 +13,12 @@ public record TaskGroup(int id, Kind kind, int partitionCount) {
     RELAY,
     /** Owns the log that holds a jar. */
     ARTIFACT
+  }
+
+  /** Returns this group's tasks in partition order. */
+  public List<TaskId> listTasks(long jobId) {
+    return IntStream.range(0, partitionCount)
+        .mapToObj(partition -> new TaskId(jobId, id, partition))
+        .toList();
   }
 }

@@ -1,0 +1,223 @@
+package dev.gtflow.control;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.control.failure.HeartbeatMonitor;
+import dev.gtflow.control.failure.Prober;
+import dev.gtflow.control.failure.ReachabilityTracker;
+import dev.gtflow.control.follower.Catalogs;
+import dev.gtflow.control.follower.CommandClient;
+import dev.gtflow.control.follower.LeaderChannel;
+import dev.gtflow.control.follower.LeaderInput;
+import dev.gtflow.control.follower.MetadataFeed;
+import dev.gtflow.control.follower.MetadataFollower;
+import dev.gtflow.control.leader.Controller;
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Failover;
+import dev.gtflow.control.metadata.Replica;
+import dev.gtflow.control.metadata.Timeouts;
+import dev.gtflow.control.raft.DiskRaftStore;
+import dev.gtflow.control.raft.RaftGroup;
+import dev.gtflow.control.raft.Voter;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.JobCatalog;
+import dev.gtflow.protocol.cluster.LogCatalog;
+import dev.gtflow.protocol.cluster.NodeCatalog;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.RaftPositionWitness;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's access to the controller, and on a server its share of it. Main loop only.
+ *
+ * <p>A worker calls {@link #startWorker}. A server calls {@link #openStore}, has its storage
+ * service decide the incarnation, and then calls {@link #startServer}.
+ */
+public final class ControlPlane {
+  /** Identifiers stay exact in JSON. */
+  private static final long START_ID_BOUND = 1L << 53;
+
+  private final ControlSettings settings;
+  private final ControlContext context;
+  private final Replica replica;
+  private final MetadataFollower follower;
+  private final LeaderChannel channel;
+  private final CommandClient client;
+  private final Catalogs catalogs;
+  private final Prober prober;
+  private final ReachabilityTracker reachability;
+  private final CompletableFuture<Void> removal = new CompletableFuture<>();
+  private @Nullable DiskRaftStore store;
+  private @Nullable RaftGroup raft;
+  private @Nullable Controller controller;
+  private String previousLeaderId = "";
+
+  public ControlPlane(
+      Environment environment, Messenger messenger, Metrics metrics, ControlSettings settings) {
+    this.settings = settings;
+    long startId = environment.createRandom().nextLong(1, START_ID_BOUND);
+    replica = new Replica(environment.getMainLoop(), settings.nodeId(), startId);
+    Timeouts timeouts = new Timeouts(settings.failureTimeout(), this::countServers);
+    context =
+        new ControlContext(environment, messenger, metrics, replica, timeouts, settings.servers());
+    follower =
+        new MetadataFollower(context, describeNode(0), () -> findLeaderAddress().isPresent());
+    channel =
+        new LeaderChannel(context, this::findLeaderAddress, follower, this::handleLeaderInput);
+    client = new CommandClient(context, channel);
+    catalogs = new Catalogs(replica, client);
+    prober = new Prober(context);
+    reachability = new ReachabilityTracker(context, prober, channel);
+    metrics.getStaleEpochCounter(ControlContext.COMPONENT);
+    metrics.gauge(
+        "gtflow_controller_term",
+        "The controller's last Raft term that this node has applied.",
+        () -> replica.getMetadata().getTerm());
+    metrics.gauge(
+        "gtflow_metadata_index",
+        "The Raft index of this node's metadata.",
+        () -> (double) replica.getMetadata().getIndex());
+  }
+
+  /** Reads a server's Raft store, and returns its position: 0 if it is missing, -1 if corrupt. */
+  public CompletableFuture<Long> openStore() {
+    store = new DiskRaftStore(context.environment());
+    return store.loadFile();
+  }
+
+  /**
+   * Starts a server, with an empty Raft store if {@code incarnation} is not the stored one. The
+   * future completes when the view shows this run, which may be before it is a voter.
+   */
+  public CompletableFuture<Void> startServer(long incarnation, RaftPositionWitness witness) {
+    RaftGroup group =
+        new RaftGroup(
+            context,
+            requireNonNull(store, "openStore must precede startServer"),
+            incarnation,
+            witness);
+    raft = group;
+    MetadataFeed feed = new MetadataFeed(context, () -> group.findLeader().isPresent());
+    replica.addListener(() -> updateController(group));
+    replica.addListener(
+        new HeartbeatMonitor(context, group, feed, reachability, channel)::updateWatchedNodes);
+    return joinCluster(describeNode(incarnation));
+  }
+
+  /** Starts a worker. The future completes when the view shows this run. */
+  public CompletableFuture<Void> startWorker() {
+    return joinCluster(describeNode(0));
+  }
+
+  public ClusterView getClusterView() {
+    return replica;
+  }
+
+  public LogCatalog getLogCatalog() {
+    return catalogs;
+  }
+
+  public JobCatalog getJobCatalog() {
+    return catalogs;
+  }
+
+  public NodeCatalog getNodeCatalog() {
+    return catalogs;
+  }
+
+  public FailureReporter getFailureReporter() {
+    return reachability;
+  }
+
+  /** Returns the Raft leader, or empty if this node has no contact with one. */
+  public Optional<String> findLeaderId() {
+    return Optional.of(replica.getMetadata().getLeaderId())
+        .filter(leaderId -> !leaderId.isEmpty() && follower.isCurrent());
+  }
+
+  /** Returns whether this is a server that the Raft group has admitted. */
+  public boolean isVoter() {
+    return raft != null && raft.isVoter();
+  }
+
+  /** Returns whether this node is registered and its metadata is being kept current. */
+  public boolean isConnected() {
+    return replica.isRegistered() && follower.isCurrent();
+  }
+
+  /** Returns a future that completes once an operator has removed this node from the cluster. */
+  public CompletableFuture<Void> whenRemoved() {
+    return removal;
+  }
+
+  /** Returns the latest failovers, oldest first. */
+  public List<Failover> getRecentFailovers() {
+    return replica.getMetadata().getFailovers();
+  }
+
+  private CompletableFuture<Void> joinCluster(NodeInfo node) {
+    follower.fetchMetadata();
+    client.registerNode(node);
+    replica
+        .waitUntil(() -> replica.getMetadata().getNodeTable().isRemoved(node))
+        .thenAccept(removal::complete);
+    return replica.waitUntil(replica::isRegistered);
+  }
+
+  private NodeInfo describeNode(long incarnation) {
+    return new NodeInfo(
+        settings.nodeId(),
+        settings.machine(),
+        settings.role(),
+        context.messenger().getLocalPeer(),
+        incarnation,
+        replica.getLocalStartId(),
+        NodeState.UP,
+        settings.pid(),
+        settings.dataDirectory(),
+        settings.httpUrl());
+  }
+
+  private int countServers() {
+    return replica.getServers().isEmpty() ? settings.servers().size() : replica.getServers().size();
+  }
+
+  private Optional<Peer> findLeaderAddress() {
+    return raft == null ? Optional.empty() : raft.findLeader().map(Voter::address);
+  }
+
+  private void handleLeaderInput(LeaderInput input) {
+    if (controller != null && controller.isActive()) {
+      controller.handleInput(input);
+    }
+  }
+
+  private void updateController(RaftGroup group) {
+    if (controller != null && !controller.isActive()) {
+      controller = null;
+    }
+    if (controller == null && group.isLeader()) {
+      // This server ran before, and no earlier leader was there to register its present run.
+      boolean isClusterRestart =
+          replica
+              .findNode(settings.nodeId())
+              .filter(node -> node.startId() != 0 && node.startId() != replica.getLocalStartId())
+              .isPresent();
+      controller = new Controller(context, group, prober, reachability, isClusterRestart);
+      replica.findNode(previousLeaderId).ifPresent(controller::investigatePredecessor);
+    }
+    if (controller != null) {
+      controller.handleChange();
+    }
+    previousLeaderId = replica.getMetadata().getLeaderId();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.gtflow.control.failure;
+
+import dev.gtflow.control.follower.LeaderChannel;
+import dev.gtflow.control.follower.LeaderInput;
+import dev.gtflow.control.follower.MetadataFeed;
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Replica;
+import dev.gtflow.control.raft.RaftGroup;
+import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Tells the leader about watched nodes that fall silent. Each node has one watcher: the leader
+ * watches the servers, and a server watches the workers of its machine.
+ */
+public final class HeartbeatMonitor {
+  private record WatchedNode(NodeInfo node, long sinceNanos) {}
+
+  private final ControlContext context;
+  private final EventLoop loop;
+  private final Replica replica;
+  private final RaftGroup raft;
+  private final MetadataFeed feed;
+  private final FailureReporter reachability;
+  private final LeaderChannel channel;
+  private Map<String, WatchedNode> watchedNodes = Map.of();
+  private Cancellable timer = Cancellable.NONE;
+
+  public HeartbeatMonitor(
+      ControlContext context,
+      RaftGroup raft,
+      MetadataFeed feed,
+      FailureReporter reachability,
+      LeaderChannel channel) {
+    this.context = context;
+    this.loop = context.getLoop();
+    this.replica = context.replica();
+    this.raft = raft;
+    this.feed = feed;
+    this.reachability = reachability;
+    this.channel = channel;
+  }
+
+  /** Adapts to a change of the metadata, the leader or a node's reachability. */
+  public void updateWatchedNodes() {
+    Map<String, WatchedNode> updated = new LinkedHashMap<>();
+    for (NodeInfo node : replica.getNodes()) {
+      if (node.isRunning() && isWatcherOf(node)) {
+        WatchedNode previous = watchedNodes.get(node.id());
+        updated.put(
+            node.id(),
+            previous != null && previous.node().equals(node)
+                ? previous
+                : new WatchedNode(node, loop.nowNanos()));
+      }
+    }
+    watchedNodes = updated;
+    checkNodes();
+  }
+
+  private boolean isWatcherOf(NodeInfo node) {
+    String localId = replica.getLocalNodeId();
+    return node.role() == NodeRole.SERVER
+        ? raft.isLeader() && !node.id().equals(localId)
+        : replica.findWatcher(node).filter(watcher -> watcher.id().equals(localId)).isPresent();
+  }
+
+  private void checkNodes() {
+    timer.cancel();
+    long failureNanos = context.timeouts().getFailureNanos();
+    // Early enough for the probes to end with the timeout, and later than a worker's heartbeat.
+    long thresholdNanos = failureNanos * 3 / 5;
+    long delayNanos = thresholdNanos;
+    for (WatchedNode watched : watchedNodes.values()) {
+      NodeInfo node = watched.node();
+      long silenceNanos = measureSilence(watched);
+      if (silenceNanos >= thresholdNanos || reachability.isSuspected(node.id())) {
+        // Capped, because a watcher that was itself paused has merely not been listening.
+        channel.sendInput(
+            new LeaderInput.Suspicion(
+                node.id(), node.startId(), Math.min(silenceNanos, failureNanos * 3 / 4)));
+        delayNanos = 0;
+      }
+      delayNanos = Math.min(delayNanos, thresholdNanos - silenceNanos);
+    }
+    if (!watchedNodes.isEmpty()) {
+      timer = loop.schedule(Math.max(delayNanos, failureNanos / 8), this::checkNodes);
+    }
+  }
+
+  /** Any traffic excuses late heartbeats, but only briefly: the node may send and not receive. */
+  private long measureSilence(WatchedNode watched) {
+    NodeInfo node = watched.node();
+    long heartbeatNanos = Math.max(watched.sinceNanos(), feed.getHeartbeatNanos(node.id()));
+    if (node.role() == NodeRole.SERVER) {
+      heartbeatNanos = Math.max(heartbeatNanos, raft.getResponseNanos(node.id()));
+    }
+    long trafficNanos =
+        Math.min(
+            context.messenger().getLastReceiveNanos(node.address()),
+            heartbeatNanos + context.timeouts().getFailureNanos() / 2);
+    return loop.nowNanos() - Math.max(heartbeatNanos, trafficNanos);
+  }
+}

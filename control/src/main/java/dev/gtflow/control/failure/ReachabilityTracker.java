@@ -1,0 +1,148 @@
+package dev.gtflow.control.failure;
+
+import dev.gtflow.control.follower.LeaderChannel;
+import dev.gtflow.control.follower.LeaderInput;
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Replica;
+import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.EventLoop;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * This node's own opinion of the nodes that it talks to. A broken connection or a complaint from
+ * the data path starts probes, which continue until the node answers or the controller declares it
+ * down.
+ */
+public final class ReachabilityTracker implements FailureReporter {
+  private static final class Doubt {
+    final NodeInfo node;
+    final long sinceNanos;
+    boolean isUnreachable;
+
+    Doubt(NodeInfo node, long sinceNanos) {
+      this.node = node;
+      this.sinceNanos = sinceNanos;
+    }
+  }
+
+  private final ControlContext context;
+  private final EventLoop loop;
+  private final Replica replica;
+  private final Prober prober;
+  private final LeaderChannel channel;
+  private final Map<String, Doubt> doubts = new LinkedHashMap<>();
+  private final Set<String> recentlyAliveIds = new HashSet<>();
+  private final Set<TaskId> recentlyStalledTasks = new HashSet<>();
+  private long nextLinkReportNanos;
+
+  public ReachabilityTracker(ControlContext context, Prober prober, LeaderChannel channel) {
+    this.context = context;
+    this.loop = context.getLoop();
+    this.replica = context.replica();
+    this.prober = prober;
+    this.channel = channel;
+    context
+        .messenger()
+        .addDisconnectListener(
+            (peer, cause, detail) -> {
+              if (!peer.isClient()) {
+                replica.getNodes().stream()
+                    .filter(node -> node.address().equals(peer))
+                    .forEach(this::startProbing);
+              }
+            });
+  }
+
+  @Override
+  public void reportUnresponsive(String nodeId) {
+    if (!recentlyAliveIds.contains(nodeId)) {
+      replica.findNode(nodeId).ifPresent(this::startProbing);
+    }
+  }
+
+  @Override
+  public void reportCommitStall(TaskId task, long epoch) {
+    if (recentlyStalledTasks.add(task)) {
+      loop.schedule(
+          context.timeouts().getHeartbeatNanos(), () -> recentlyStalledTasks.remove(task));
+      channel.sendInput(new LeaderInput.CommitStall(task, epoch));
+    }
+  }
+
+  @Override
+  public boolean isSuspected(String nodeId) {
+    if (nodeId.equals(replica.getLocalNodeId())) {
+      return false;
+    }
+    Doubt doubt = doubts.get(nodeId);
+    return (doubt != null && doubt.isUnreachable && isRunning(doubt.node))
+        || !replica.findNode(nodeId).map(NodeInfo::isRunning).orElse(false);
+  }
+
+  private boolean isRunning(NodeInfo node) {
+    return replica.getMetadata().getNodeTable().isRunning(node.id(), node.startId());
+  }
+
+  private void startProbing(NodeInfo node) {
+    Doubt existing = doubts.get(node.id());
+    if (node.isRunning() && (existing == null || existing.node.startId() != node.startId())) {
+      Doubt doubt = new Doubt(node, loop.nowNanos());
+      doubts.put(node.id(), doubt);
+      probeNode(doubt);
+    }
+  }
+
+  private void probeNode(Doubt doubt) {
+    if (isRunning(doubt.node)) {
+      prober
+          .probeNode(doubt.node, context.timeouts().getFailureNanos() / 2)
+          .thenAccept(verdict -> handleVerdict(doubt, verdict));
+    } else {
+      doubts.remove(doubt.node.id(), doubt);
+    }
+  }
+
+  private void handleVerdict(Doubt doubt, Prober.Verdict verdict) {
+    String nodeId = doubt.node.id();
+    long heartbeatNanos = context.timeouts().getHeartbeatNanos();
+    boolean isUnreachable = verdict != Prober.Verdict.ALIVE;
+    if (doubt.isUnreachable != isUnreachable) {
+      doubt.isUnreachable = isUnreachable;
+      replica.notifyListeners();
+    }
+    if (isUnreachable) {
+      reportBrokenLinks();
+      loop.schedule(heartbeatNanos, () -> probeNode(doubt));
+    } else if (doubts.remove(nodeId, doubt) && recentlyAliveIds.add(nodeId)) {
+      loop.schedule(heartbeatNanos, () -> recentlyAliveIds.remove(nodeId));
+    }
+  }
+
+  /** A failed node is reported by its watcher. All others report only what outlasts that. */
+  private void reportBrokenLinks() {
+    long now = loop.nowNanos();
+    long failureNanos = context.timeouts().getFailureNanos();
+    if (now < nextLinkReportNanos) {
+      return;
+    }
+    List<String> nodeIds =
+        doubts.values().stream()
+            .filter(
+                doubt ->
+                    doubt.isUnreachable
+                        && now - doubt.sinceNanos > 2 * failureNanos
+                        && isRunning(doubt.node))
+            .map(doubt -> doubt.node.id())
+            .toList();
+    if (!nodeIds.isEmpty()) {
+      nextLinkReportNanos = now + failureNanos / 2;
+      channel.resendInput(new LeaderInput.BrokenLinks(replica.getLocalNodeId(), nodeIds));
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.gtflow.control.follower;
+
+import dev.gtflow.control.metadata.Change;
+import dev.gtflow.control.metadata.Metadata;
+import dev.gtflow.control.metadata.Replica;
+import dev.gtflow.protocol.cluster.JobCatalog;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.LogCatalog;
+import dev.gtflow.protocol.cluster.LogChain;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.NodeCatalog;
+import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The catalogs: reads come from the replica, and changes go through the {@link CommandClient}. */
+public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
+  private final Replica replica;
+  private final CommandClient client;
+
+  public Catalogs(Replica replica, CommandClient client) {
+    this.replica = replica;
+    this.client = client;
+  }
+
+  @Override
+  public LogChain getChain(LogId log) {
+    return getChains().getOrDefault(log, LogChain.EMPTY);
+  }
+
+  @Override
+  public Map<LogId, LogChain> getChains() {
+    return replica.getMetadata().getJobTable().getChains();
+  }
+
+  @Override
+  public boolean isDeleted(LogId log) {
+    return replica.getMetadata().getJobTable().isDeleted(log.task());
+  }
+
+  @Override
+  public CompletableFuture<LogChain> publishChain(
+      LogId log, long epoch, long expectedVersion, List<Segment> segments) {
+    List<Segment> published = List.copyOf(segments);
+    return client
+        .submitChange(new Change.PublishChain(log, epoch, expectedVersion, published))
+        .thenApply(outcome -> new LogChain(expectedVersion + 1, published));
+  }
+
+  @Override
+  public CompletableFuture<JobInfo> createJob(
+      String name, JobState state, List<TaskGroup> groups, Bytes definition) {
+    List<TaskGroup> created = List.copyOf(groups);
+    return client
+        .submitChange(new Change.CreateJob(name, state, created, definition))
+        .thenApply(outcome -> new JobInfo(outcome.jobId(), name, 1, state, created, definition));
+  }
+
+  @Override
+  public CompletableFuture<JobInfo> updateJob(JobInfo job, boolean restartTasks) {
+    return client
+        .submitChange(new Change.UpdateJob(job, restartTasks))
+        .thenApply(outcome -> job.withNextVersion());
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteJob(long jobId) {
+    return client.submitChange(new Change.DeleteJob(jobId)).thenAccept(outcome -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> restartTask(TaskId task, long epoch) {
+    return client.submitChange(new Change.RestartTask(task, epoch)).thenAccept(outcome -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> drainNode(String nodeId) {
+    return client
+        .submitChange(new Change.DrainNode(nodeId, false))
+        .thenCompose(outcome -> replica.waitUntil(() -> hasDrainEnded(nodeId)));
+  }
+
+  @Override
+  public CompletableFuture<Void> removeNode(String nodeId) {
+    return client
+        .submitChange(new Change.DrainNode(nodeId, true))
+        .thenCompose(
+            outcome ->
+                replica.waitUntil(
+                    () ->
+                        replica
+                            .findNode(nodeId)
+                            .map(node -> node.state() == NodeState.UP)
+                            .orElse(true)));
+  }
+
+  private boolean hasDrainEnded(String nodeId) {
+    Metadata metadata = replica.getMetadata();
+    boolean mustYieldLeadership =
+        metadata.getLeaderId().equals(nodeId)
+            && replica.getServers().stream().anyMatch(server -> server.state() == NodeState.UP);
+    return (metadata.getJobTable().countTasks(nodeId) == 0 && !mustYieldLeadership)
+        || replica.findNode(nodeId).filter(node -> node.state() == NodeState.UP).isPresent();
+  }
+}

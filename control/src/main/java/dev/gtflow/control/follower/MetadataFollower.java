@@ -1,0 +1,135 @@
+package dev.gtflow.control.follower;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Replica;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.net.Peer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the replica current through one server, whenever Raft does not: on a worker, on a server
+ * that is not yet a voter, and on one that cannot hear the leader.
+ */
+public final class MetadataFollower {
+  private static final int MAX_BACKOFF_STEPS = 16;
+  private static final long BACKOFF_STEP_NANOS = MILLISECONDS.toNanos(20);
+  private static final long WATCHER_RETRY_NANOS = SECONDS.toNanos(10);
+
+  private final ControlContext context;
+  private final EventLoop loop;
+  private final Replica replica;
+  private final NodeInfo localNode;
+  private final BooleanSupplier isFedByRaft;
+  private final RandomGenerator random;
+  private Peer source;
+  private boolean hasSourceAnswered;
+  private int failureCount;
+  private long nextWatcherAttemptNanos;
+  private long currentNanos = Network.NEVER;
+
+  public MetadataFollower(ControlContext context, NodeInfo localNode, BooleanSupplier isFedByRaft) {
+    this.context = context;
+    this.loop = context.getLoop();
+    this.replica = context.replica();
+    this.localNode = localNode;
+    this.isFedByRaft = isFedByRaft;
+    random = context.environment().createRandom();
+    source = context.seeds().get(random.nextInt(context.seeds().size())).address();
+  }
+
+  /** Returns the server that this node follows, or would follow. */
+  Peer getSource() {
+    return source;
+  }
+
+  /** Returns whether the leader, or a server in contact with it, was heard recently. */
+  public boolean isCurrent() {
+    return isFedByRaft.getAsBoolean()
+        || loop.nowNanos() - currentNanos < context.timeouts().getFailureNanos();
+  }
+
+  /** Starts the endless sequence of requests. */
+  public void fetchMetadata() {
+    long heartbeatNanos = context.timeouts().getHeartbeatNanos();
+    if (isFedByRaft.getAsBoolean()) {
+      hasSourceAnswered = false;
+      loop.schedule(2 * heartbeatNanos, this::fetchMetadata);
+      return;
+    }
+    preferWatcher();
+    long holdNanos = hasSourceAnswered ? context.timeouts().getFailureNanos() / 2 : 0;
+    long timeoutNanos = holdNanos + heartbeatNanos + heartbeatNanos * failureCount / 4;
+    MetadataFeed.Fetch fetch =
+        new MetadataFeed.Fetch(localNode.id(), replica.getMetadata().getIndex(), holdNanos);
+    context
+        .messenger()
+        .call(source, fetch, MetadataFeed.FetchResult.class, timeoutNanos)
+        // On the loop, where an exception halts the node instead of ending this sequence silently.
+        .whenComplete((result, failure) -> loop.execute(() -> handleResult(fetch, result)));
+  }
+
+  private void handleResult(MetadataFeed.Fetch fetch, MetadataFeed.@Nullable FetchResult result) {
+    if (result != null) {
+      replica.applyUpdate(result.update());
+    }
+    if (result == null || (!result.hasLeader() && fetch.holdNanos() > 0)) {
+      switchSource();
+      return;
+    }
+    if (result.hasLeader()) {
+      currentNanos = loop.nowNanos();
+    }
+    hasSourceAnswered = true;
+    failureCount = 0;
+    fetchMetadata();
+  }
+
+  private void preferWatcher() {
+    if (localNode.role() == NodeRole.WORKER
+        && loop.nowNanos() >= nextWatcherAttemptNanos
+        && hasSourceAnswered) {
+      replica
+          .findWatcher(localNode)
+          .filter(watcher -> !watcher.address().equals(source))
+          .ifPresent(
+              watcher -> {
+                source = watcher.address();
+                hasSourceAnswered = false;
+              });
+    }
+  }
+
+  private void switchSource() {
+    if (replica
+        .findWatcher(localNode)
+        .filter(watcher -> watcher.address().equals(source))
+        .isPresent()) {
+      nextWatcherAttemptNanos = loop.nowNanos() + (hasSourceAnswered ? 0 : WATCHER_RETRY_NANOS);
+    }
+    Set<Peer> candidates = new LinkedHashSet<>();
+    context.listOtherRunningServers().forEach(server -> candidates.add(server.address()));
+    if (candidates.isEmpty() || failureCount % 4 == 3 || failureCount == MAX_BACKOFF_STEPS) {
+      // The replica may be too old to name any server that runs now.
+      replica.getServers().forEach(server -> candidates.add(server.address()));
+      context.seeds().forEach(seed -> candidates.add(seed.address()));
+    }
+    candidates.remove(source);
+    if (!candidates.isEmpty()) {
+      source = List.copyOf(candidates).get(random.nextInt(candidates.size()));
+    }
+    hasSourceAnswered = false;
+    loop.schedule(failureCount * BACKOFF_STEP_NANOS, this::fetchMetadata);
+    failureCount = Math.min(MAX_BACKOFF_STEPS, failureCount + 1);
+  }
+}

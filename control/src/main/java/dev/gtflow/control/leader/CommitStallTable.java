@@ -1,0 +1,49 @@
+package dev.gtflow.control.leader;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.control.follower.LeaderInput;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Decides when a task that keeps reporting that it cannot commit should try another node. */
+final class CommitStallTable {
+  private static final long MOVE_DELAY_NANOS = SECONDS.toNanos(5);
+  private static final long MAX_MOVE_DELAY_NANOS = SECONDS.toNanos(20);
+
+  /** A longer gap between reports ends a stall. */
+  private static final long MAX_REPORT_GAP_NANOS = SECONDS.toNanos(4);
+
+  private static final long MEMORY_NANOS = SECONDS.toNanos(60);
+
+  private record Stall(long epoch, long sinceNanos, long reportedNanos, long moveDelayNanos) {}
+
+  /** Ordered by the time of the last report. */
+  private final Map<TaskId, Stall> stalls = new LinkedHashMap<>();
+
+  /** Returns whether the task should move now. Each move that does not help doubles the delay. */
+  boolean addReport(LeaderInput.CommitStall report, long nowNanos) {
+    Iterator<Stall> oldestFirst = stalls.values().iterator();
+    while (oldestFirst.hasNext() && nowNanos - oldestFirst.next().reportedNanos() > MEMORY_NANOS) {
+      oldestFirst.remove();
+    }
+    Stall previous = stalls.remove(report.task());
+    long delayNanos = previous == null ? MOVE_DELAY_NANOS : previous.moveDelayNanos();
+    long sinceNanos =
+        previous != null
+                && previous.epoch() == report.epoch()
+                && nowNanos - previous.reportedNanos() <= MAX_REPORT_GAP_NANOS
+            ? previous.sinceNanos()
+            : nowNanos;
+    boolean shouldMove = nowNanos - sinceNanos >= delayNanos;
+    stalls.put(
+        report.task(),
+        shouldMove
+            ? new Stall(
+                report.epoch(), nowNanos, nowNanos, Math.min(MAX_MOVE_DELAY_NANOS, 2 * delayNanos))
+            : new Stall(report.epoch(), sinceNanos, nowNanos, delayNanos));
+    return shouldMove;
+  }
+}

@@ -1,0 +1,227 @@
+package dev.gtflow.control.leader;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.control.failure.Prober;
+import dev.gtflow.control.follower.LeaderInput;
+import dev.gtflow.control.metadata.Command;
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Metadata;
+import dev.gtflow.control.metadata.MetadataCodec;
+import dev.gtflow.control.metadata.Replica;
+import dev.gtflow.control.raft.RaftGroup;
+import dev.gtflow.control.raft.Voter;
+import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.LogCatalog;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's work during one term. One Raft entry is in flight at a time, so each batch is built
+ * on exactly the state that it will be applied to, and a failure commits together with its
+ * reassignments.
+ */
+public final class Controller {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+  /** Every commit wakes every node, so larger clusters commit less often. */
+  private static final long COMMIT_GAP_NANOS_PER_NODE = MICROSECONDS.toNanos(200);
+
+  /** After a restart of the whole cluster, nodes get this long after the last one that returned. */
+  private static final long RESTART_GRACE_NANOS = SECONDS.toNanos(3);
+
+  private static final long MAX_RESTART_GRACE_NANOS = SECONDS.toNanos(15);
+
+  private final ControlContext context;
+  private final EventLoop loop;
+  private final Replica replica;
+  private final RaftGroup raft;
+  private final int term;
+  private final long startNanos;
+  private final ProposalQueue proposals = new ProposalQueue();
+  private final FailureArbiter arbiter;
+  private final FailoverBackoff backoff;
+  private final Scheduler scheduler;
+  private final MembershipManager membership;
+  private long graceEndNanos;
+  private boolean isCommitting;
+  private boolean hasJustChangedVoters;
+  private long nextCommitNanos;
+  private long scheduledNanos = Long.MAX_VALUE;
+  private Cancellable timer = Cancellable.NONE;
+
+  /** With {@code isClusterRestart}, early nodes are not loaded with the tasks of slower ones. */
+  public Controller(
+      ControlContext context,
+      RaftGroup raft,
+      Prober prober,
+      FailureReporter reachability,
+      boolean isClusterRestart) {
+    this.context = context;
+    this.loop = context.getLoop();
+    this.replica = context.replica();
+    this.raft = raft;
+    term = replica.getMetadata().getTerm();
+    startNanos = loop.nowNanos();
+    graceEndNanos = isClusterRestart ? startNanos + RESTART_GRACE_NANOS : startNanos;
+    arbiter = new FailureArbiter(context, prober, reachability, this::proposeCommand);
+    backoff = new FailoverBackoff(context.timeouts());
+    scheduler = new Scheduler(context, arbiter, backoff);
+    membership = new MembershipManager(context, raft);
+  }
+
+  /** Returns whether this controller's term continues. Afterwards it does nothing. */
+  public boolean isActive() {
+    return raft.isLeader() && replica.getMetadata().getTerm() == term;
+  }
+
+  /** Reacts to a change of the metadata. */
+  public void handleChange() {
+    backoff.observeNodes(replica, loop.nowNanos());
+    scheduleStep(0);
+  }
+
+  /** Checks the previous leader, whose silence before the election counts towards its timeout. */
+  public void investigatePredecessor(NodeInfo predecessor) {
+    long heardNanos = context.messenger().getLastReceiveNanos(predecessor.address());
+    investigateNode(predecessor, heardNanos == Network.NEVER ? 0 : loop.nowNanos() - heardNanos);
+  }
+
+  public void handleInput(LeaderInput input) {
+    if (input instanceof LeaderInput.Proposal proposal) {
+      proposal.commands().forEach(this::proposeCommand);
+    } else if (input instanceof LeaderInput.Suspicion suspicion) {
+      replica
+          .getMetadata()
+          .getNodeTable()
+          .findRun(suspicion.nodeId(), suspicion.startId())
+          .ifPresent(node -> investigateNode(node, suspicion.silenceNanos()));
+    } else if (input instanceof LeaderInput.BrokenLinks report) {
+      scheduler.addBrokenLinks(report);
+      scheduleStep(scheduler.getRebalanceIntervalNanos());
+    } else if (input instanceof LeaderInput.CommitStall report
+        && scheduler.addCommitStall(report)) {
+      scheduleStep(0);
+    }
+  }
+
+  private void investigateNode(NodeInfo node, long silenceNanos) {
+    long now = loop.nowNanos();
+    if (!node.isRunning() || now < graceEndNanos) {
+      return;
+    }
+    long minDurationNanos = context.timeouts().getHeartbeatNanos() / 5;
+    long durationNanos = Math.max(minDurationNanos, backoff.getFailureNanos(now) - silenceNanos);
+    if (arbiter.investigateNode(node, durationNanos) && node.role() == NodeRole.SERVER) {
+      // The whole machine may be gone, and then nobody is watching its workers.
+      replica.getNodes().stream()
+          .filter(
+              other -> other.role() == NodeRole.WORKER && other.machine().equals(node.machine()))
+          .forEach(
+              worker ->
+                  investigateNode(
+                      worker,
+                      Math.min(silenceNanos, context.timeouts().getFailureNanos() * 3 / 5)));
+    }
+  }
+
+  private void proposeCommand(Command command) {
+    long now = loop.nowNanos();
+    if (command instanceof Command.Register && now < graceEndNanos) {
+      graceEndNanos = Math.min(now + RESTART_GRACE_NANOS, startNanos + MAX_RESTART_GRACE_NANOS);
+    }
+    proposals.addCommand(command);
+    scheduleStep(0);
+  }
+
+  private void scheduleStep(long delayNanos) {
+    long now = loop.nowNanos();
+    long dueNanos = Math.max(now + delayNanos, nextCommitNanos);
+    if (!isCommitting && dueNanos < scheduledNanos) {
+      timer.cancel();
+      scheduledNanos = dueNanos;
+      timer = loop.schedule(dueNanos - now, this::runStep);
+    }
+  }
+
+  private void runStep() {
+    scheduledNanos = Long.MAX_VALUE;
+    if (!isActive()) {
+      return;
+    }
+    // Batches and voter changes alternate, so that neither can starve the other.
+    Optional<Voter> voter = membership.findVoterToToggle();
+    List<Command> batch = voter.isPresent() && !hasJustChangedVoters ? List.of() : buildBatch();
+    hasJustChangedVoters = batch.isEmpty();
+    if (!batch.isEmpty()) {
+      awaitCommit(raft.replicateBatch(MetadataCodec.encodeBatch(batch)));
+    } else if (voter.isPresent()) {
+      awaitCommit(raft.toggleVoter(voter.get()));
+    } else {
+      Optional<Voter> successor = membership.findSuccessor();
+      successor.ifPresent(raft::transferLeadership);
+      if (successor.isPresent() || scheduler.isWaiting()) {
+        scheduleStep(scheduler.getRebalanceIntervalNanos());
+      }
+    }
+  }
+
+  private void awaitCommit(CompletableFuture<?> commit) {
+    isCommitting = true;
+    nextCommitNanos = loop.nowNanos() + replica.getNodes().size() * COMMIT_GAP_NANOS_PER_NODE;
+    commit.whenComplete(
+        (result, failure) -> {
+          isCommitting = false;
+          scheduleStep(failure == null ? 0 : context.timeouts().getHeartbeatNanos());
+        });
+  }
+
+  private List<Command> buildBatch() {
+    Metadata draft = replica.getMetadata().createCopy();
+    long draftIndex = draft.getIndex() + 1;
+    List<Command> batch = new ArrayList<>();
+    Consumer<Command> appender =
+        command -> {
+          draft.applyCommand(draftIndex, command);
+          batch.add(command);
+          reportCommand(draft, command);
+        };
+    proposals.drainBatch(draft, appender);
+    Map<TaskId, String> moves = scheduler.planMoves(draft);
+    if (!moves.isEmpty()) {
+      appender.accept(new Command.Assign(moves));
+    }
+    membership.listCompletedRemovals(draft).forEach(appender);
+    return batch;
+  }
+
+  private void reportCommand(Metadata draft, Command command) {
+    if (command instanceof Command.MarkDown failure) {
+      LOG.warn("node {} is down: {}", failure.nodeId(), failure.cause());
+    } else if (command instanceof Command.Assign assign) {
+      LOG.info(
+          "assigning {} tasks, first {}",
+          assign.owners().size(),
+          assign.owners().entrySet().stream().limit(8).toList());
+    } else if (command instanceof Command.Request request) {
+      draft
+          .findOutcome(request.nodeId(), request.startId(), request.sequence())
+          .filter(outcome -> outcome.errorCode().equals(LogCatalog.STALE_EPOCH))
+          .ifPresent(
+              outcome -> context.metrics().countStaleEpochRejection(ControlContext.COMPONENT));
+    }
+  }
+}

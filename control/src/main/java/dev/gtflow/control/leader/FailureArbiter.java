@@ -1,0 +1,127 @@
+package dev.gtflow.control.leader;
+
+import dev.gtflow.control.failure.Prober;
+import dev.gtflow.control.metadata.Command;
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides suspicions on the leader. A node has failed when neither the leader nor any of a few
+ * other servers gets an answer from it, and at least one of those servers says so.
+ */
+final class FailureArbiter {
+  private static final int OBSERVER_COUNT = 3;
+
+  private static final class Investigation {
+    final NodeInfo node;
+    int pendingObserverCount;
+    boolean isCorroborated;
+    Prober.@Nullable Verdict directVerdict;
+
+    Investigation(NodeInfo node) {
+      this.node = node;
+    }
+  }
+
+  private final ControlContext context;
+  private final Prober prober;
+  private final FailureReporter reachability;
+  private final Consumer<Command.MarkDown> failureHandler;
+  private final RandomGenerator random;
+  private final Map<String, Investigation> investigations = new HashMap<>();
+
+  FailureArbiter(
+      ControlContext context,
+      Prober prober,
+      FailureReporter reachability,
+      Consumer<Command.MarkDown> failureHandler) {
+    this.context = context;
+    this.prober = prober;
+    this.reachability = reachability;
+    this.failureHandler = failureHandler;
+    random = context.environment().createRandom();
+  }
+
+  /** Returns whether the node may be about to be declared down. */
+  boolean isInDoubt(NodeInfo node) {
+    // A run that is only now being registered is not the one in doubt.
+    return (investigations.containsKey(node.id()) || reachability.isSuspected(node.id()))
+        && context.replica().getMetadata().getNodeTable().isRunning(node.id(), node.startId());
+  }
+
+  /**
+   * Probes {@code node} for {@code durationNanos}, and returns false if that is already under way.
+   */
+  boolean investigateNode(NodeInfo node, long durationNanos) {
+    Investigation investigation = new Investigation(node);
+    if (investigations.putIfAbsent(node.id(), investigation) != null) {
+      return false;
+    }
+    List<NodeInfo> observers = chooseObservers(node);
+    investigation.pendingObserverCount = observers.size();
+    investigation.isCorroborated = observers.isEmpty();
+    prober
+        .probeNode(node, durationNanos)
+        .thenAccept(
+            verdict -> {
+              investigation.directVerdict = verdict;
+              weighVerdict(investigation, verdict);
+            });
+    for (NodeInfo observer : observers) {
+      prober
+          .probeNodeFrom(observer, node, durationNanos)
+          .whenComplete(
+              (verdict, failure) -> {
+                investigation.pendingObserverCount--;
+                investigation.isCorroborated |= failure == null;
+                weighVerdict(investigation, verdict);
+              });
+    }
+    return true;
+  }
+
+  private void weighVerdict(Investigation investigation, Prober.@Nullable Verdict verdict) {
+    NodeInfo node = investigation.node;
+    boolean hasDirectVerdict = investigation.directVerdict != null;
+    if (verdict != Prober.Verdict.ALIVE && hasDirectVerdict && investigation.isCorroborated) {
+      if (investigations.remove(node.id(), investigation)) {
+        String cause =
+            investigation.directVerdict == Prober.Verdict.EXITED ? "process exited" : "no response";
+        failureHandler.accept(
+            new Command.MarkDown(
+                node.id(), node.startId(), cause, context.environment().getWallClockMillis()));
+      }
+    } else if (verdict == Prober.Verdict.ALIVE
+        || (hasDirectVerdict && investigation.pendingObserverCount == 0)) {
+      investigations.remove(node.id(), investigation);
+    }
+  }
+
+  /** Chooses at random, among recently heard servers if possible, since many may fail together. */
+  private List<NodeInfo> chooseObservers(NodeInfo suspect) {
+    List<NodeInfo> candidates = new ArrayList<>(context.listOtherRunningServers());
+    candidates.remove(suspect);
+    long oldestNanos = context.getLoop().nowNanos() - 2 * context.timeouts().getHeartbeatNanos();
+    Predicate<NodeInfo> isDoubtful =
+        server ->
+            isInDoubt(server)
+                || context.messenger().getLastReceiveNanos(server.address()) < oldestNanos;
+    if (!candidates.stream().allMatch(isDoubtful)) {
+      candidates.removeIf(isDoubtful);
+    }
+    List<NodeInfo> observers = new ArrayList<>();
+    while (observers.size() < OBSERVER_COUNT && !candidates.isEmpty()) {
+      observers.add(candidates.remove(random.nextInt(candidates.size())));
+    }
+    return observers;
+  }
+}

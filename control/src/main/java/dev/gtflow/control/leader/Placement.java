@@ -1,0 +1,192 @@
+package dev.gtflow.control.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.control.metadata.Metadata;
+import dev.gtflow.control.metadata.NodeRecord;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * One round of choosing owners. Each group is spread evenly, and then all chain tasks are, so that
+ * with as many nodes as chain tasks each node runs one. Relay and artifact tasks are mostly idle,
+ * and only break ties.
+ */
+final class Placement {
+  private static final Comparator<NodeLoad> LIGHTEST_FIRST =
+      Comparator.<NodeLoad>comparingInt(load -> load.groupTaskCount)
+          .thenComparingInt(load -> load.chainTaskCount)
+          .thenComparingInt(load -> load.dutyCount)
+          .thenComparingInt(load -> load.machine.chainTaskCount)
+          .thenComparingInt(load -> load.taskCount);
+
+  private static final class MachineLoad {
+    int chainTaskCount;
+  }
+
+  private static final class NodeLoad {
+    final NodeInfo node;
+    final MachineLoad machine;
+
+    /** Work besides tasks: one for storing shards, and one for leading. */
+    final int dutyCount;
+
+    int taskCount;
+    int chainTaskCount;
+
+    /** The tasks of the group being placed. */
+    int groupTaskCount;
+
+    NodeLoad(NodeInfo node, MachineLoad machine, boolean isLeader) {
+      this.node = node;
+      this.machine = machine;
+      dutyCount = (node.role() == NodeRole.SERVER ? 1 : 0) + (isLeader ? 1 : 0);
+    }
+
+    void addTasks(TaskGroup.Kind kind, int count) {
+      taskCount += count;
+      groupTaskCount += count;
+      if (kind == TaskGroup.Kind.CHAIN) {
+        chainTaskCount += count;
+        machine.chainTaskCount += count;
+      }
+    }
+  }
+
+  private record Group(TaskGroup.Kind kind, List<TaskId> tasks) {}
+
+  private final Map<String, NodeLoad> loads = new LinkedHashMap<>();
+  private final List<Group> groups = new ArrayList<>();
+  private final Map<TaskId, NodeLoad> owners = new HashMap<>();
+  private final Map<TaskId, String> moves = new LinkedHashMap<>();
+
+  Placement(Metadata metadata) {
+    Map<String, MachineLoad> machines = new HashMap<>();
+    for (NodeRecord record : metadata.getNodeTable().getRecords()) {
+      NodeInfo node = record.info();
+      if (node.isRunning()) {
+        MachineLoad machine = machines.computeIfAbsent(node.machine(), key -> new MachineLoad());
+        loads.put(node.id(), new NodeLoad(node, machine, node.id().equals(metadata.getLeaderId())));
+      }
+    }
+    for (JobInfo job : metadata.getJobTable().getJobs()) {
+      for (TaskGroup group : job.groups()) {
+        groups.add(new Group(group.kind(), group.listTasks(job.id())));
+      }
+    }
+    groups.sort(Comparator.comparing(Group::kind));
+    for (Group group : groups) {
+      for (TaskId task : group.tasks()) {
+        metadata
+            .getJobTable()
+            .findAssignment(task)
+            .filter(owner -> metadata.getNodeTable().isRunning(owner.nodeId(), owner.startId()))
+            .map(owner -> loads.get(owner.nodeId()))
+            .ifPresent(load -> setOwner(group, task, load));
+      }
+    }
+  }
+
+  /** Returns the new owner of each task that has moved. */
+  Map<TaskId, String> getMoves() {
+    return moves;
+  }
+
+  /** Moves each task without a running owner to the lightest target, if there is one. */
+  void assignOrphans(Predicate<NodeInfo> isTarget) {
+    moveTasks(task -> !owners.containsKey(task), isTarget);
+  }
+
+  /** Moves all tasks of the matching nodes to the lightest targets, if there are any. */
+  void evacuateNodes(Predicate<NodeInfo> isSource, Predicate<NodeInfo> isTarget) {
+    moveTasks(task -> owners.containsKey(task) && isSource.test(owners.get(task).node), isTarget);
+  }
+
+  /** Moves each matching task to the lightest target other than its owner, if there is one. */
+  void moveTasks(Predicate<TaskId> mustMove, Predicate<NodeInfo> isTarget) {
+    List<NodeLoad> targets = listLoads(isTarget);
+    for (Group group : groups) {
+      List<TaskId> tasks = group.tasks().stream().filter(mustMove).toList();
+      if (!tasks.isEmpty()) {
+        countGroupTasks(group);
+      }
+      for (TaskId task : tasks) {
+        NodeLoad owner = owners.get(task);
+        targets.stream()
+            .filter(load -> load != owner)
+            .min(LIGHTEST_FIRST)
+            .ifPresent(load -> moveTask(group, task, load));
+      }
+    }
+  }
+
+  /** Makes up to {@code maxMoveCount} moves to targets that are lighter by at least two tasks. */
+  void rebalanceTasks(Predicate<NodeInfo> isTarget, int maxMoveCount) {
+    List<NodeLoad> targets = listLoads(isTarget);
+    int remainingCount = targets.isEmpty() ? 0 : maxMoveCount;
+    for (Group group : groups) {
+      countGroupTasks(group);
+      while (remainingCount > 0 && rebalanceTask(group, Collections.min(targets, LIGHTEST_FIRST))) {
+        remainingCount--;
+      }
+    }
+  }
+
+  private boolean rebalanceTask(Group group, NodeLoad target) {
+    Optional<TaskId> heaviest =
+        group.tasks().stream()
+            .filter(owners::containsKey)
+            .max(Comparator.comparing(task -> requireNonNull(owners.get(task)), LIGHTEST_FIRST));
+    if (heaviest.isEmpty()) {
+      return false;
+    }
+    NodeLoad source = requireNonNull(owners.get(heaviest.get()));
+    int groupExcess = source.groupTaskCount - target.groupTaskCount;
+    int chainExcess =
+        group.kind() == TaskGroup.Kind.CHAIN ? source.chainTaskCount - target.chainTaskCount : 0;
+    boolean isImprovement = groupExcess >= 2 || (groupExcess == 1 && chainExcess >= 2);
+    if (isImprovement) {
+      moveTask(group, heaviest.get(), target);
+    }
+    return isImprovement;
+  }
+
+  private List<NodeLoad> listLoads(Predicate<NodeInfo> isIncluded) {
+    return loads.values().stream().filter(load -> isIncluded.test(load.node)).toList();
+  }
+
+  private void countGroupTasks(Group group) {
+    loads.values().forEach(load -> load.groupTaskCount = 0);
+    for (TaskId task : group.tasks()) {
+      NodeLoad owner = owners.get(task);
+      if (owner != null) {
+        owner.groupTaskCount++;
+      }
+    }
+  }
+
+  private void moveTask(Group group, TaskId task, NodeLoad target) {
+    setOwner(group, task, target);
+    moves.put(task, target.node.id());
+  }
+
+  private void setOwner(Group group, TaskId task, NodeLoad owner) {
+    NodeLoad previous = owners.put(task, owner);
+    if (previous != null) {
+      previous.addTasks(group.kind(), -1);
+    }
+    owner.addTasks(group.kind(), 1);
+  }
+}

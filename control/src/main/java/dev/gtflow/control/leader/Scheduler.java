@@ -1,0 +1,102 @@
+package dev.gtflow.control.leader;
+
+import dev.gtflow.control.follower.LeaderInput;
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.JobTable;
+import dev.gtflow.control.metadata.Metadata;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Decides which tasks must move and which nodes may take them; {@link Placement} pairs them. */
+final class Scheduler {
+  private static final int NODES_PER_REBALANCING_MOVE = 16;
+
+  private final ControlContext context;
+  private final FailureArbiter arbiter;
+  private final FailoverBackoff backoff;
+  private final BrokenLinkTable brokenLinks = new BrokenLinkTable();
+  private final CommitStallTable commitStalls = new CommitStallTable();
+  private final Map<TaskId, Long> stalledEpochs = new HashMap<>();
+  private long nextRebalanceNanos;
+
+  Scheduler(ControlContext context, FailureArbiter arbiter, FailoverBackoff backoff) {
+    this.context = context;
+    this.arbiter = arbiter;
+    this.backoff = backoff;
+  }
+
+  void addBrokenLinks(LeaderInput.BrokenLinks report) {
+    brokenLinks.addReport(
+        report, context.getLoop().nowNanos() + 4 * context.timeouts().getFailureNanos());
+  }
+
+  /** Returns whether the report has made a move due. */
+  boolean addCommitStall(LeaderInput.CommitStall report) {
+    long now = context.getLoop().nowNanos();
+    JobTable jobs = context.replica().getMetadata().getJobTable();
+    if (!jobs.isCurrentEpoch(report.task(), report.epoch())) {
+      context.metrics().countStaleEpochRejection(ControlContext.COMPONENT);
+      return false;
+    }
+    boolean shouldMove = commitStalls.addReport(report, now);
+    if (shouldMove) {
+      stalledEpochs.put(report.task(), report.epoch());
+      jobs.findAssignment(report.task())
+          .ifPresent(owner -> backoff.recordFailure(owner.nodeId(), now));
+    }
+    return shouldMove;
+  }
+
+  /** Returns the new owners that {@code draft} calls for. */
+  Map<TaskId, String> planMoves(Metadata draft) {
+    long now = context.getLoop().nowNanos();
+    Predicate<NodeInfo> isUp = node -> node.state() == NodeState.UP;
+    Set<String> isolatedIds =
+        brokenLinks.chooseIsolatedNodes(
+            nodeId -> draft.getNodeTable().findNode(nodeId).filter(isUp).isPresent(), now);
+    Predicate<NodeInfo> isUsable = isUp.and(node -> !isolatedIds.contains(node.id()));
+    Predicate<NodeInfo> isHealthy = isUsable.and(node -> !arbiter.isInDoubt(node));
+
+    Placement placement = new Placement(draft);
+    for (Predicate<NodeInfo> isTarget : List.of(isHealthy, isUsable)) {
+      placement.assignOrphans(isTarget);
+      placement.evacuateNodes(isUsable.negate(), isTarget);
+    }
+    placement.assignOrphans(NodeInfo::isRunning);
+    placement.moveTasks(
+        task -> draft.getJobTable().isCurrentEpoch(task, stalledEpochs.getOrDefault(task, 0L)),
+        isHealthy);
+    stalledEpochs.clear();
+    if (placement.getMoves().isEmpty() && now >= nextRebalanceNanos) {
+      int maxMoveCount = 1 + draft.getNodeTable().getRecords().size() / NODES_PER_REBALANCING_MOVE;
+      placement.rebalanceTasks(
+          isHealthy.and(node -> backoff.isSettled(node.id(), now)), maxMoveCount);
+    }
+    if (!placement.getMoves().isEmpty()) {
+      nextRebalanceNanos = now + getRebalanceIntervalNanos();
+    }
+    return placement.getMoves();
+  }
+
+  /** Returns whether the passing of time alone may make a move due. */
+  boolean isWaiting() {
+    long now = context.getLoop().nowNanos();
+    return now < nextRebalanceNanos
+        || !brokenLinks.isEmpty()
+        || context.replica().getNodes().stream()
+            .anyMatch(
+                node ->
+                    node.isRunning()
+                        && (!backoff.isSettled(node.id(), now) || arbiter.isInDoubt(node)));
+  }
+
+  long getRebalanceIntervalNanos() {
+    return 2 * context.timeouts().getHeartbeatNanos();
+  }
+}

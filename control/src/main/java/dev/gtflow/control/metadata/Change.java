@@ -1,0 +1,33 @@
+package dev.gtflow.control.metadata;
+
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.List;
+
+/** A call to one of the catalogs, as data. */
+public sealed interface Change {
+  /** See {@code JobCatalog.createJob}. */
+  record CreateJob(String name, JobState state, List<TaskGroup> groups, Bytes definition)
+      implements Change {}
+
+  /** See {@code JobCatalog.updateJob}. */
+  record UpdateJob(JobInfo job, boolean restartTasks) implements Change {}
+
+  /** See {@code JobCatalog.deleteJob}. */
+  record DeleteJob(long jobId) implements Change {}
+
+  /** See {@code JobCatalog.restartTask}. */
+  record RestartTask(TaskId task, long epoch) implements Change {}
+
+  /** See {@code LogCatalog.publishChain}. */
+  record PublishChain(LogId log, long epoch, long expectedVersion, List<Segment> segments)
+      implements Change {}
+
+  /** See {@code NodeCatalog}. */
+  record DrainNode(String nodeId, boolean isRemoval) implements Change {}
+}

@@ -1,0 +1,40 @@
+package dev.gtflow.control.metadata;
+
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.List;
+import java.util.Map;
+
+/** One step of the metadata state machine. Applying a command twice does no harm. */
+public sealed interface Command {
+  /** The content of one Raft entry. */
+  record Batch(List<Command> commands) {}
+
+  /** Begins a Raft term. The first one also lists the {@code founders} as servers that are down. */
+  record BeginTerm(int term, String leaderId, List<ServerAddress> founders) implements Command {}
+
+  /**
+   * Announces a running node. It is ignored if the node's record changed after {@code
+   * observedIndex}, so that a delayed message cannot revive an earlier run.
+   */
+  record Register(NodeInfo node, long observedIndex) implements Command {}
+
+  /** Declares one run of a node failed. */
+  record MarkDown(String nodeId, long startId, String cause, long timeMillis) implements Command {}
+
+  /** Gives each task the node with the mapped identifier as its owner, under a new epoch. */
+  record Assign(Map<TaskId, String> owners) implements Command {}
+
+  /** Completes the removal of a node. */
+  record Unregister(String nodeId) implements Command {}
+
+  /**
+   * A change whose sender awaits the outcome. It is applied once per {@code sequence}.
+   *
+   * @param firstPendingSequence the sender has seen the outcome of every lower sequence
+   */
+  record Request(
+      String nodeId, long startId, long sequence, long firstPendingSequence, Change change)
+      implements Command {}
+}

@@ -1,0 +1,4 @@
+package dev.gtflow.control.metadata;
+
+/** A node that the controller declared down, and how many tasks it owned at that time. */
+public record Failover(long timeMillis, String nodeId, String cause, int taskCount) {}

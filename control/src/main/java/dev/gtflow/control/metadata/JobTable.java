@@ -1,0 +1,231 @@
+package dev.gtflow.control.metadata;
+
+import dev.gtflow.protocol.cluster.JobCatalog;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.LogCatalog;
+import dev.gtflow.protocol.cluster.LogChain;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The jobs, the owners of their tasks, and the segment chains of the tasks' logs. */
+public final class JobTable {
+  /** The limit on the tasks of all jobs. */
+  public static final int MAX_TASK_COUNT = 32_768;
+
+  /** The limit on the definitions of all jobs, so that a snapshot fits in one frame. */
+  public static final int MAX_DEFINITION_BYTES = 4 << 20;
+
+  record JobRecord(JobInfo info, List<Integer> deletedGroupIds) {}
+
+  record Snapshot(
+      long nextJobId,
+      List<JobRecord> jobs,
+      List<TaskAssignment> assignments,
+      ChainTable.Snapshot chains) {}
+
+  private final NavigableMap<Long, JobRecord> jobs = new TreeMap<>();
+  private final Map<TaskId, TaskAssignment> assignments = new LinkedHashMap<>();
+  private final ChainTable chains;
+  private long nextJobId;
+
+  JobTable(Snapshot snapshot) {
+    nextJobId = snapshot.nextJobId();
+    snapshot.jobs().forEach(job -> jobs.put(job.info().id(), job));
+    snapshot.assignments().forEach(assignment -> assignments.put(assignment.task(), assignment));
+    chains = new ChainTable(snapshot.chains());
+  }
+
+  JobTable(JobTable original) {
+    nextJobId = original.nextJobId;
+    jobs.putAll(original.jobs);
+    assignments.putAll(original.assignments);
+    chains = new ChainTable(original.chains);
+  }
+
+  Snapshot toSnapshot() {
+    return new Snapshot(
+        nextJobId,
+        List.copyOf(jobs.values()),
+        List.copyOf(assignments.values()),
+        chains.toSnapshot());
+  }
+
+  public List<JobInfo> getJobs() {
+    return jobs.values().stream().map(JobRecord::info).toList();
+  }
+
+  public Optional<JobInfo> findJob(long jobId) {
+    return Optional.ofNullable(jobs.get(jobId)).map(JobRecord::info);
+  }
+
+  public Optional<JobInfo> findJob(String name) {
+    return getJobs().stream().filter(job -> job.name().equals(name)).findFirst();
+  }
+
+  public Collection<TaskAssignment> getAssignments() {
+    return Collections.unmodifiableCollection(assignments.values());
+  }
+
+  public Optional<TaskAssignment> findAssignment(TaskId task) {
+    return Optional.ofNullable(assignments.get(task));
+  }
+
+  /** Counts the tasks assigned to any run of the node. */
+  public int countTasks(String nodeId) {
+    return (int)
+        assignments.values().stream().filter(owner -> owner.nodeId().equals(nodeId)).count();
+  }
+
+  public Map<LogId, LogChain> getChains() {
+    return chains.getChains();
+  }
+
+  /** Returns whether the task's job or group once existed and was deleted. */
+  public boolean isDeleted(TaskId task) {
+    JobRecord job = jobs.get(task.jobId());
+    return job == null ? task.jobId() < nextJobId : job.deletedGroupIds().contains(task.groupId());
+  }
+
+  void assignTask(TaskId task, NodeInfo owner) {
+    TaskAssignment previous = assignments.get(task);
+    if (!isDeleted(task)) {
+      long epoch = previous == null ? 1 : previous.epoch() + 1;
+      assignments.put(task, new TaskAssignment(task, owner.id(), owner.startId(), epoch));
+    }
+  }
+
+  Outcome createJob(Change.CreateJob change) {
+    JobInfo job =
+        new JobInfo(
+            nextJobId, change.name(), 1, change.state(), change.groups(), change.definition());
+    Outcome outcome = putJob(new JobRecord(job, List.of()));
+    return outcome.isSuccess() ? new Outcome("", "", nextJobId++) : outcome;
+  }
+
+  Outcome updateJob(Change.UpdateJob change) {
+    JobInfo job = change.job();
+    JobRecord current = jobs.get(job.id());
+    if (current == null) {
+      return refuseJob(job, "no longer exists");
+    }
+    if (current.info().version() != job.version()) {
+      return refuseJob(
+          job, "has version " + current.info().version() + ", expected " + job.version());
+    }
+    List<Integer> deletedGroupIds = new ArrayList<>(current.deletedGroupIds());
+    for (TaskGroup group : current.info().groups()) {
+      if (!job.groups().contains(group)) {
+        deletedGroupIds.add(group.id());
+      }
+    }
+    JobInfo updated = job.withNextVersion();
+    Outcome outcome = putJob(new JobRecord(updated, List.copyOf(deletedGroupIds)));
+    if (outcome.isSuccess()) {
+      dropDeletedTasks();
+      if (change.restartTasks()) {
+        updated.listTasks().forEach(this::raiseEpoch);
+      }
+    }
+    return outcome;
+  }
+
+  Outcome deleteJob(Change.DeleteJob change) {
+    jobs.remove(change.jobId());
+    dropDeletedTasks();
+    return Outcome.SUCCESS;
+  }
+
+  Outcome restartTask(Change.RestartTask change) {
+    if (isCurrentEpoch(change.task(), change.epoch())) {
+      raiseEpoch(change.task());
+    }
+    return Outcome.SUCCESS;
+  }
+
+  Outcome publishChain(Change.PublishChain change) {
+    TaskId task = change.log().task();
+    if (!isCurrentEpoch(task, change.epoch())) {
+      return Outcome.createFailure(
+          LogCatalog.STALE_EPOCH,
+          "epoch " + change.epoch() + " of task " + task + " is superseded");
+    }
+    return chains.publishChain(change);
+  }
+
+  public boolean isCurrentEpoch(TaskId task, long epoch) {
+    TaskAssignment assignment = assignments.get(task);
+    return assignment != null && assignment.epoch() == epoch;
+  }
+
+  private void raiseEpoch(TaskId task) {
+    assignments.computeIfPresent(
+        task,
+        (key, owner) ->
+            new TaskAssignment(task, owner.nodeId(), owner.startId(), owner.epoch() + 1));
+  }
+
+  private void dropDeletedTasks() {
+    assignments.keySet().removeIf(this::isDeleted);
+    chains.removeChains(log -> isDeleted(log.task()));
+  }
+
+  /** Stores the job unless it conflicts with another or exceeds a limit. */
+  private Outcome putJob(JobRecord candidate) {
+    JobInfo job = candidate.info();
+    if (findJob(job.name()).filter(other -> other.id() != job.id()).isPresent()) {
+      return refuseJob(job, "already exists");
+    }
+    Set<Integer> usedGroupIds = new HashSet<>(candidate.deletedGroupIds());
+    for (TaskGroup group : job.groups()) {
+      if (!usedGroupIds.add(group.id()) || group.partitionCount() < 1) {
+        return refuseJob(job, "needs an unused identifier and at least 1 partition for " + group);
+      }
+    }
+    Map<Long, JobRecord> resulting = new TreeMap<>(jobs);
+    resulting.put(job.id(), candidate);
+    long taskCount = 0;
+    long definitionBytes = 0;
+    for (JobRecord other : resulting.values()) {
+      taskCount += other.info().groups().stream().mapToLong(TaskGroup::partitionCount).sum();
+      definitionBytes += other.info().definition().length();
+    }
+    if (taskCount > MAX_TASK_COUNT) {
+      return refuseJob(
+          job,
+          "would bring the cluster to "
+              + taskCount
+              + " tasks; the limit is "
+              + MAX_TASK_COUNT
+              + ", so use fewer partitions or delete a job");
+    }
+    if (definitionBytes > MAX_DEFINITION_BYTES) {
+      return refuseJob(
+          job,
+          "would bring all plans and parameters to "
+              + definitionBytes
+              + " bytes; the limit is "
+              + MAX_DEFINITION_BYTES
+              + ", so delete a job");
+    }
+    jobs.put(job.id(), candidate);
+    return Outcome.SUCCESS;
+  }
+
+  private static Outcome refuseJob(JobInfo job, String reason) {
+    return Outcome.createFailure(JobCatalog.JOB_CONFLICT, "job \"" + job.name() + "\" " + reason);
+  }
+}

@@ -1,0 +1,177 @@
+package dev.gtflow.control.metadata;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The replicated state machine. It only checks and records decisions; placement runs on the leader,
+ * so that its algorithm can change without a new format version.
+ */
+public final class Metadata {
+  private static final int MAX_FAILOVER_COUNT = 50;
+
+  record Snapshot(
+      long index,
+      int term,
+      String leaderId,
+      NodeTable.Snapshot nodes,
+      JobTable.Snapshot jobs,
+      Map<String, Session> sessions,
+      List<Failover> failovers) {
+    static final Snapshot EMPTY =
+        new Snapshot(
+            0,
+            0,
+            "",
+            new NodeTable.Snapshot(List.of(), Map.of()),
+            new JobTable.Snapshot(
+                1, List.of(), List.of(), new ChainTable.Snapshot(List.of(), List.of())),
+            Map.of(),
+            List.of());
+  }
+
+  private final NodeTable nodes;
+  private final JobTable jobs;
+  private final Map<String, Session> sessions;
+  private final Deque<Failover> failovers;
+  private long index;
+  private int term;
+  private String leaderId;
+
+  Metadata(Snapshot snapshot) {
+    this(snapshot, new JobTable(snapshot.jobs()));
+  }
+
+  private Metadata(Snapshot snapshot, JobTable jobs) {
+    this.jobs = jobs;
+    index = snapshot.index();
+    term = snapshot.term();
+    leaderId = snapshot.leaderId();
+    nodes = new NodeTable(snapshot.nodes());
+    sessions = new LinkedHashMap<>(snapshot.sessions());
+    failovers = new ArrayDeque<>(snapshot.failovers());
+  }
+
+  public static Metadata createEmpty() {
+    return new Metadata(Snapshot.EMPTY);
+  }
+
+  /** Returns an independent copy, on which the leader tries commands before it proposes them. */
+  public Metadata createCopy() {
+    return new Metadata(toSnapshot(Snapshot.EMPTY.jobs()), new JobTable(jobs));
+  }
+
+  Snapshot toSnapshot() {
+    return toSnapshot(jobs.toSnapshot());
+  }
+
+  private Snapshot toSnapshot(JobTable.Snapshot jobSnapshot) {
+    return new Snapshot(
+        index, term, leaderId, nodes.toSnapshot(), jobSnapshot, sessions, getFailovers());
+  }
+
+  /** Returns the Raft index of the last applied batch, or 0. */
+  public long getIndex() {
+    return index;
+  }
+
+  /** Returns the last term that committed anything, or 0. */
+  public int getTerm() {
+    return term;
+  }
+
+  /** Returns the leader of {@link #getTerm}, which may have failed since; empty before any. */
+  public String getLeaderId() {
+    return leaderId;
+  }
+
+  public NodeTable getNodeTable() {
+    return nodes;
+  }
+
+  public JobTable getJobTable() {
+    return jobs;
+  }
+
+  /** Returns the latest failovers, oldest first. */
+  public List<Failover> getFailovers() {
+    return List.copyOf(failovers);
+  }
+
+  /** Returns the outcome of a request that its sender has not yet confirmed. */
+  public Optional<Outcome> findOutcome(String nodeId, long startId, long sequence) {
+    return Optional.ofNullable(getSession(nodeId, startId).outcomes().get(sequence));
+  }
+
+  /** Returns whether {@code request} is from a node's latest run, and not yet applied. */
+  public boolean canApply(Command.Request request) {
+    return nodes.findRun(request.nodeId(), request.startId()).isPresent()
+        && !getSession(request.nodeId(), request.startId()).hasApplied(request.sequence());
+  }
+
+  /** Applies one command of the batch at Raft index {@code batchIndex}. */
+  public void applyCommand(long batchIndex, Command command) {
+    index = batchIndex;
+    if (command instanceof Command.BeginTerm begin) {
+      if (term == 0) {
+        begin.founders().forEach(nodes::addFounder);
+      }
+      term = begin.term();
+      leaderId = begin.leaderId();
+    } else if (command instanceof Command.Register register) {
+      nodes.registerNode(register, index);
+    } else if (command instanceof Command.MarkDown markDown) {
+      markDown(markDown);
+    } else if (command instanceof Command.Assign assign) {
+      assign
+          .owners()
+          .forEach(
+              (task, nodeId) ->
+                  nodes.findNode(nodeId).ifPresent(node -> jobs.assignTask(task, node)));
+    } else if (command instanceof Command.Unregister unregister) {
+      nodes.unregisterNode(unregister.nodeId());
+      sessions.keySet().removeIf(nodeId -> nodes.findNode(nodeId).isEmpty());
+    } else if (command instanceof Command.Request request && canApply(request)) {
+      Session session = getSession(request.nodeId(), request.startId());
+      sessions.put(request.nodeId(), session.withOutcome(request, applyChange(request.change())));
+    }
+  }
+
+  private Session getSession(String nodeId, long startId) {
+    Session session = sessions.get(nodeId);
+    return session != null && session.startId() == startId
+        ? session
+        : new Session(startId, 0, Map.of());
+  }
+
+  private void markDown(Command.MarkDown command) {
+    String nodeId = command.nodeId();
+    if (nodes.isRunning(nodeId, command.startId())) {
+      nodes.markDown(nodeId, index);
+      failovers.addLast(
+          new Failover(command.timeMillis(), nodeId, command.cause(), jobs.countTasks(nodeId)));
+      if (failovers.size() > MAX_FAILOVER_COUNT) {
+        failovers.removeFirst();
+      }
+    }
+  }
+
+  private Outcome applyChange(Change change) {
+    if (change instanceof Change.PublishChain publish) {
+      return jobs.publishChain(publish);
+    } else if (change instanceof Change.CreateJob create) {
+      return jobs.createJob(create);
+    } else if (change instanceof Change.UpdateJob update) {
+      return jobs.updateJob(update);
+    } else if (change instanceof Change.DeleteJob delete) {
+      return jobs.deleteJob(delete);
+    } else if (change instanceof Change.RestartTask restart) {
+      return jobs.restartTask(restart);
+    }
+    return nodes.drainNode((Change.DrainNode) change);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.gtflow.control.metadata;
+
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireFormat;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * Encodes batches and snapshots. They are compressed because the leader sends each to every server,
+ * and a batch repeats the same member list in hundreds of commands.
+ */
+public final class MetadataCodec {
+  private static final int FORMAT_VERSION = 1;
+
+  private MetadataCodec() {}
+
+  public static Bytes encodeBatch(List<Command> commands) {
+    return encodeValue(Command.Batch.class, new Command.Batch(commands));
+  }
+
+  static <T> Bytes encodeValue(Class<T> type, T value) {
+    Bytes plain = WireFormat.of(type).encode(value);
+    ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+    encoded.write(FORMAT_VERSION);
+    try (OutputStream output = new DeflaterOutputStream(encoded)) {
+      output.write(plain.array(), plain.offset(), plain.length());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Bytes.wrap(encoded.toByteArray());
+  }
+
+  static <T> T decodeValue(Class<T> type, Bytes encoded) {
+    ByteArrayInputStream source =
+        new ByteArrayInputStream(encoded.array(), encoded.offset(), encoded.length());
+    int version = source.read();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "the metadata has format version "
+              + version
+              + ", but this release reads version "
+              + FORMAT_VERSION);
+    }
+    try (InputStream input = new InflaterInputStream(source)) {
+      return WireFormat.of(type).decode(Bytes.wrap(input.readAllBytes()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.gtflow.control.metadata;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
+import java.util.function.IntSupplier;
+
+/** The controller's intervals. They grow with the servers, because the leader talks to each one. */
+public final class Timeouts {
+  private static final long MAX_SMALL_CLUSTER_HEARTBEAT_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Keeps the leader at a quarter of a core where a message and its response cost 375 us. */
+  private static final long BROADCAST_NANOS_PER_SERVER = MICROSECONDS.toNanos(1500);
+
+  private static final long MIN_ELECTION_SLOT_NANOS = MILLISECONDS.toNanos(80);
+  private static final int HEARTBEATS_PER_TIMEOUT = 4;
+
+  private final long configuredFailureNanos;
+  private final IntSupplier serverCount;
+
+  public Timeouts(Duration failureTimeout, IntSupplier serverCount) {
+    this.configuredFailureNanos = failureTimeout.toNanos();
+    this.serverCount = serverCount;
+  }
+
+  /** Returns the interval of the leader's heartbeats, which is also that of most retries. */
+  public long getHeartbeatNanos() {
+    long smallCluster =
+        Math.min(
+            MAX_SMALL_CLUSTER_HEARTBEAT_NANOS, configuredFailureNanos / HEARTBEATS_PER_TIMEOUT);
+    return Math.max(smallCluster, getBroadcastNanos());
+  }
+
+  /** Returns the silence after which a node counts as failed. */
+  public long getFailureNanos() {
+    return Math.max(configuredFailureNanos, HEARTBEATS_PER_TIMEOUT * getHeartbeatNanos());
+  }
+
+  /** Returns the head start of the first candidate in an election over the second. */
+  public long getElectionSlotNanos() {
+    return MIN_ELECTION_SLOT_NANOS + getBroadcastNanos();
+  }
+
+  private long getBroadcastNanos() {
+    return serverCount.getAsInt() * BROADCAST_NANOS_PER_SERVER;
+  }
+}

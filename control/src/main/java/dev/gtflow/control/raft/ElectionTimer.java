@@ -1,0 +1,243 @@
+package dev.gtflow.control.raft;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.control.metadata.Timeouts;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Network;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when to send heartbeats, give up a leader, and stand for election. It replaces
+ * MicroRaft's timers, which count whole seconds and make all voters stand at once. Raft's safety
+ * depends on none of these decisions. Methods that change the node run as tasks of the {@link
+ * RaftExecutor}.
+ */
+final class ElectionTimer {
+  private static final int SLOTS_PER_ROUND = 4;
+  private static final int MAX_ROUND_DOUBLINGS = 4;
+  private static final long MAX_EXTENDED_ROUND_NANOS = SECONDS.toNanos(8);
+
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final RaftExecutor executor;
+  private final RaftNodeImpl node;
+  private final StickinessClock clock;
+  private final Timeouts timeouts;
+  private final ClusterView view;
+  private final Map<String, Long> responseNanosByNodeId = new HashMap<>();
+  private Cancellable timer = Cancellable.NONE;
+  private @Nullable RaftEndpoint leader;
+  private @Nullable RaftEndpoint lostLeader;
+  private int lastLeaderTerm;
+  private long leaderSinceNanos;
+  private long leaderContactNanos = Network.NEVER;
+  private long deadlineNanos;
+  private boolean hasCampaigned;
+
+  ElectionTimer(
+      Environment environment,
+      RaftExecutor executor,
+      RaftNodeImpl node,
+      StickinessClock clock,
+      Timeouts timeouts,
+      ClusterView view) {
+    this.loop = environment.getMainLoop();
+    this.random = environment.createRandom();
+    this.executor = executor;
+    this.node = node;
+    this.clock = clock;
+    this.timeouts = timeouts;
+    this.view = view;
+    lastLeaderTerm = node.state().term();
+  }
+
+  void scheduleCampaign() {
+    setTimer(computeCandidacyDelay());
+  }
+
+  /** Returns false until this voter's turn; MicroRaft asks for pre-votes as soon as it starts. */
+  boolean hasCampaigned() {
+    return hasCampaigned;
+  }
+
+  /** Returns when a leader was last heard, or, on the leader, last confirmed its majority. */
+  long getLeaderContactNanos() {
+    return leaderContactNanos;
+  }
+
+  /** On the leader, returns when the server last responded, or else when the term began. */
+  long getResponseNanos(String nodeId) {
+    return responseNanosByNodeId.getOrDefault(nodeId, leaderSinceNanos);
+  }
+
+  /** Precedes MicroRaft's handling of {@code envelope}. */
+  void beforeMessage(RaftEnvelope envelope) {
+    // The voters' timeouts expire moments apart; refusing the first candidate would cost a round.
+    long silenceNanos = loop.nowNanos() - leaderContactNanos;
+    if (envelope.body() instanceof RaftEnvelope.RequestPreVote
+        && silenceNanos > timeouts.getFailureNanos() * 3 / 4) {
+      abandonLeader();
+    }
+  }
+
+  /** Follows MicroRaft's handling of {@code envelope}. */
+  void afterMessage(RaftEnvelope envelope) {
+    RaftEnvelope.Body body = envelope.body();
+    if (envelope.term() != node.state().term()) {
+      return;
+    }
+    if (body instanceof RaftEnvelope.Append || body instanceof RaftEnvelope.InstallSnapshot) {
+      leaderContactNanos = loop.nowNanos();
+    } else if (!(body instanceof RaftEnvelope.RequestPreVote)
+        && node.state().isKnownMember(envelope.sender())) {
+      responseNanosByNodeId.put(envelope.sender().nodeId(), loop.nowNanos());
+    }
+  }
+
+  /** Gives the candidate that this voter has just supported time to win. */
+  void postponeCampaign() {
+    if (leader == null) {
+      setTimer(computeRoundNanos() + computeCandidacyDelay());
+    }
+  }
+
+  /** Adapts the timer to the node's present leader, and returns whether that has changed. */
+  boolean updateLeader() {
+    RaftEndpoint current = node.getLeaderEndpoint();
+    if (Objects.equals(current, leader)
+        && (current == null || lastLeaderTerm == node.state().term())) {
+      return false;
+    }
+    lostLeader = leader;
+    leader = current;
+    hasCampaigned = false;
+    if (current == null) {
+      clock.expireLeader();
+      boolean isElectionRunning = node.state().term() > lastLeaderTerm;
+      setTimer((isElectionRunning ? computeRoundNanos() : 0) + computeCandidacyDelay());
+    } else {
+      lastLeaderTerm = node.state().term();
+      leaderSinceNanos = loop.nowNanos();
+      leaderContactNanos = leaderSinceNanos;
+      responseNanosByNodeId.clear();
+      setTimer(timeouts.getHeartbeatNanos());
+    }
+    return true;
+  }
+
+  /** Makes a follower forget its leader and grant votes. */
+  void abandonLeader() {
+    if (node.state().role() != RaftRole.LEADER && node.getLeaderEndpoint() != null) {
+      node.leader(null);
+    }
+  }
+
+  private void setTimer(long delayNanos) {
+    timer.cancel();
+    deadlineNanos = loop.nowNanos() + delayNanos;
+    timer = loop.schedule(delayNanos, () -> executor.execute(this::handleTimer));
+  }
+
+  private void handleTimer() {
+    long now = loop.nowNanos();
+    if (now < deadlineNanos || RaftNodeStatus.isTerminal(node.getStatus())) {
+      return;
+    }
+    long remainingNanos = leaderContactNanos + timeouts.getFailureNanos() - now;
+    if (node.state().role() == RaftRole.LEADER) {
+      sendHeartbeats(now);
+    } else if (leader == null) {
+      startCampaign();
+    } else if (remainingNanos > 0) {
+      setTimer(remainingNanos);
+    } else {
+      abandonLeader();
+    }
+  }
+
+  private void sendHeartbeats(long now) {
+    // Twice the timeout: a leader that is merely overloaded would be replaced by an equal one.
+    long oldestNanos = now - 2 * timeouts.getFailureNanos();
+    long responsiveCount =
+        node.state().remoteVotingMembers().stream()
+            .filter(voter -> getResponseNanos(((Voter) voter).nodeId()) > oldestNanos)
+            .count();
+    if (responsiveCount + 1 < node.state().logReplicationQuorumSize()) {
+      node.toFollower(node.state().term());
+      return;
+    }
+    leaderContactNanos = now;
+    node.broadcastAppendEntriesRequest();
+    setTimer(timeouts.getHeartbeatNanos());
+  }
+
+  private void startCampaign() {
+    hasCampaigned = true;
+    postponeCampaign();
+    if (node.state().role() == RaftRole.LEARNER
+        || !node.state().isVotingMember(node.getLocalEndpoint())) {
+      return;
+    }
+    if (node.state().role() == RaftRole.CANDIDATE) {
+      node.toFollower(node.state().term());
+    }
+    if (node.state().leaderElectionQuorumSize() == 1) {
+      node.toSingletonLeader();
+    } else {
+      node.runPreVote();
+    }
+  }
+
+  /** Doubles with each term that elected nobody, as happens when syncing a vote takes long. */
+  private long computeRoundNanos() {
+    long roundNanos = SLOTS_PER_ROUND * timeouts.getElectionSlotNanos();
+    int doublings =
+        Math.min(MAX_ROUND_DOUBLINGS, Math.max(0, node.state().term() - lastLeaderTerm - 1));
+    return Math.max(roundNanos, Math.min(MAX_EXTENDED_ROUND_NANOS, roundNanos << doublings));
+  }
+
+  /**
+   * Voters stand in an order that all agree on: one in the first slot, and twice as many in each
+   * further one. A voter that has tried goes last, so that one that cannot win delays nobody twice.
+   */
+  private long computeCandidacyDelay() {
+    long slotNanos = timeouts.getElectionSlotNanos();
+    long localOrder = computeOrder(node.getLocalEndpoint());
+    long rank =
+        hasCampaigned
+            ? node.state().votingMemberCount()
+            : node.state().remoteVotingMembers().stream()
+                .filter(voter -> computeOrder(voter) < localOrder && mayStand((Voter) voter))
+                .count();
+    long jitterNanos = hasCampaigned ? random.nextLong(SLOTS_PER_ROUND * slotNanos) : 0;
+    // The first also waits a little, for the others to notice the leader's loss.
+    return slotNanos / 4
+        + (long) (slotNanos * Math.log1p((double) rank) / Math.log(2))
+        + jitterNanos;
+  }
+
+  private boolean mayStand(Voter voter) {
+    return !voter.equals(lostLeader)
+        && view.findNode(voter.nodeId())
+            .map(known -> known.isRunning() || known.startId() == 0)
+            .orElse(true);
+  }
+
+  /** Scrambles the identifiers, because machines with adjacent names tend to fail together. */
+  private static long computeOrder(RaftEndpoint voter) {
+    return new SplittableRandom(voter.getId().hashCode()).nextLong();
+  }
+}

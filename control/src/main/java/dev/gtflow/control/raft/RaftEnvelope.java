@@ -1,0 +1,45 @@
+package dev.gtflow.control.raft;
+
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.MessageType;
+import java.util.List;
+
+/**
+ * A Raft message on the wire. A {@code sequence} is MicroRaft's flow control number.
+ *
+ * @param senderPosition the durable position of the sender's store
+ * @param targetIncarnation any other incarnation at the target's address ignores the message
+ */
+@MessageType(id = 100, urgent = true)
+record RaftEnvelope(
+    Voter sender, long senderPosition, String targetId, long targetIncarnation, int term, Body body)
+    implements Message {
+  sealed interface Body {}
+
+  record Append(
+      int previousTerm,
+      long previousIndex,
+      long commitIndex,
+      List<RaftEntry> entries,
+      long sequence)
+      implements Body {}
+
+  record AppendAccepted(long lastIndex, long sequence) implements Body {}
+
+  record AppendRejected(long expectedNextIndex, long sequence) implements Body {}
+
+  record InstallSnapshot(RaftSnapshot snapshot, boolean isSenderLeader, long sequence)
+      implements Body {}
+
+  record FetchSnapshot(long snapshotIndex, long sequence) implements Body {}
+
+  record RequestPreVote(int lastTerm, long lastIndex) implements Body {}
+
+  record PreVote(boolean isGranted) implements Body {}
+
+  record RequestVote(int lastTerm, long lastIndex, boolean isSticky) implements Body {}
+
+  record Vote(boolean isGranted) implements Body {}
+
+  record StartElection(int lastTerm, long lastIndex) implements Body {}
+}

@@ -1,0 +1,23 @@
+package dev.gtflow.control.raft;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One atomic write to the Raft file.
+ *
+ * @param position counts this voter's writes
+ * @param base present in the first record of a file only
+ * @param firstIndex {@code entries} replace the log from this index on
+ */
+record StoreRecord(
+    long position,
+    Optional<Base> base,
+    boolean isVoting,
+    int term,
+    Optional<Voter> votedFor,
+    long firstIndex,
+    List<RaftEntry> entries) {
+  /** What precedes the log entries. */
+  record Base(Voter local, List<Voter> initialVoters, Optional<RaftSnapshot> snapshot) {}
+}
