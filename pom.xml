@@ -25,6 +25,7 @@
     <module>examples/miswired</module>
     <module>simulation</module>
     <module>bench</module>
+    <module>distribution</module>
     <module>system-tests</module>
   </modules>
 

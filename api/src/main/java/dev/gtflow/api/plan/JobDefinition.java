@@ -1,0 +1,46 @@
+package dev.gtflow.api.plan;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What the cluster's metadata records about a deployed job.
+ *
+ * @param deploymentId identifies the deploy or upgrade that supplied the jar and the parameters
+ * @param retiredPlans earlier plans, oldest first, whose task groups still serve their sink records
+ */
+public record JobDefinition(
+    int formatVersion,
+    long deploymentId,
+    ExecutionPlan plan,
+    Map<String, String> parameters,
+    Artifact artifact,
+    List<ExecutionPlan> retiredPlans) {
+
+  public static final int FORMAT_VERSION = 1;
+
+  /** The task group that relays HTTP input. Chains have lower ids, and artifacts higher ones. */
+  public static final int RELAY_GROUP_ID = 1_000_000;
+
+  /** The job's jar, which is stored in the log of the only task of group {@code groupId}. */
+  public record Artifact(int groupId, int sizeBytes, String sha256) {}
+
+  public JobDefinition {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "job definition has format "
+              + formatVersion
+              + ", but this release reads "
+              + FORMAT_VERSION);
+    }
+    parameters = Collections.unmodifiableMap(new TreeMap<>(parameters));
+  }
+
+  /** Returns a definition without a jar, for a job whose classes are already loaded. */
+  public static JobDefinition of(ExecutionPlan plan) {
+    return new JobDefinition(
+        FORMAT_VERSION, 0, plan, Map.of(), new Artifact(RELAY_GROUP_ID + 1, 0, ""), List.of());
+  }
+}

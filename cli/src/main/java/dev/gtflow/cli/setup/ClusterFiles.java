@@ -1,0 +1,99 @@
+package dev.gtflow.cli.setup;
+
+import dev.gtflow.client.config.ConfigFile;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.server.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Generates a new cluster's credentials, and the node and client configuration that holds them. */
+public final class ClusterFiles {
+  public static final String NODE_CONFIG_FILE = "node.properties";
+  public static final String ADMIN_CLIENT_FILE = "client.properties";
+  public static final String PRODUCER_CLIENT_FILE = "producer.properties";
+  public static final String READER_CLIENT_FILE = "reader.properties";
+  public static final String CERTIFICATE_FILE = "cluster.crt";
+  public static final String KEY_FILE = "cluster.key";
+
+  private static final int TOKEN_BYTES = 24;
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Map<Permission, String> CLIENT_FILES =
+      Map.of(
+          Permission.ADMIN, ADMIN_CLIENT_FILE,
+          Permission.PRODUCE, PRODUCER_CLIENT_FILE,
+          Permission.READ, READER_CLIENT_FILE);
+
+  private ClusterFiles() {}
+
+  /**
+   * Writes the files, readable by their owner only. TLS is on if any server is off loopback, unless
+   * {@code extraProperties} sets {@code tls}.
+   */
+  public static void generate(
+      Path directory, List<ServerAddress> servers, Map<String, String> extraProperties)
+      throws IOException {
+    requireNoCredentials(directory);
+    Map<String, String> node = new TreeMap<>(extraProperties);
+    Map<String, String> client = new TreeMap<>();
+    node.put("servers", joinServers(servers, server -> server.nodeId() + "@" + server.address()));
+    client.put("servers", joinServers(servers, server -> server.address().toString()));
+    boolean isLoopback =
+        servers.stream().allMatch(server -> NodeConfig.isLoopback(server.address().host()));
+    Files.createDirectories(directory);
+    if (Boolean.parseBoolean(node.computeIfAbsent("tls", key -> Boolean.toString(!isLoopback)))) {
+      ClusterCertificate.generate(
+          directory.resolve(CERTIFICATE_FILE),
+          directory.resolve(KEY_FILE),
+          servers.stream().map(server -> server.address().host()).toList());
+      node.put("tls.certificate", CERTIFICATE_FILE);
+      node.put("tls.key", KEY_FILE);
+      client.put("tls.authority", CERTIFICATE_FILE);
+    }
+    for (Permission permission : NodeConfig.TOKEN_PERMISSIONS) {
+      String token = generateToken();
+      node.put(NodeConfig.getTokenKey(permission), token);
+      String clientFile = CLIENT_FILES.get(permission);
+      if (clientFile != null) {
+        client.put("token", token);
+        ConfigFile.write(
+            directory.resolve(clientFile),
+            "A gtflow client with permission " + permission + ".",
+            client);
+      }
+    }
+    ConfigFile.write(
+        directory.resolve(NODE_CONFIG_FILE), "Shared by all nodes. Keep it secret.", node);
+  }
+
+  static String generateToken() {
+    byte[] token = new byte[TOKEN_BYTES];
+    RANDOM.nextBytes(token);
+    return HexFormat.of().formatHex(token);
+  }
+
+  private static void requireNoCredentials(Path directory) throws IOException {
+    List<String> names = new ArrayList<>(List.of(NODE_CONFIG_FILE, CERTIFICATE_FILE, KEY_FILE));
+    names.addAll(CLIENT_FILES.values());
+    for (String name : names) {
+      if (Files.exists(directory.resolve(name))) {
+        throw new IOException(
+            directory.resolve(name) + " exists and is never overwritten; choose another directory");
+      }
+    }
+  }
+
+  private static String joinServers(
+      List<ServerAddress> servers, Function<ServerAddress, String> formatter) {
+    return servers.stream().map(formatter).collect(Collectors.joining(","));
+  }
+}

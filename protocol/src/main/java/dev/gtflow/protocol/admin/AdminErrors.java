@@ -1,0 +1,19 @@
+package dev.gtflow.protocol.admin;
+
+/** The error codes of administration requests. */
+public final class AdminErrors {
+  /** The type checker refused the job, or an upgrade is incompatible with the running job. */
+  public static final String JOB_REJECTED = "job_rejected";
+
+  /** The jar holds no job, or its code failed while defining the graph. */
+  public static final String INVALID_JOB = "invalid_job";
+
+  public static final String INVALID_REQUEST = "invalid_request";
+  public static final String JOB_EXISTS = "job_exists";
+  public static final String UNKNOWN_JOB = "unknown_job";
+
+  /** A task failed while starting. */
+  public static final String TASK_SUSPENDED = "task_suspended";
+
+  private AdminErrors() {}
+}

@@ -1,0 +1,43 @@
+package dev.gtflow.protocol.admin;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What an operator sees. The component names are those of the JSON form.
+ *
+ * @param reportingNode the node whose metadata this is
+ * @param connected whether that node is in contact with a controller
+ */
+public record ClusterStatus(
+    String reportingNode,
+    boolean connected,
+    long timeMillis,
+    FaultTolerance tolerance,
+    List<String> warnings,
+    List<NodeSummary> nodes,
+    List<JobSummary> jobs,
+    List<FailoverSummary> failovers) {
+
+  /** How many machines may fail at once: by design, and in addition to those failed now. */
+  public record FaultTolerance(int configured, int present) {}
+
+  /** One node; {@code controller} is true for the Raft leader. */
+  public record NodeSummary(
+      String id,
+      String machine,
+      String role,
+      String address,
+      long pid,
+      String state,
+      String dataDirectory,
+      String httpUrl,
+      boolean controller) {}
+
+  /** A recent reassignment of one node's tasks. */
+  public record FailoverSummary(long timeMillis, String node, String cause, int taskCount) {}
+
+  public Optional<JobSummary> findJob(String name) {
+    return jobs.stream().filter(job -> job.name().equals(name)).findFirst();
+  }
+}

@@ -1,0 +1,35 @@
+package dev.gtflow.protocol.admin;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The status of one job.
+ *
+ * @param stallCause the root cause among its tasks' stall causes
+ * @param tasks the tasks that run stages, upstream first
+ * @param systemTasks the tasks that relay HTTP input and store the jar
+ */
+public record JobSummary(
+    String name,
+    String state,
+    @Nullable String stallCause,
+    List<StageSummary> stages,
+    List<ChannelSummary> channels,
+    List<TaskSummary> tasks,
+    List<TaskSummary> systemTasks) {
+
+  /** A source, operator or sink. Stages with equal {@code group} are fused. */
+  public record StageSummary(String name, String kind, int group, int partitionCount) {}
+
+  /** An edge of the graph, with its type and the mechanisms that it pays for. */
+  public record ChannelSummary(
+      String name,
+      String from,
+      String to,
+      String elementType,
+      String ordering,
+      String delivery,
+      boolean fused,
+      String cost) {}
+}

@@ -1,0 +1,16 @@
+package dev.gtflow.protocol.admin;
+
+import dev.gtflow.protocol.net.Message;
+
+/**
+ * A request that may take long. A node answers within a second with {@link Progress}, and the
+ * client repeats the request until it is complete, so that it can tell a slow operation from a
+ * failed node. Any node can continue an operation that another began.
+ */
+public interface Operation extends Message {
+  /** The response to an operation. */
+  record Progress(boolean isComplete) {}
+
+  /** Returns a random number that identifies the repeats of one request. */
+  long operationId();
+}

@@ -1,0 +1,186 @@
+package dev.gtflow.server;
+
+import dev.gtflow.client.config.ConfigFile;
+import dev.gtflow.protocol.admin.Names;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The content of a node's configuration file; docs/reference.md describes each key.
+ *
+ * @param address where other processes reach this node
+ * @param listenHost the local interface to bind
+ */
+public record NodeConfig(
+    String nodeId,
+    String machine,
+    NodeRole role,
+    Peer address,
+    String listenHost,
+    int httpPort,
+    Path dataDirectory,
+    List<ServerAddress> servers,
+    Map<Permission, String> tokens,
+    Optional<TlsFiles> tls,
+    Optional<Duration> failureTimeout,
+    Optional<Duration> checkpointInterval,
+    Optional<Integer> maxFaultTolerance) {
+
+  /** The permissions that have a token each. */
+  public static final List<Permission> TOKEN_PERMISSIONS =
+      List.of(Permission.NODE, Permission.ADMIN, Permission.PRODUCE, Permission.READ);
+
+  private static final int MIN_TOKEN_LENGTH = 16;
+  private static final int MAX_PORT = 65_535;
+  private static final int MAX_DURATION_MILLIS = 600_000;
+
+  /** The cluster's certificate and its private key, in PEM form. */
+  public record TlsFiles(Path certificate, Path key) {}
+
+  /** Reads and validates a file; entries of {@code overrides} replace those of the file. */
+  public static NodeConfig load(Path path, Map<String, String> overrides) throws IOException {
+    ConfigFile file = ConfigFile.load(path, overrides);
+    String nodeId = file.getValue("node.id", Names::checkName);
+    List<ServerAddress> servers = file.getValue("servers", NodeConfig::parseServers);
+    NodeRole role = file.findChoice("role", List.of(NodeRole.values())).orElse(NodeRole.SERVER);
+    Peer address = readAddress(file, nodeId, role, servers);
+    String listenHost = file.findValue("listen.host", text -> text).orElse(address.host());
+    NodeConfig config =
+        new NodeConfig(
+            nodeId,
+            file.findValue("machine", text -> text).orElse(address.host()),
+            role,
+            address,
+            listenHost,
+            file.findInteger("http.port", 1, MAX_PORT).orElse(address.port() + 1),
+            file.getValue("data.directory", file::resolvePath),
+            servers,
+            readTokens(file),
+            readTls(file, listenHost),
+            file.findInteger("failure.timeout.ms", 500, MAX_DURATION_MILLIS)
+                .map(Duration::ofMillis),
+            file.findInteger("checkpoint.interval.ms", 1, MAX_DURATION_MILLIS)
+                .map(Duration::ofMillis),
+            file.findInteger("max.fault.tolerance", 0, 44));
+    file.rejectUnknownKeys();
+    return config;
+  }
+
+  /** Parses a comma-separated list of {@code ID@HOST:PORT}; the id defaults to the host. */
+  public static List<ServerAddress> parseServers(String text) {
+    List<ServerAddress> servers = ConfigFile.parseList(text, NodeConfig::parseServer);
+    if (servers.isEmpty()) {
+      throw new IllegalArgumentException("list at least one server as ID@HOST:PORT");
+    }
+    Set<String> ids = new HashSet<>();
+    Set<Peer> addresses = new HashSet<>();
+    for (ServerAddress server : servers) {
+      if (!ids.add(server.nodeId()) || !addresses.add(server.address())) {
+        throw new IllegalArgumentException(
+            server.nodeId()
+                + "@"
+                + server.address()
+                + " repeats the id or address of another server");
+      }
+    }
+    return servers;
+  }
+
+  public static String getTokenKey(Permission permission) {
+    return "token." + permission.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Decides by spelling, not by name resolution, so that every host decides alike. */
+  public static boolean isLoopback(String host) {
+    return host.matches("(?i)localhost|127(\\.[0-9]+){3}|\\[?::1]?");
+  }
+
+  public String getHttpUrl() {
+    return (tls.isPresent() ? "https://" : "http://") + address.host() + ":" + httpPort;
+  }
+
+  /** Omits the tokens. */
+  @Override
+  public String toString() {
+    return nodeId + "@" + address;
+  }
+
+  private static ServerAddress parseServer(String text) {
+    int separator = text.indexOf('@');
+    Peer address = Peer.parse(text.substring(separator + 1));
+    String nodeId = separator < 0 ? address.host() : text.substring(0, separator).strip();
+    return new ServerAddress(Names.checkName(nodeId), address);
+  }
+
+  private static Peer readAddress(
+      ConfigFile file, String nodeId, NodeRole role, List<ServerAddress> servers) {
+    Optional<Peer> configured = file.findValue("address", Peer::parse);
+    Optional<Peer> listed =
+        servers.stream()
+            .filter(server -> server.nodeId().equals(nodeId))
+            .map(ServerAddress::address)
+            .findFirst();
+    if (listed.isEmpty()) {
+      return configured.orElseThrow(
+          () -> file.createError("address is required, because servers does not list " + nodeId));
+    }
+    if (role != NodeRole.SERVER) {
+      throw file.createError("role is worker, but servers lists " + nodeId);
+    }
+    if (configured.isPresent() && !configured.equals(listed)) {
+      throw file.createError(
+          "address is "
+              + configured.get()
+              + ", but servers lists "
+              + nodeId
+              + " at "
+              + listed.get());
+    }
+    return listed.get();
+  }
+
+  private static Map<Permission, String> readTokens(ConfigFile file) {
+    Map<Permission, String> tokens = new EnumMap<>(Permission.class);
+    for (Permission permission : TOKEN_PERMISSIONS) {
+      String key = getTokenKey(permission);
+      String token = file.getText(key);
+      if (token.length() < MIN_TOKEN_LENGTH || tokens.containsValue(token)) {
+        throw file.createError(
+            key
+                + " must have at least "
+                + MIN_TOKEN_LENGTH
+                + " characters and differ from the other tokens");
+      }
+      tokens.put(permission, token);
+    }
+    return Collections.unmodifiableMap(tokens);
+  }
+
+  private static Optional<TlsFiles> readTls(ConfigFile file, String listenHost) {
+    Optional<Path> certificate = file.findValue("tls.certificate", file::resolvePath);
+    Optional<Path> key = file.findValue("tls.key", file::resolvePath);
+    boolean isDefaultEnabled = certificate.isPresent() || !isLoopback(listenHost);
+    if (!file.findChoice("tls", List.of(true, false)).orElse(isDefaultEnabled)) {
+      return Optional.empty();
+    }
+    if (certificate.isEmpty() || key.isEmpty()) {
+      throw file.createError(
+          "TLS, the default off loopback, needs tls.certificate and tls.key; create them with"
+              + " \"gtflow cluster init\", or set tls=false on a trusted network");
+    }
+    return Optional.of(new TlsFiles(certificate.get(), key.get()));
+  }
+}

@@ -1,0 +1,21 @@
+package dev.gtflow.server.http;
+
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** An authorized request with its complete body. */
+public record HttpCall(
+    Map<String, String> pathParameters, Map<String, List<String>> queryParameters, Bytes body) {
+
+  /** Returns the decoded path segment that the route's template calls {@code name}. */
+  public String getPathParameter(String name) {
+    return Objects.requireNonNull(pathParameters.get(name), name);
+  }
+
+  public Optional<String> findQueryParameter(String name) {
+    return queryParameters.getOrDefault(name, List.of()).stream().findFirst();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.gtflow.server.http;
+
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Selects and authorizes a route from the request head, before any of the body is buffered. */
+final class HttpRouter {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpRouter.class);
+  private static final String BEARER_PREFIX = "Bearer ";
+
+  /** An authorized request that awaits its body. */
+  record Match(
+      HttpRoute route,
+      Map<String, String> pathParameters,
+      Map<String, List<String>> queryParameters) {
+
+    /** Runs the handler; a failure becomes an error reply. */
+    CompletableFuture<HttpReply> invokeHandler(Bytes body) {
+      return CompletableFuture.completedFuture(new HttpCall(pathParameters, queryParameters, body))
+          .thenCompose(route.handler())
+          .exceptionally(HttpRouter::convertFailure);
+    }
+  }
+
+  private final List<HttpRoute> routes;
+  private final Function<String, Optional<Permission>> authenticator;
+
+  HttpRouter(List<HttpRoute> routes, Function<String, Optional<Permission>> authenticator) {
+    this.routes = routes;
+    this.authenticator = authenticator;
+  }
+
+  /** Returns the request's route, or throws an {@link HttpException}. */
+  Match matchRequest(HttpRequest request) {
+    QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+    List<String> allowedMethods = new ArrayList<>();
+    try {
+      for (HttpRoute route : routes) {
+        Optional<Map<String, String>> parameters = route.matchPath(uri.rawPath());
+        if (parameters.isEmpty()) {
+          continue;
+        }
+        if (route.method().equals(request.method().name())) {
+          authorizeRequest(request, route.permission());
+          return new Match(route, parameters.get(), uri.parameters());
+        }
+        allowedMethods.add(route.method());
+      }
+    } catch (IllegalArgumentException e) {
+      throw new HttpException(400, "bad_request", "malformed URI: " + e.getMessage());
+    }
+    if (allowedMethods.isEmpty()) {
+      throw new HttpException(404, "not_found", "no endpoint has the path " + uri.rawPath());
+    }
+    throw new HttpException(
+        405, "method_not_allowed", uri.rawPath() + " supports only " + allowedMethods);
+  }
+
+  private void authorizeRequest(HttpRequest request, @Nullable Permission required) {
+    if (required == null) {
+      return;
+    }
+    String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    Optional<Permission> granted =
+        header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+            ? authenticator.apply(header.substring(BEARER_PREFIX.length()).strip())
+            : Optional.empty();
+    if (granted.isEmpty()) {
+      throw new HttpException(
+          401,
+          RequestException.UNAUTHENTICATED,
+          "send the header \"Authorization: Bearer TOKEN\" with a token of this cluster");
+    }
+    if (!granted.get().includes(required)) {
+      throw new HttpException(
+          403,
+          RequestException.FORBIDDEN,
+          "this endpoint requires permission " + required + ", but the token has " + granted.get());
+    }
+  }
+
+  private static HttpReply convertFailure(Throwable cause) {
+    RequestException failure = RequestException.from(cause);
+    if (failure instanceof HttpException refusal) {
+      return refusal.toReply();
+    }
+    if (failure.isTransient()) {
+      return HttpReply.createError(503, RequestException.UNAVAILABLE, failure.getMessage());
+    }
+    LOG.error("an HTTP request failed unexpectedly", cause);
+    return HttpReply.createError(500, failure.getCode(), failure.getMessage());
+  }
+}
