@@ -9,6 +9,7 @@ import java.util.TreeMap;
  * What the cluster's metadata records about a deployed job.
  *
  * @param deploymentId identifies the deploy or upgrade that supplied the jar and the parameters
+ * @param retentionMillis by sink name, the age at which records are deleted; other sinks keep all
  * @param retiredPlans earlier plans, oldest first, whose task groups still serve their sink records
  */
 public record JobDefinition(
@@ -16,6 +17,7 @@ public record JobDefinition(
     long deploymentId,
     ExecutionPlan plan,
     Map<String, String> parameters,
+    Map<String, Long> retentionMillis,
     Artifact artifact,
     List<ExecutionPlan> retiredPlans) {
 
@@ -36,11 +38,18 @@ public record JobDefinition(
               + FORMAT_VERSION);
     }
     parameters = Collections.unmodifiableMap(new TreeMap<>(parameters));
+    retentionMillis = Collections.unmodifiableMap(new TreeMap<>(retentionMillis));
   }
 
   /** Returns a definition without a jar, for a job whose classes are already loaded. */
   public static JobDefinition of(ExecutionPlan plan) {
     return new JobDefinition(
-        FORMAT_VERSION, 0, plan, Map.of(), new Artifact(RELAY_GROUP_ID + 1, 0, ""), List.of());
+        FORMAT_VERSION,
+        0,
+        plan,
+        Map.of(),
+        Map.of(),
+        new Artifact(RELAY_GROUP_ID + 1, 0, ""),
+        List.of());
   }
 }

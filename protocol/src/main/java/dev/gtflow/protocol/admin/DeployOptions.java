@@ -10,17 +10,20 @@ import java.util.TreeMap;
  *
  * @param partitionCount the partitions of each stage not in {@code stagePartitionCounts}; if empty,
  *     the cluster chooses
+ * @param retentionMillis by sink name, the age at which records are deleted
  */
 public record DeployOptions(
     Map<String, String> parameters,
     Optional<Integer> partitionCount,
     Map<String, Integer> stagePartitionCounts,
-    boolean isFusionEnabled) {
+    boolean isFusionEnabled,
+    Map<String, Long> retentionMillis) {
   public static final DeployOptions DEFAULT =
-      new DeployOptions(Map.of(), Optional.empty(), Map.of(), true);
+      new DeployOptions(Map.of(), Optional.empty(), Map.of(), true, Map.of());
 
   public DeployOptions {
     parameters = Collections.unmodifiableMap(new TreeMap<>(parameters));
     stagePartitionCounts = Collections.unmodifiableMap(new TreeMap<>(stagePartitionCounts));
+    retentionMillis = Collections.unmodifiableMap(new TreeMap<>(retentionMillis));
   }
 }
