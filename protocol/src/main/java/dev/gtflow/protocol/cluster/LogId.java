@@ -3,15 +3,23 @@ package dev.gtflow.protocol.cluster;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
-/** A log. It belongs to a task, whose epoch fences it. */
-public record LogId(TaskId task, Kind kind) implements Comparable<LogId> {
+/**
+ * A log. It belongs to a task, whose epoch fences it.
+ *
+ * @param name the sink of an output log; otherwise empty
+ */
+public record LogId(TaskId task, Kind kind, String name) implements Comparable<LogId> {
   private static final Comparator<LogId> ORDER =
-      Comparator.comparing(LogId::task).thenComparing(LogId::kind);
+      Comparator.comparing(LogId::task).thenComparing(LogId::kind).thenComparing(LogId::name);
 
   /** Which of the task's logs. */
   public enum Kind {
     CHECKPOINT,
     OUTPUT
+  }
+
+  public LogId(TaskId task, Kind kind) {
+    this(task, kind, "");
   }
 
   @Override
@@ -21,17 +29,20 @@ public record LogId(TaskId task, Kind kind) implements Comparable<LogId> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof LogId that && task.equals(that.task) && kind == that.kind;
+    return other instanceof LogId that
+        && task.equals(that.task)
+        && kind == that.kind
+        && name.equals(that.name);
   }
 
   // An enum's own hash code differs between runs, and a seed must replay the same iteration order.
   @Override
   public int hashCode() {
-    return task.hashCode() * 2 + kind.ordinal();
+    return (task.hashCode() * 31 + name.hashCode()) * 2 + kind.ordinal();
   }
 
   @Override
   public String toString() {
-    return task + "/" + kind;
+    return task + "/" + kind + (name.isEmpty() ? "" : "/" + name);
   }
 }
