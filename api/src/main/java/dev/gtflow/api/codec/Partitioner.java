@@ -10,7 +10,16 @@ public final class Partitioner {
   private Partitioner() {}
 
   public static int computePartition(byte[] key, int offset, int length, int partitionCount) {
-    return (int) (((hashKey(key, offset, length) >>> 32) * partitionCount) >>> 32);
+    return selectPartition(computeRoutingHash(key, offset, length), partitionCount);
+  }
+
+  /** Returns the hash from which a key's partition follows, for any partition count. */
+  public static int computeRoutingHash(byte[] key, int offset, int length) {
+    return (int) (hashKey(key, offset, length) >>> 32);
+  }
+
+  public static int selectPartition(int routingHash, int partitionCount) {
+    return (int) ((Integer.toUnsignedLong(routingHash) * partitionCount) >>> 32);
   }
 
   /** Returns an unseeded hash. Collisions can be constructed, so hash tables need their own. */

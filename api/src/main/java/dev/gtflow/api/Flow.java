@@ -1,0 +1,145 @@
+package dev.gtflow.api;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.graph.ChannelType;
+import dev.gtflow.api.graph.Delivery;
+import dev.gtflow.api.graph.Ordering;
+import dev.gtflow.api.graph.StageKind;
+import dev.gtflow.api.graph.TypeRules;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Output;
+import dev.gtflow.api.operator.StageContext;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The records that a stage emits. Each method that adds a stage also adds a channel to it, and a
+ * flow may feed several stages. Stage names identify checkpointed state, so keep them stable.
+ *
+ * @param <T> the element type
+ * @param <O> {@link KeyOrdered} or {@link Unordered}
+ * @param <D> {@link ExactlyOnce} or {@link AtLeastOnce}
+ */
+public sealed class Flow<T, O extends Unordered, D extends AtLeastOnce> permits KeyedFlow {
+  private final Pipeline pipeline;
+  private final Codec<T> codec;
+  private final List<Origin> origins;
+
+  Flow(Pipeline pipeline, Codec<T> codec, List<Origin> origins) {
+    this.pipeline = pipeline;
+    this.codec = codec;
+    this.origins = origins;
+  }
+
+  Flow(Flow<T, O, D> other) {
+    this(other.pipeline, other.codec, other.origins);
+  }
+
+  /**
+   * Names the channel to the next stage and declares its type, which the type checker verifies.
+   * Without this call, the channel has the type that the next stage requires.
+   */
+  public Flow<T, O, D> declareChannel(String name, Guarantee<O, D> guarantee) {
+    return mapOrigins(
+        origin -> origin.declareChannel(name, guarantee.toChannelType(codec.getSchema())));
+  }
+
+  /** Gives up ordering. */
+  public Flow<T, Unordered, D> unordered() {
+    return mapOrigins(origin -> origin.withType(origin.type().withOrdering(Ordering.UNORDERED)));
+  }
+
+  /** Permits repeats. */
+  public Flow<T, O, AtLeastOnce> atLeastOnce() {
+    return mapOrigins(
+        origin -> origin.withType(origin.type().withDelivery(Delivery.AT_LEAST_ONCE)));
+  }
+
+  /** Interleaves two flows. They may hold the same keys, so the result is unordered. */
+  public Flow<T, Unordered, D> merge(Flow<T, ?, ? extends D> other) {
+    return new Flow<>(
+        pipeline, codec, Stream.concat(origins.stream(), other.origins.stream()).toList());
+  }
+
+  /** Adds a stage that applies a deterministic function to each record. */
+  public <R> Flow<R, O, D> map(
+      String name, Codec<R> resultCodec, Function<? super T, ? extends R> function) {
+    return flatMap(name, resultCodec, (record, emitter) -> emitter.emit(function.apply(record)));
+  }
+
+  /** Adds a stage that keeps the records that satisfy a deterministic predicate. */
+  public Flow<T, O, D> filter(String name, Predicate<? super T> predicate) {
+    return flatMap(
+        name,
+        codec,
+        (record, emitter) -> {
+          if (predicate.test(record)) {
+            emitter.emit(record);
+          }
+        });
+  }
+
+  /** Adds a stage whose deterministic function emits any number of results for each record. */
+  public <R> Flow<R, O, D> flatMap(
+      String name, Codec<R> resultCodec, BiConsumer<? super T, Emitter<R>> function) {
+    return createStage(name, StageKind.TRANSFORM)
+        .addInput(this, getType())
+        .buildSingleOutput(
+            resultCodec,
+            (context, emitter) -> (OneInputOperator<T>) record -> function.accept(record, emitter));
+  }
+
+  /**
+   * Adds a stateless stage with any number of outputs. Its code may be nondeterministic. With
+   * {@code DeadLetter.OUTPUT} among the outputs, an exception does not suspend the task.
+   */
+  public StageOutputs<O, D> process(
+      String name,
+      Function<StageContext, OneInputOperator<T>> operatorFactory,
+      Output<?>... outputs) {
+    return createStage(name, StageKind.PROCESS)
+        .addInput(this, getType())
+        .buildOperator(List.of(outputs), operatorFactory);
+  }
+
+  /**
+   * Partitions by {@code key} for the next keyed stage. If the flow is ordered by another key, only
+   * records that agree on both keys stay in order.
+   */
+  public <K> KeyedFlow<K, T, O, D> keyBy(Key<K> key, Function<? super T, K> keySelector) {
+    return new KeyedFlow<>(this, key, keySelector);
+  }
+
+  /** Adds a sink, whose readers are promised {@code guarantee}. */
+  public void writeTo(String sinkName, Guarantee<? super O, ? super D> guarantee) {
+    createStage(sinkName, StageKind.SINK)
+        .addInput(this, guarantee.toChannelType(codec.getSchema()))
+        .buildSink();
+  }
+
+  StageBuilder createStage(String name, StageKind kind) {
+    return new StageBuilder(pipeline, name, kind);
+  }
+
+  Codec<T> getCodec() {
+    return codec;
+  }
+
+  List<Origin> getOrigins() {
+    return origins;
+  }
+
+  ChannelType getType() {
+    return TypeRules.inferMergedType(origins.stream().map(Origin::type).toList());
+  }
+
+  private <P extends Unordered, E extends AtLeastOnce> Flow<T, P, E> mapOrigins(
+      UnaryOperator<Origin> function) {
+    return new Flow<>(pipeline, codec, origins.stream().map(function).toList());
+  }
+}

@@ -1,0 +1,151 @@
+package dev.gtflow.api;
+
+import dev.gtflow.api.graph.ChannelType;
+import dev.gtflow.api.graph.Delivery;
+import dev.gtflow.api.graph.Ordering;
+import dev.gtflow.api.graph.StageKind;
+import dev.gtflow.api.library.DeduplicateOperator;
+import dev.gtflow.api.library.ReduceOperator;
+import dev.gtflow.api.library.ReorderOperator;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Operator;
+import dev.gtflow.api.operator.Output;
+import dev.gtflow.api.operator.TwoInputOperator;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/** A flow with a key selector, from which stages with per-key state are built. */
+public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
+    extends Flow<T, O, D> {
+  private final Key<K> key;
+  private final Function<? super T, K> keySelector;
+
+  KeyedFlow(Flow<T, O, D> flow, Key<K> key, Function<? super T, K> keySelector) {
+    super(flow);
+    this.key = key;
+    this.keySelector = keySelector;
+  }
+
+  /**
+   * Adds a keyed stage.
+   *
+   * @param requirement what the operator needs from its input, and what its outputs then have
+   */
+  public StageOutputs<O, D> process(
+      String name,
+      Guarantee<O, D> requirement,
+      Function<KeyedContext<K>, OneInputOperator<T>> operatorFactory,
+      Output<?>... outputs) {
+    return createKeyedStage(name, StageKind.PROCESS, toRequiredType(requirement))
+        .buildOperator(List.of(outputs), operatorFactory);
+  }
+
+  /** Adds a keyed stage with this flow as its first input and {@code second} as its second. */
+  public <U> StageOutputs<O, D> coProcess(
+      String name,
+      KeyedFlow<K, U, ? extends O, ? extends D> second,
+      Guarantee<O, D> requirement,
+      Function<KeyedContext<K>, TwoInputOperator<T, U>> operatorFactory,
+      Output<?>... outputs) {
+    return createKeyedStage(name, StageKind.PROCESS, toRequiredType(requirement))
+        .addKeyedInput(second, second.toRequiredType(requirement))
+        .buildOperator(List.of(outputs), operatorFactory);
+  }
+
+  /**
+   * Makes a flow that is ordered by this key exactly-once, by dropping each record whose identifier
+   * is not above its key's highest. It stores one identifier for each key.
+   */
+  public KeyedFlow<K, T, O, ExactlyOnce> deduplicate(
+      String name, ToLongFunction<? super T> increasingId) {
+    return addStrengtheningStage(
+        createKeyedStage(
+            name, StageKind.DEDUPLICATE, toRequiredType(Guarantee.orderedBy(key).atLeastOnce())),
+        (context, emitter) -> new DeduplicateOperator<>(context, emitter, increasingId));
+  }
+
+  /**
+   * Makes any flow key-ordered and exactly-once, by emitting each key's records in the order of a
+   * sequence without gaps. A missing number blocks its key, whose later records are stored.
+   *
+   * @param maxLookahead how far a record may be ahead of the next expected one before the stage
+   *     throws; this bounds the records stored for each key
+   */
+  public KeyedFlow<K, T, KeyOrdered, ExactlyOnce> reorder(
+      String name, ToLongFunction<? super T> sequence, long firstSequence, int maxLookahead) {
+    return addStrengtheningStage(
+        createKeyedStage(name, StageKind.REORDER, getAnyOrderType(Delivery.AT_LEAST_ONCE)),
+        (context, emitter) ->
+            new ReorderOperator<>(
+                context, emitter, getCodec(), sequence, firstSequence, maxLookahead));
+  }
+
+  /**
+   * Makes a flow ordered by this key, by checkpointing the order in which records arrive. That
+   * order never changes after a failure and extends any order that the flow had, but it differs
+   * between runs.
+   */
+  public KeyedFlow<K, T, KeyOrdered, D> commitArrivalOrder(String name) {
+    ChannelType required = getType().withOrdering(getType().ordering().partitionBy(key.name()));
+    return addStrengtheningStage(
+        createKeyedStage(name, StageKind.COMMIT_ORDER, required),
+        (context, emitter) -> (OneInputOperator<T>) emitter::emit);
+  }
+
+  /**
+   * Emits each key's running value under an associative and commutative {@code reducer}, such as a
+   * sum. The input may be unordered, but must be exactly-once. Only the intermediate values depend
+   * on the order of arrival.
+   */
+  public KeyedFlow<K, T, KeyOrdered, D> reduceCommutative(String name, BinaryOperator<T> reducer) {
+    return addStrengtheningStage(
+        createKeyedStage(
+            name, StageKind.COMMUTATIVE_AGGREGATE, getAnyOrderType(Delivery.EXACTLY_ONCE)),
+        (context, emitter) -> new ReduceOperator<>(context, emitter, getCodec(), reducer, false));
+  }
+
+  /**
+   * Emits each change of a key's running value under an associative, commutative and idempotent
+   * {@code reducer}, such as a maximum. The input may be unordered and at-least-once.
+   */
+  public KeyedFlow<K, T, KeyOrdered, ExactlyOnce> reduceIdempotent(
+      String name, BinaryOperator<T> reducer) {
+    return addStrengtheningStage(
+        createKeyedStage(
+            name, StageKind.IDEMPOTENT_AGGREGATE, getAnyOrderType(Delivery.AT_LEAST_ONCE)),
+        (context, emitter) -> new ReduceOperator<>(context, emitter, getCodec(), reducer, true));
+  }
+
+  Key<K> getKey() {
+    return key;
+  }
+
+  Function<? super T, K> getKeySelector() {
+    return keySelector;
+  }
+
+  private StageBuilder createKeyedStage(String name, StageKind kind, ChannelType requiredType) {
+    return createStage(name, kind).addKeyedInput(this, requiredType);
+  }
+
+  private <P extends Unordered, E extends AtLeastOnce> KeyedFlow<K, T, P, E> addStrengtheningStage(
+      StageBuilder stage, BiFunction<KeyedContext<K>, Emitter<T>, Operator> factory) {
+    return stage.<K, T, P, E>buildSingleOutput(getCodec(), factory).keyBy(key, keySelector);
+  }
+
+  private ChannelType toRequiredType(Guarantee<?, ?> guarantee) {
+    return guarantee.toChannelType(getCodec().getSchema());
+  }
+
+  /** Requires no order, but keeps an existing order by this key, because that permits fusion. */
+  private ChannelType getAnyOrderType(Delivery delivery) {
+    Ordering keyOrder = Ordering.ofKeys(key.name());
+    Ordering ordering = getType().ordering().satisfies(keyOrder) ? keyOrder : Ordering.UNORDERED;
+    return new ChannelType(getCodec().getSchema(), ordering, delivery);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.gtflow.api;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.graph.Channel;
+import dev.gtflow.api.graph.JobGraph;
+import dev.gtflow.api.graph.SourceKeyRule;
+import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.graph.StageKind;
+import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.plan.StageCode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The job graph under construction. A job starts with its sources and continues on their flows. */
+public final class Pipeline {
+  private final List<Stage> stages = new ArrayList<>();
+  private final List<Channel> channels = new ArrayList<>();
+  private final Map<String, StageCode> codeByStage = new LinkedHashMap<>();
+
+  Pipeline() {}
+
+  /** Adds a source of text lines without a key. */
+  public Flow<Text, Unordered, ExactlyOnce> readLines(String name) {
+    return readRecords(name, Codecs.TEXT);
+  }
+
+  /**
+   * Adds a source of text lines keyed by a delimited field. A key's source order is the order in
+   * which its one producer sends its lines.
+   */
+  public Flow<Text, KeyOrdered, ExactlyOnce> readLines(
+      String name, Key<?> key, char delimiter, int keyFieldIndex) {
+    return new StageBuilder(this, name, StageKind.SOURCE)
+        .setKey(key)
+        .setKeyRule(SourceKeyRule.ofField(delimiter, keyFieldIndex))
+        .buildSource(Codecs.TEXT);
+  }
+
+  /** Adds a source of encoded records without a key. */
+  public <T> Flow<T, Unordered, ExactlyOnce> readRecords(String name, Codec<T> codec) {
+    return new StageBuilder(this, name, StageKind.SOURCE).buildSource(codec);
+  }
+
+  /** Adds a source of encoded records whose producers supply each record's key. */
+  public <T> Flow<T, KeyOrdered, ExactlyOnce> readRecords(String name, Codec<T> codec, Key<?> key) {
+    return new StageBuilder(this, name, StageKind.SOURCE)
+        .setKey(key)
+        .setKeyRule(SourceKeyRule.PRODUCER_SUPPLIED)
+        .buildSource(codec);
+  }
+
+  void addStage(Stage stage, StageCode code, List<Channel> inboundChannels) {
+    stages.add(stage);
+    codeByStage.put(stage.name(), code);
+    channels.addAll(inboundChannels);
+  }
+
+  LoadedJob buildJob() {
+    return new LoadedJob(
+        new JobGraph(List.copyOf(stages), List.copyOf(channels)),
+        Collections.unmodifiableMap(codeByStage));
+  }
+}

@@ -1,0 +1,143 @@
+package dev.gtflow.api.graph;
+
+import dev.gtflow.api.codec.Schema;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Finds the defects that make a graph impossible to type: bad names, loose ends and cycles. */
+final class StructureChecker {
+  private static final int MAX_STAGE_COUNT = 256;
+  private static final int MAX_CHANNEL_COUNT = 1024;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
+
+  private final JobGraph graph;
+  private final List<String> violations = new ArrayList<>();
+
+  private StructureChecker(JobGraph graph) {
+    this.graph = graph;
+  }
+
+  static List<String> findViolations(JobGraph graph) {
+    if (graph.stages().isEmpty()) {
+      return List.of("the job has no stages; add a source to the pipeline");
+    }
+    if (graph.stages().size() > MAX_STAGE_COUNT || graph.channels().size() > MAX_CHANNEL_COUNT) {
+      return List.of(
+          "the job has %d stages and %d channels, but the limits are %d and %d; split it into several jobs"
+              .formatted(
+                  graph.stages().size(),
+                  graph.channels().size(),
+                  MAX_STAGE_COUNT,
+                  MAX_CHANNEL_COUNT));
+    }
+    StructureChecker checker = new StructureChecker(graph);
+    checker.checkNames("stage name", graph.stages().stream().map(Stage::name).toList());
+    graph.stages().forEach(checker::checkStage);
+    graph.channels().forEach(checker::checkEndpoints);
+    if (checker.violations.isEmpty()) {
+      checker.checkAcyclic();
+    }
+    return checker.violations;
+  }
+
+  private void checkNames(String description, List<String> names) {
+    Set<String> usedNames = new HashSet<>();
+    for (String name : names) {
+      if (!NAME.matcher(name).matches()) {
+        violations.add("%s \"%s\" must match %s; rename it".formatted(description, name, NAME));
+      } else if (!usedNames.add(name)) {
+        violations.add("%s \"%s\" is used twice; rename one".formatted(description, name));
+      }
+    }
+  }
+
+  private void checkStage(Stage stage) {
+    String subject = "stage \"" + stage.name() + "\"";
+    checkNames(
+        "in " + subject + ", output name",
+        stage.outputs().stream().map(Stage.OutputPort::name).toList());
+    checkNames(
+        "in " + subject + ", state name", stage.states().stream().map(StateSpec::name).toList());
+    if (!hasValidShape(stage)) {
+      violations.add(
+          "%s has %d inputs, %d outputs and %s, which is invalid for kind %s"
+              .formatted(
+                  subject,
+                  stage.inputs().size(),
+                  stage.outputs().size(),
+                  stage.key().isPresent() ? "a key" : "no key",
+                  stage.kind()));
+    }
+    if (stage.keyRule().kind() == SourceKeyRule.Kind.DELIMITED_FIELD
+        && stage.key().filter(key -> key.schema().kind() == Schema.Kind.STRING).isEmpty()) {
+      violations.add(subject + " is keyed by a text field; use Key.ofText or Key.ofString");
+    }
+    if (stage.kind() == StageKind.SOURCE && graph.getChannelsFrom(stage.name()).isEmpty()) {
+      violations.add(subject + " is a source without a consumer; connect or remove it");
+    }
+    List<Integer> connectedInputs =
+        graph.getChannelsInto(stage.name()).stream().map(Channel::inputIndex).toList();
+    for (int inputIndex = 0; inputIndex < stage.inputs().size(); inputIndex++) {
+      if (!connectedInputs.contains(inputIndex)) {
+        violations.add("input %d of %s has no channel; connect it".formatted(inputIndex, subject));
+      }
+    }
+  }
+
+  private static boolean hasValidShape(Stage stage) {
+    int inputCount = stage.inputs().size();
+    boolean isKeyed = stage.key().isPresent();
+    return switch (stage.kind()) {
+      case SOURCE ->
+          inputCount == 0
+              && stage.outputs().size() == 1
+              && isKeyed == (stage.keyRule().kind() != SourceKeyRule.Kind.NONE);
+      case SINK -> inputCount == 1 && stage.outputs().isEmpty() && !isKeyed;
+      case TRANSFORM -> inputCount == 1 && !isKeyed;
+      case PROCESS -> inputCount == 1 || (inputCount == 2 && isKeyed);
+      case DEDUPLICATE, REORDER, COMMIT_ORDER, COMMUTATIVE_AGGREGATE, IDEMPOTENT_AGGREGATE ->
+          inputCount == 1 && isKeyed;
+    };
+  }
+
+  private void checkEndpoints(Channel channel) {
+    int outputCount =
+        graph.findStage(channel.fromStage()).map(stage -> stage.outputs().size()).orElse(0);
+    int inputCount =
+        graph.findStage(channel.toStage()).map(stage -> stage.inputs().size()).orElse(0);
+    if (channel.outputIndex() < 0 || channel.outputIndex() >= outputCount) {
+      violations.add(
+          "%s starts at output %d, which does not exist".formatted(channel, channel.outputIndex()));
+    }
+    if (channel.inputIndex() < 0 || channel.inputIndex() >= inputCount) {
+      violations.add(
+          "%s ends at input %d, which does not exist".formatted(channel, channel.inputIndex()));
+    }
+  }
+
+  private void checkAcyclic() {
+    List<String> unsortedNames = new ArrayList<>(graph.stages().stream().map(Stage::name).toList());
+    TopologicalOrder.sortStages(graph).forEach(stage -> unsortedNames.remove(stage.name()));
+    if (unsortedNames.isEmpty()) {
+      return;
+    }
+    // Every unsorted stage has an unsorted predecessor, so following them must revisit a stage.
+    List<String> path = new ArrayList<>();
+    String current = unsortedNames.get(0);
+    while (!path.contains(current)) {
+      path.add(0, current);
+      current =
+          graph.getChannelsInto(current).stream()
+              .map(Channel::fromStage)
+              .filter(unsortedNames::contains)
+              .findFirst()
+              .orElseThrow();
+    }
+    violations.add(
+        "stages %s -> %s form a cycle; remove one of its channels"
+            .formatted(current, String.join(" -> ", path.subList(0, path.indexOf(current) + 1))));
+  }
+}

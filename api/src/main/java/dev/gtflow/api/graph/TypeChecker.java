@@ -1,0 +1,113 @@
+package dev.gtflow.api.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Checks that every channel declares no more than is inferred from everything upstream, and no less
+ * than its consumer requires.
+ */
+public final class TypeChecker {
+  private final JobGraph graph;
+  private final Map<String, List<ChannelType>> inputTypesByStage = new HashMap<>();
+  private final List<String> violations;
+
+  private TypeChecker(JobGraph graph) {
+    this.graph = graph;
+    this.violations = new ArrayList<>(StructureChecker.findViolations(graph));
+  }
+
+  /** Throws {@link JobRejectedException} with every violation, if there is any. */
+  public static void checkGraph(JobGraph graph) {
+    TypeChecker checker = new TypeChecker(graph);
+    if (checker.violations.isEmpty()) {
+      TopologicalOrder.sortStages(graph).forEach(checker::checkStage);
+    }
+    if (!checker.violations.isEmpty()) {
+      throw new JobRejectedException(checker.violations);
+    }
+  }
+
+  private void checkStage(Stage stage) {
+    inputTypesByStage.put(
+        stage.name(),
+        IntStream.range(0, stage.inputs().size())
+            .mapToObj(index -> checkInput(stage, index))
+            .toList());
+  }
+
+  /** Returns what the input receives, or what it requires after a violation, so none cascades. */
+  private ChannelType checkInput(Stage stage, int inputIndex) {
+    int violationCount = violations.size();
+    ChannelType required = stage.inputs().get(inputIndex).requiredType();
+    List<Channel> channels =
+        graph.getChannelsInto(stage.name()).stream()
+            .filter(channel -> channel.inputIndex() == inputIndex)
+            .toList();
+    for (Channel channel : channels) {
+      checkDeclaration(channel, stage);
+      checkSubtype(
+          "stage \"" + stage.name() + "\" requires", required, channel + " is", channel.type());
+    }
+    ChannelType merged = TypeRules.inferMergedType(channels.stream().map(Channel::type).toList());
+    if (violations.size() == violationCount) {
+      String channelList =
+          channels.stream().map(Channel::toString).collect(Collectors.joining(" and "));
+      checkSubtype(
+          "stage \"" + stage.name() + "\" requires",
+          required,
+          "the merge of " + channelList + " is",
+          merged);
+    }
+    return violations.size() == violationCount ? merged : required;
+  }
+
+  private void checkDeclaration(Channel channel, Stage receiver) {
+    Stage sender = graph.getStage(channel.fromStage());
+    ChannelType outputType =
+        TypeRules.inferOutputType(
+            sender,
+            requireNonNull(inputTypesByStage.get(sender.name())),
+            sender.outputs().get(channel.outputIndex()).element());
+    ChannelType routedType = TypeRules.inferRoutedType(outputType, receiver);
+    String origin =
+        routedType.equals(outputType)
+            ? "stage \"" + sender.name() + "\" provides"
+            : "partitioning by " + receiver.key().orElseThrow().name() + " leaves";
+    checkSubtype(channel + " declares", channel.type(), origin, routedType);
+  }
+
+  private void checkSubtype(
+      String requiredPhrase, ChannelType required, String actualPhrase, ChannelType actual) {
+    List<String> remedies = new ArrayList<>();
+    if (!actual.element().equals(required.element())) {
+      remedies.add(
+          "add a map from %s to %s"
+              .formatted(
+                  actual.element().describeStructure(), required.element().describeStructure()));
+    }
+    if (!actual.ordering().satisfies(required.ordering())) {
+      remedies.add(
+          "after keyBy(%s), add reorder to restore a sequence or commitArrivalOrder to fix the order of arrival"
+              .formatted(String.join(" or ", required.ordering().keys())));
+    }
+    if (!actual.delivery().satisfies(required.delivery())) {
+      remedies.add(
+          "keep the upstream channels exactly-once, or add "
+              + (actual.ordering().isOrdered() ? "deduplicate" : "reorder")
+              + " to drop repeats");
+    }
+    if (!remedies.isEmpty()) {
+      violations.add(
+          "%s %s, but %s %s; %s"
+              .formatted(
+                  requiredPhrase, required, actualPhrase, actual, String.join("; ", remedies)));
+    }
+  }
+}

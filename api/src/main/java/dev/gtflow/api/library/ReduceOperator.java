@@ -1,0 +1,48 @@
+package dev.gtflow.api.library;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.state.ValueState;
+import java.util.Arrays;
+import java.util.function.BinaryOperator;
+
+/** Combines each record with its key's running value, and emits the result. */
+public final class ReduceOperator<T> implements OneInputOperator<T> {
+  private final ValueState<T> runningValue;
+  private final Emitter<T> emitter;
+  private final Codec<T> codec;
+  private final BinaryOperator<T> reducer;
+  private final boolean emitsChangesOnly;
+
+  /** With {@code emitsChangesOnly}, a repeat that an idempotent reducer absorbs emits nothing. */
+  public ReduceOperator(
+      KeyedContext<?> context,
+      Emitter<T> emitter,
+      Codec<T> codec,
+      BinaryOperator<T> reducer,
+      boolean emitsChangesOnly) {
+    this.runningValue = context.getValueState("value", codec);
+    this.emitter = emitter;
+    this.codec = codec;
+    this.reducer = reducer;
+    this.emitsChangesOnly = emitsChangesOnly;
+  }
+
+  @Override
+  public void process(T record) {
+    T previous = runningValue.get();
+    T next = previous == null ? record : reducer.apply(previous, record);
+    if (emitsChangesOnly && previous != null && isSameValue(previous, next)) {
+      return;
+    }
+    runningValue.set(next);
+    emitter.emit(next);
+  }
+
+  /** Also compares encodings, because {@code equals} compares byte arrays by identity. */
+  private boolean isSameValue(T previous, T next) {
+    return previous.equals(next) || Arrays.equals(codec.encode(previous), codec.encode(next));
+  }
+}

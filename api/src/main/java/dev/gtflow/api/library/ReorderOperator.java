@@ -1,0 +1,85 @@
+package dev.gtflow.api.library;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.RowState;
+import java.util.function.ToLongFunction;
+
+/** Emits each key's records once, in the order of a sequence without gaps. */
+public final class ReorderOperator<T> implements OneInputOperator<T> {
+  private enum Field {
+    EMITTED_COUNT
+  }
+
+  private final KeyedContext<?> context;
+  private final Emitter<T> emitter;
+  private final RowState<Field> progress;
+  private final MapState<Long, T> earlyRecords;
+  private final ToLongFunction<? super T> sequenceSelector;
+  private final long firstSequence;
+  private final int maxLookahead;
+
+  public ReorderOperator(
+      KeyedContext<?> context,
+      Emitter<T> emitter,
+      Codec<T> codec,
+      ToLongFunction<? super T> sequenceSelector,
+      long firstSequence,
+      int maxLookahead) {
+    this.context = context;
+    this.emitter = emitter;
+    this.progress = context.getRowState("progress", Field.class);
+    this.earlyRecords = context.getMapState("early-records", Codecs.LONG, codec);
+    this.sequenceSelector = sequenceSelector;
+    this.firstSequence = firstSequence;
+    this.maxLookahead = maxLookahead;
+  }
+
+  @Override
+  public void process(T record) {
+    long sequence = sequenceSelector.applyAsLong(record);
+    if (sequence < firstSequence) {
+      throw new IllegalArgumentException(
+          "sequence " + sequence + " is below firstSequence " + firstSequence);
+    }
+    long lookahead = Math.subtractExact(sequence, getNextSequence());
+    if (lookahead > maxLookahead) {
+      throw new IllegalStateException(
+          "sequence %d is more than maxLookahead %d ahead of missing sequence %d; raise maxLookahead"
+              .formatted(sequence, maxLookahead, getNextSequence()));
+    }
+    if (lookahead == 0 && earlyRecords.isEmpty()) {
+      emitNext(record);
+    } else if (lookahead >= 0) {
+      earlyRecords.put(sequence, record);
+      onResume();
+    }
+  }
+
+  @Override
+  public void onResume() {
+    for (T record = earlyRecords.get(getNextSequence());
+        record != null;
+        record = earlyRecords.get(getNextSequence())) {
+      earlyRecords.remove(getNextSequence());
+      emitNext(record);
+      if (context.shouldYield()) {
+        context.resumeLater();
+        return;
+      }
+    }
+  }
+
+  private long getNextSequence() {
+    return firstSequence + progress.get(Field.EMITTED_COUNT);
+  }
+
+  private void emitNext(T record) {
+    progress.add(Field.EMITTED_COUNT, 1);
+    emitter.emit(record);
+  }
+}

@@ -1,0 +1,66 @@
+package dev.gtflow.examples.fleet;
+
+import static dev.gtflow.api.Guarantee.orderedBy;
+import static dev.gtflow.api.Guarantee.unordered;
+
+import dev.gtflow.api.Job;
+import dev.gtflow.api.JobParameters;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.codec.Text;
+
+/**
+ * Turns truck telemetry and route plans into fuel-tax and billing records.
+ *
+ * <p>Parameters: {@code windowMs} (10000) is the longest segment; {@code archive} (false) also
+ * stores every telemetry line.
+ */
+public final class FleetJob implements Job {
+  private static final Key<Text> TRUCK = Key.ofText("truckId");
+  private static final Key<String> CUSTOMER = Key.ofString("customerId");
+
+  @Override
+  public void define(Pipeline pipeline, JobParameters parameters) {
+    long windowMs = parameters.getPositiveLong("windowMs", 10_000);
+    var byTruck = orderedBy(TRUCK).exactlyOnce();
+    var byCustomer = orderedBy(CUSTOMER).exactlyOnce();
+
+    var telemetryLines = pipeline.readLines("telemetry", TRUCK, ',', 0);
+    var planLines = pipeline.readLines("plans", TRUCK, ',', 0);
+    var parse =
+        telemetryLines.process(
+            "parse", TelemetryParser::new, Event.OUTPUT, Alert.OUTPUT, Reject.OUTPUT);
+    var parsePlans = planLines.process("parse-plans", PlanParser::new, Plan.OUTPUT, Reject.OUTPUT);
+
+    var events = parse.get(Event.OUTPUT).keyBy(TRUCK, Event::truckId);
+    var plans = parsePlans.get(Plan.OUTPUT).keyBy(TRUCK, Plan::truckId);
+    var join = events.coProcess("join", plans, byTruck, PlanJoin::new, JoinedEvent.OUTPUT);
+    var window =
+        join.get(JoinedEvent.OUTPUT)
+            .keyBy(TRUCK, joined -> joined.event().truckId())
+            .process(
+                "window",
+                byTruck,
+                context -> new SegmentWindow(context, windowMs),
+                Segment.OUTPUT,
+                FuelTax.OUTPUT,
+                Charge.OUTPUT);
+    var ledger =
+        window
+            .get(Charge.OUTPUT)
+            .declareChannel("charges", orderedBy(TRUCK, CUSTOMER).exactlyOnce())
+            .keyBy(CUSTOMER, Charge::customerId)
+            .commitArrivalOrder("merge-charges")
+            .process("ledger", byCustomer, Ledger::new, BillingLine.OUTPUT);
+
+    window.get(Segment.OUTPUT).writeTo("segments", byTruck);
+    window.get(FuelTax.OUTPUT).writeTo("fuel-tax", byTruck);
+    ledger.get(BillingLine.OUTPUT).writeTo("billing", byCustomer);
+    parse.get(Alert.OUTPUT).writeTo("alerts", unordered().atLeastOnce());
+    var rejects = parse.get(Reject.OUTPUT).merge(parsePlans.get(Reject.OUTPUT));
+    rejects.writeTo("rejects", unordered().exactlyOnce());
+    if (parameters.getBoolean("archive", false)) {
+      telemetryLines.writeTo("archive", byTruck);
+    }
+  }
+}
