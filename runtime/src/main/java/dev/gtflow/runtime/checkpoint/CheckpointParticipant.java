@@ -22,8 +22,8 @@ public interface CheckpointParticipant {
 
   /**
    * Applies one section, in log order. Replay starts at the task's first entry or at the first
-   * entry of a complete pass. Later passes, complete or abandoned, are replayed too, so a full image
-   * must replace what is already known.
+   * entry of a complete pass. Later passes, complete or abandoned, are replayed too, so a full
+   * image must replace what is already known.
    *
    * @param section immutable, but retaining it keeps the whole entry in memory
    */

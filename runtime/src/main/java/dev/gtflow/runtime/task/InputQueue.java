@@ -12,8 +12,8 @@ public interface InputQueue {
   interface ProgressListener {
     /**
      * Called for each consecutive slice of the batch, after the chain has processed it and before
-     * the next checkpoint. A checkpoint can fall between two slices, so input positions must advance
-     * here.
+     * the next checkpoint. A checkpoint can fall between two slices, so input positions must
+     * advance here.
      *
      * @param records the processed slice; usually the whole batch
      * @param isBatchComplete whether this is the last slice

@@ -5,9 +5,6 @@ public interface SinkWriter {
   /** Copies one encoded record, which has no length prefix. It never refuses or blocks. */
   void write(byte[] array, int offset, int length);
 
-  /**
-   * Returns false to pause the inputs that feed this sink. Call {@link TaskContext#wake} when
-   * capacity returns.
-   */
+  /** Returns false to pause the inputs that feed this sink. */
   boolean hasCapacity();
 }

@@ -21,7 +21,10 @@ public interface TaskContext {
   /** Returns the job as of this epoch's start. A changed definition or state takes a new epoch. */
   JobInfo getJob();
 
-  /** Returns the task's loop. Its actions and timers are dropped once the task has stopped. */
+  /**
+   * Returns the task's loop. After each of its actions the task retries paused input and schedules
+   * a checkpoint for any changes. Actions and timers are dropped once the task has stopped.
+   */
   EventLoop getLoop();
 
   /**
@@ -42,20 +45,20 @@ public interface TaskContext {
   /** Sets the destination of a sink of this task. Install only. */
   void setSinkWriter(String sinkName, SinkWriter writer);
 
-  /** Opens the task's output log under this epoch. It is closed with the task. */
-  CompletableFuture<TaskLog> openOutputLog();
+  /** Opens a sink's output log under this epoch, at most once. It is closed with the task. */
+  CompletableFuture<TaskLog> openOutputLog(String sinkName);
+
+  /** Finds out whether any epoch has opened a sink's output log. */
+  CompletableFuture<Boolean> hasOutputLog(String sinkName);
+
+  /** See {@link TaskLog#confirmOwnership}; applies to the checkpoint log. */
+  CompletableFuture<Void> confirmOwnership();
 
   /** Sends from the main loop. The sends of one pass of the task's loop share one wake-up. */
   void send(Peer peer, Message message);
 
   /** Runs {@code action} on the main loop, in order with {@link #send}. */
   void executeOnMainLoop(Runnable action);
-
-  /**
-   * Makes the task retry paused input and checkpoint any changes. It is implied after routed
-   * actions, durability callbacks and {@link TaskLog} completions.
-   */
-  void wake();
 
   /** Checkpoints once the queued input is processed, because a sender is waiting for that. */
   void requestCheckpoint();

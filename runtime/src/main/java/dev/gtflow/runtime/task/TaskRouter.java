@@ -11,7 +11,9 @@ import java.util.function.Function;
  * Actions for one task run in submission order; they wait while the task restores.
  */
 public interface TaskRouter {
-  /** Error code of a call to a task that this node does not run, or that stopped before replying. */
+  /**
+   * Error code of a call to a task that this node does not run, or that stopped before replying.
+   */
   String TASK_UNAVAILABLE = "task_unavailable";
 
   /** Returns the epoch under which this node runs {@code task}, if it does. */

@@ -1,0 +1,23 @@
+package dev.gtflow.runtime.channel;
+
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.Peer;
+
+/** The task that a channel's end belongs to. Every method is called on that task's loop. */
+public interface ChannelContext {
+  TaskId getTaskId();
+
+  long getEpoch();
+
+  EventLoop getLoop();
+
+  void send(Peer peer, Message message);
+
+  /** Commits the task's changes without waiting for the checkpoint interval. */
+  void requestCheckpoint();
+
+  /** Stops the task's processing until its next epoch. */
+  void suspend(String cause);
+}

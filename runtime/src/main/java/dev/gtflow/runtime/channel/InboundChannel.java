@@ -1,0 +1,125 @@
+package dev.gtflow.runtime.channel;
+
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The receiving end of a channel in one task. Input is acknowledged when the checkpoint that covers
+ * its effects is durable. Only an exactly-once channel stores anything in that checkpoint: one
+ * epoch and one position per sender.
+ */
+public final class InboundChannel implements CheckpointParticipant {
+  /** How long a small acknowledgment waits, so that one frame can cover several checkpoints. */
+  static final long ACK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * What the links of a channel have in common.
+   *
+   * @param changedLinks those that processed input since the last checkpoint
+   */
+  record Shared(
+      ChannelDescriptor channel,
+      ChannelContext context,
+      ChannelMetrics metrics,
+      RecordConsumer consumer,
+      CreditBudget budget,
+      DeadlineTimer ackTimer,
+      Set<LinkReceiver> changedLinks) {}
+
+  private final Map<Integer, LinkReceiver> links = new LinkedHashMap<>();
+  private final Set<LinkReceiver> changedLinks = new LinkedHashSet<>();
+  private final Shared shared;
+
+  /**
+   * Creates the end.
+   *
+   * @param budgetBytes the credit shared by all senders
+   */
+  public InboundChannel(
+      ChannelDescriptor channel,
+      ChannelContext context,
+      ChannelMetrics metrics,
+      RecordConsumer consumer,
+      long budgetBytes) {
+    EventLoop loop = context.getLoop();
+    shared =
+        new Shared(
+            channel,
+            context,
+            metrics,
+            consumer,
+            new CreditBudget(budgetBytes, loop, links.values()),
+            new DeadlineTimer(loop, () -> links.values().forEach(LinkReceiver::sendDelayedAck)),
+            changedLinks);
+  }
+
+  public ChannelDescriptor getDescriptor() {
+    return shared.channel();
+  }
+
+  public void onFrame(Peer sender, DataFrame frame) {
+    getLink(frame.header().sender().partition()).onFrame(sender, frame);
+  }
+
+  /** Returns the action that acknowledges the input processed so far. */
+  public Runnable prepareCommit() {
+    List<Runnable> commits = new ArrayList<>(changedLinks.size());
+    changedLinks.forEach(link -> commits.add(link.prepareCommit()));
+    changedLinks.clear();
+    return () -> commits.forEach(Runnable::run);
+  }
+
+  @Override
+  public boolean hasChanges() {
+    return !changedLinks.isEmpty();
+  }
+
+  @Override
+  public CheckpointSection writeSection() {
+    WireWriter writer = new WireWriter();
+    if (shared.channel().isExactlyOnce()) {
+      for (LinkReceiver link : changedLinks) {
+        writer.writeVarInt(link.getPartition());
+        writer.writeVarLong(link.getSenderEpoch());
+        writer.writeVarLong(link.getProcessed());
+      }
+    }
+    shared.metrics().checkpointBytes.add(writer.getSize());
+    return new CheckpointSection(writer.toBytes(), prepareCommit());
+  }
+
+  @Override
+  public void restoreSection(Bytes section) {
+    WireReader reader = new WireReader(section);
+    while (reader.hasRemaining()) {
+      getLink(reader.readVarInt()).restorePosition(reader.readVarLong(), reader.readVarLong());
+    }
+  }
+
+  @Override
+  public void beginSnapshot() {
+    changedLinks.addAll(links.values());
+  }
+
+  @Override
+  public boolean isSnapshotComplete() {
+    // The first section of a pass holds every position.
+    return true;
+  }
+
+  private LinkReceiver getLink(int senderPartition) {
+    return links.computeIfAbsent(senderPartition, partition -> new LinkReceiver(shared, partition));
+  }
+}

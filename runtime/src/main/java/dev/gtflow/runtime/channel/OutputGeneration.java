@@ -1,0 +1,11 @@
+package dev.gtflow.runtime.channel;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The output that one checkpoint adds to a channel, tracked until all of it is acknowledged. */
+final class OutputGeneration {
+  /** Completes when this generation and all earlier ones are acknowledged. */
+  final CompletableFuture<Void> acknowledged = new CompletableFuture<>();
+
+  int retainedChunkCount;
+}

@@ -1,0 +1,131 @@
+package dev.gtflow.runtime.checkpoint;
+
+import dev.gtflow.protocol.metrics.Counter;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Appends a task's checkpoints to its log. The task keeps processing while several are in flight;
+ * what each one releases happens when it and all earlier ones are durable.
+ */
+public final class Checkpointer implements Committer {
+  private static final int MAX_IN_FLIGHT_COUNT = 4;
+  private static final long MAX_IN_FLIGHT_BYTES = 32 << 20;
+
+  private final TaskLog log;
+  private final Map<String, CheckpointParticipant> participants;
+  private final Counter checkpointCounter;
+  private final Counter byteCounter;
+  private final Counter snapshotCounter;
+  private final SnapshotPolicy snapshotPolicy;
+  private final int maxEntryBytes;
+
+  private boolean isInSnapshotPass;
+  private long snapshotStartIndex;
+  private int inFlightCount;
+  private long inFlightBytes;
+
+  /**
+   * Creates a checkpointer, which must {@link #restore} before it commits.
+   *
+   * @param participants by section name, in a deterministic order
+   */
+  public Checkpointer(
+      TaskLog log,
+      Map<String, CheckpointParticipant> participants,
+      CheckpointLimits limits,
+      Metrics metrics,
+      String... labels) {
+    this.log = log;
+    snapshotPolicy = new SnapshotPolicy(limits.minDeltaBytes());
+    maxEntryBytes = limits.maxEntryBytes();
+    this.participants = participants;
+    checkpointCounter = metrics.counter("gtflow_checkpoints_total", "Durable checkpoints.", labels);
+    byteCounter =
+        metrics.counter("gtflow_checkpoint_bytes_total", "Size of durable checkpoints.", labels);
+    snapshotCounter =
+        metrics.counter("gtflow_snapshots_total", "Complete snapshot passes.", labels);
+  }
+
+  /** Replays the log into the participants. The future fails if one rejects its section. */
+  public CompletableFuture<Void> restore() {
+    return new CheckpointReplay(log, participants, snapshotPolicy).start();
+  }
+
+  @Override
+  public boolean hasChanges() {
+    for (CheckpointParticipant participant : participants.values()) {
+      if (participant.hasChanges()) {
+        return true;
+      }
+    }
+    return isInSnapshotPass;
+  }
+
+  @Override
+  public boolean hasCapacity() {
+    return inFlightCount < MAX_IN_FLIGHT_COUNT && inFlightBytes < MAX_IN_FLIGHT_BYTES;
+  }
+
+  @Override
+  public CompletableFuture<Void> commit() {
+    int flags = 0;
+    if (!isInSnapshotPass && snapshotPolicy.isSnapshotDue()) {
+      flags |= CheckpointFragment.BEGINS_SNAPSHOT;
+      isInSnapshotPass = true;
+      snapshotStartIndex = log.getEndIndex();
+      participants.values().forEach(CheckpointParticipant::beginSnapshot);
+    }
+    List<Runnable> durabilityActions = new ArrayList<>();
+    List<Bytes> body = collectSections(durabilityActions);
+    if (isInSnapshotPass
+        && participants.values().stream().allMatch(CheckpointParticipant::isSnapshotComplete)) {
+      flags |= CheckpointFragment.ENDS_SNAPSHOT;
+      isInSnapshotPass = false;
+      long trimIndex = snapshotStartIndex;
+      durabilityActions.add(() -> log.trim(trimIndex));
+      durabilityActions.add(snapshotCounter::increment);
+    }
+    return appendCheckpoint(body, flags).thenRun(() -> durabilityActions.forEach(Runnable::run));
+  }
+
+  private List<Bytes> collectSections(List<Runnable> durabilityActions) {
+    List<Bytes> body = new ArrayList<>();
+    participants.forEach(
+        (name, participant) -> {
+          if (participant.hasChanges() || !participant.isSnapshotComplete()) {
+            CheckpointSection section = participant.writeSection();
+            WireWriter header = new WireWriter();
+            header.writeString(name);
+            header.writeVarInt(section.data().length());
+            body.add(header.toBytes());
+            body.add(section.data());
+            durabilityActions.add(section.onDurable());
+          }
+        });
+    return body;
+  }
+
+  private CompletableFuture<Void> appendCheckpoint(List<Bytes> body, int flags) {
+    long bodyBytes = Bytes.sumLengths(body);
+    snapshotPolicy.recordCheckpoint(bodyBytes, flags);
+    inFlightCount++;
+    inFlightBytes += bodyBytes;
+    CompletableFuture<Void> durable = CompletableFuture.completedFuture(null);
+    for (Bytes entry : CheckpointFragment.encodeEntries(body, flags, maxEntryBytes)) {
+      durable = log.append(entry);
+    }
+    return durable.thenRun(
+        () -> {
+          inFlightCount--;
+          inFlightBytes -= bodyBytes;
+          checkpointCounter.increment();
+          byteCounter.add(bodyBytes);
+        });
+  }
+}

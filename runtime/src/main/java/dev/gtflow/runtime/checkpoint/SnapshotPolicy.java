@@ -1,0 +1,37 @@
+package dev.gtflow.runtime.checkpoint;
+
+/**
+ * Starts a snapshot pass when the entries since the last one cost several times as much to restore
+ * as that pass. This bounds both the restore time and the share of writes spent on snapshots.
+ */
+final class SnapshotPolicy {
+  private static final int DELTA_TO_SNAPSHOT_RATIO = 2;
+
+  /** What a checkpoint costs to index and read besides its bytes. It bounds the entry count. */
+  private static final int CHECKPOINT_OVERHEAD = 4 << 10;
+
+  private final long minDeltaCost;
+  private long lastPassCost;
+  private long currentPassCost;
+  private long deltaCost;
+
+  SnapshotPolicy(long minDeltaCost) {
+    this.minDeltaCost = minDeltaCost;
+  }
+
+  boolean isSnapshotDue() {
+    return deltaCost >= Math.max(minDeltaCost, DELTA_TO_SNAPSHOT_RATIO * lastPassCost);
+  }
+
+  void recordCheckpoint(long bodyBytes, int flags) {
+    if ((flags & CheckpointFragment.BEGINS_SNAPSHOT) != 0) {
+      currentPassCost = 0;
+    }
+    currentPassCost += bodyBytes + CHECKPOINT_OVERHEAD;
+    deltaCost += bodyBytes + CHECKPOINT_OVERHEAD;
+    if ((flags & CheckpointFragment.ENDS_SNAPSHOT) != 0) {
+      lastPassCost = currentPassCost;
+      deltaCost = 0;
+    }
+  }
+}

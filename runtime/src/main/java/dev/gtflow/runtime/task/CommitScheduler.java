@@ -1,0 +1,94 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.runtime.checkpoint.Committer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Decides when a task commits: at the tick that follows a change, or earlier on request. */
+final class CommitScheduler {
+  static final long NO_CHANGE = -1;
+
+  private final Committer committer;
+  private final EventLoop loop;
+  private final Runnable requestTick;
+  private final Consumer<Throwable> onFailure;
+
+  /** When each commit in flight saw its first change. */
+  private final Deque<Long> inFlightChangeNanos = new ArrayDeque<>();
+
+  private CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> nextCommit = new CompletableFuture<>();
+  private long firstChangeNanos = NO_CHANGE;
+  private boolean isCommitDue;
+  private long commitCount;
+
+  CommitScheduler(
+      Committer committer, EventLoop loop, Runnable requestTick, Consumer<Throwable> onFailure) {
+    this.committer = committer;
+    this.loop = loop;
+    this.requestTick = requestTick;
+    this.onFailure = onFailure;
+  }
+
+  void requestCommit() {
+    isCommitDue = true;
+  }
+
+  /** Completes when every change made so far is committed. */
+  CompletableFuture<Void> flush() {
+    requestCommit();
+    return committer.hasChanges() ? nextCommit : lastCommit;
+  }
+
+  long getCommitCount() {
+    return commitCount;
+  }
+
+  /** Returns when the oldest change that is not committed was made, or {@link #NO_CHANGE}. */
+  long getOldestChangeNanos() {
+    return inFlightChangeNanos.isEmpty() ? firstChangeNanos : inFlightChangeNanos.getFirst();
+  }
+
+  /** Commits if that is due and possible; otherwise makes sure that a tick follows any change. */
+  void commitIfDue() {
+    if (!committer.hasChanges()) {
+      isCommitDue = false;
+      firstChangeNanos = NO_CHANGE;
+      return;
+    }
+    boolean isFirstChange = firstChangeNanos == NO_CHANGE;
+    if (isFirstChange) {
+      firstChangeNanos = loop.nowNanos();
+    }
+    if (isCommitDue && committer.hasCapacity()) {
+      startCommit();
+      // A snapshot pass continues at the next tick.
+      commitIfDue();
+    } else if (isFirstChange && !isCommitDue) {
+      requestTick.run();
+    }
+  }
+
+  private void startCommit() {
+    CompletableFuture<Void> committed = committer.commit();
+    CompletableFuture<Void> result = nextCommit;
+    lastCommit = result;
+    nextCommit = new CompletableFuture<>();
+    inFlightChangeNanos.add(firstChangeNanos);
+    firstChangeNanos = NO_CHANGE;
+    isCommitDue = false;
+    committed.whenComplete(
+        (ignored, failure) -> {
+          if (failure != null) {
+            onFailure.accept(failure);
+            return;
+          }
+          inFlightChangeNanos.removeFirst();
+          commitCount++;
+          result.complete(null);
+        });
+  }
+}

@@ -1,0 +1,137 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.api.plan.ChannelPlan;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.runtime.channel.AckFrame;
+import dev.gtflow.runtime.channel.ChannelContext;
+import dev.gtflow.runtime.channel.ChannelDescriptor;
+import dev.gtflow.runtime.channel.ChannelMetrics;
+import dev.gtflow.runtime.channel.DataFrame;
+import dev.gtflow.runtime.channel.InboundChannel;
+import dev.gtflow.runtime.channel.OutboundChannel;
+import dev.gtflow.runtime.channel.TaskLocation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** The ends of all channels of one task, in the order of its chain's plan. */
+final class TaskChannels {
+  private final List<InboundChannel> inboundChannels = new ArrayList<>();
+  private final List<OutboundChannel> outboundChannels = new ArrayList<>();
+
+  TaskChannels(
+      TaskSpec spec,
+      Metrics metrics,
+      ChannelContext context,
+      Function<ChannelPlan, InputQueue> queueByChannel) {
+    TaskConfig config = spec.config();
+    for (ChannelPlan channel : spec.getInboundChannels()) {
+      InputQueue queue = queueByChannel.apply(channel);
+      inboundChannels.add(
+          new InboundChannel(
+              describeChannel(channel, spec.plan(), config),
+              context,
+              new ChannelMetrics(metrics, spec.job().name(), channel.channel().name()),
+              (batch, onBytesProcessed) ->
+                  queue.submit(
+                      batch,
+                      (records, count, isComplete) -> onBytesProcessed.accept(records.length())),
+              config.creditBudgetBytes() / spec.getInboundChannels().size()));
+    }
+    for (ChannelPlan channel : spec.getOutboundChannels()) {
+      outboundChannels.add(
+          new OutboundChannel(
+              describeChannel(channel, spec.plan(), config),
+              context,
+              new ChannelMetrics(metrics, spec.job().name(), channel.channel().name()),
+              config.retainedOutputBytes() / spec.getOutboundChannels().size()));
+    }
+  }
+
+  List<InboundChannel> getInboundChannels() {
+    return inboundChannels;
+  }
+
+  List<OutboundChannel> getOutboundChannels() {
+    return outboundChannels;
+  }
+
+  void addParticipants(TaskContext context) {
+    for (InboundChannel channel : inboundChannels) {
+      context.addParticipant("in/" + channel.getDescriptor().name(), channel);
+    }
+    for (OutboundChannel channel : outboundChannels) {
+      context.addParticipant("out/" + channel.getDescriptor().name(), channel);
+    }
+  }
+
+  void finishRestore() {
+    outboundChannels.forEach(OutboundChannel::finishRestore);
+  }
+
+  /** Removes every channel, so that later frames are ignored. */
+  void clear() {
+    inboundChannels.clear();
+    outboundChannels.clear();
+  }
+
+  void onData(Peer sender, DataFrame frame) {
+    for (InboundChannel channel : inboundChannels) {
+      if (channel.getDescriptor().id() == frame.header().channelId()) {
+        channel.onFrame(sender, frame);
+      }
+    }
+  }
+
+  void onAck(AckFrame ack) {
+    for (OutboundChannel channel : outboundChannels) {
+      if (channel.getDescriptor().id() == ack.header().channelId()) {
+        channel.onAck(ack);
+      }
+    }
+  }
+
+  void onDisconnect(Peer peer) {
+    outboundChannels.forEach(channel -> channel.onDisconnect(peer));
+  }
+
+  void setReceivers(int groupId, List<TaskLocation> locations) {
+    for (OutboundChannel channel : outboundChannels) {
+      if (channel.getDescriptor().receiverGroupId() == groupId) {
+        channel.setReceivers(locations);
+      }
+    }
+  }
+
+  boolean isCheckpointNeeded() {
+    for (OutboundChannel channel : outboundChannels) {
+      if (channel.isCheckpointNeeded()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  long getRetainedBytes() {
+    long total = 0;
+    for (OutboundChannel channel : outboundChannels) {
+      total += channel.getRetainedBytes();
+    }
+    return total;
+  }
+
+  private static ChannelDescriptor describeChannel(
+      ChannelPlan channel, ExecutionPlan plan, TaskConfig config) {
+    return new ChannelDescriptor(
+        channel.id(),
+        channel.channel().name(),
+        plan.getChain(channel.fromGroupId()).partitionCount(),
+        channel.toGroupId(),
+        plan.getChain(channel.toGroupId()).partitionCount(),
+        channel.isOrdered(),
+        channel.exactlyOnce(),
+        config.reservedCreditBytes());
+  }
+}

@@ -1,0 +1,60 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.runtime.checkpoint.CheckpointLimits;
+import java.time.Duration;
+
+/**
+ * The intervals and memory bounds of each task.
+ *
+ * @param sourceCheckpointInterval for tasks with a source. They take most of the latency budget,
+ *     because their input is continuous and their cost grows with the number of checkpoints.
+ * @param downstreamCheckpointInterval for other tasks, whose input arrives in bursts
+ * @param retainedOutputBytes unacknowledged output, divided equally among the outbound channels
+ * @param creditBudgetBytes granted input, divided equally among the inbound channels
+ * @param reservedCreditBytes input that needs no grant, per channel, divided equally among the
+ *     senders; the same on all nodes
+ * @param wakeUpBytes batched input is held on the main loop until the tick or until this size
+ */
+public record TaskConfig(
+    Duration sourceCheckpointInterval,
+    Duration downstreamCheckpointInterval,
+    long retainedOutputBytes,
+    long creditBudgetBytes,
+    int reservedCreditBytes,
+    int wakeUpBytes,
+    CheckpointLimits checkpointLimits) {
+
+  public static final TaskConfig DEFAULT =
+      new TaskConfig(
+          Duration.ofMillis(200),
+          Duration.ofMillis(20),
+          64 << 20,
+          8 << 20,
+          2 << 20,
+          1 << 20,
+          CheckpointLimits.DEFAULT);
+
+  /** Returns this configuration with the buffers reduced to fit a small heap. */
+  public TaskConfig limitToHeap(long heapBytes) {
+    return new TaskConfig(
+        sourceCheckpointInterval,
+        downstreamCheckpointInterval,
+        Math.min(retainedOutputBytes, heapBytes / 16),
+        Math.min(creditBudgetBytes, heapBytes / 32),
+        reservedCreditBytes,
+        wakeUpBytes,
+        checkpointLimits);
+  }
+
+  /** Returns this configuration with another source interval, and a tenth of it downstream. */
+  public TaskConfig withCheckpointInterval(Duration interval) {
+    return new TaskConfig(
+        interval,
+        interval.dividedBy(10),
+        retainedOutputBytes,
+        creditBudgetBytes,
+        reservedCreditBytes,
+        wakeUpBytes,
+        checkpointLimits);
+  }
+}

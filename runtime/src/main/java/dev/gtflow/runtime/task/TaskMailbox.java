@@ -1,0 +1,113 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.protocol.env.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Holds a task's actions on the main loop, and decides when to wake the task. Batched input waits
+ * for the next tick, so one wake-up processes it and checkpoints it. An idle task has no ticks.
+ */
+final class TaskMailbox {
+  private static final long MAX_PENDING_BYTES = 64 << 20;
+  private static final int ACTION_OVERHEAD_BYTES = 256;
+
+  private final EventLoop mainLoop;
+  private final EventLoop taskLoop;
+  private final TickSchedule ticks;
+  private final Runnable onTick;
+  private final int wakeUpBytes;
+
+  /** Held here or queued on the task's loop, which may be blocked in user code. */
+  private final AtomicLong pendingBytes = new AtomicLong();
+
+  private List<Runnable> heldActions = new ArrayList<>();
+  private long heldBytes;
+  private boolean isOpen;
+  private boolean isTickScheduled;
+  private boolean isDeliveryScheduled;
+
+  TaskMailbox(
+      EventLoop mainLoop,
+      EventLoop taskLoop,
+      TickSchedule ticks,
+      Runnable onTick,
+      int wakeUpBytes) {
+    this.mainLoop = mainLoop;
+    this.taskLoop = taskLoop;
+    this.ticks = ticks;
+    this.onTick = onTick;
+    this.wakeUpBytes = wakeUpBytes;
+  }
+
+  /** Starts delivering, once the task has restored its state. */
+  void open() {
+    isOpen = true;
+    scheduleDelivery();
+  }
+
+  /** Returns false, without adding the action, if the mailbox is full. */
+  boolean offer(Runnable action, int byteCount, boolean isBatched) {
+    if (pendingBytes.get() >= MAX_PENDING_BYTES) {
+      return false;
+    }
+    add(action, byteCount, isBatched);
+    return true;
+  }
+
+  /** Adds an action regardless of the bound. It is for rare events that nobody would repeat. */
+  void add(Runnable action, int byteCount, boolean isBatched) {
+    heldActions.add(action);
+    heldBytes += byteCount + ACTION_OVERHEAD_BYTES;
+    pendingBytes.addAndGet(byteCount + ACTION_OVERHEAD_BYTES);
+    if (isBatched) {
+      scheduleTick();
+    }
+    if (!isBatched || heldBytes >= wakeUpBytes) {
+      scheduleDelivery();
+    }
+  }
+
+  void scheduleTick() {
+    if (!isTickScheduled) {
+      isTickScheduled = true;
+      mainLoop.schedule(ticks.getDelayNanos(mainLoop.nowNanos()), this::deliverTick);
+    }
+  }
+
+  private void deliverTick() {
+    isTickScheduled = false;
+    if (isOpen) {
+      heldActions.add(onTick);
+      deliverHeldActions();
+    }
+  }
+
+  /** Delivers after the main loop's present batch of messages, which then share the wake-up. */
+  private void scheduleDelivery() {
+    if (isOpen && !isDeliveryScheduled) {
+      isDeliveryScheduled = true;
+      mainLoop.execute(
+          () -> {
+            isDeliveryScheduled = false;
+            deliverHeldActions();
+          });
+    }
+  }
+
+  private void deliverHeldActions() {
+    if (heldActions.isEmpty()) {
+      return;
+    }
+    List<Runnable> actions = heldActions;
+    long byteCount = heldBytes;
+    heldActions = new ArrayList<>();
+    heldBytes = 0;
+    taskLoop.execute(
+        () -> {
+          pendingBytes.addAndGet(-byteCount);
+          actions.forEach(Runnable::run);
+        });
+  }
+}

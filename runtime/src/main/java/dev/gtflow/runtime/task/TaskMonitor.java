@@ -1,0 +1,99 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.api.plan.ChainPlan;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a task's loop publishes for the main loop. Status never waits for the task, so it can report
+ * user code that does not return.
+ */
+final class TaskMonitor {
+  private static final long NOT_IN_USER_CODE = -1;
+  private static final long USER_CODE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long RESTORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The task as of its last completed action; see {@link TaskStatus}. */
+  record Progress(
+      TaskState state,
+      Optional<String> stallCause,
+      long processedRecordCount,
+      long queuedInputBytes,
+      long retainedOutputBytes,
+      long checkpointCount,
+      long oldestChangeNanos) {}
+
+  private final TaskSpec spec;
+  private final long startNanos;
+  private volatile Progress progress =
+      new Progress(TaskState.RESTORING, Optional.empty(), 0, 0, 0, 0, CommitScheduler.NO_CHANGE);
+  private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
+
+  TaskMonitor(TaskSpec spec, long startNanos) {
+    this.spec = spec;
+    this.startNanos = startNanos;
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  void publish(Progress newProgress) {
+    progress = newProgress;
+  }
+
+  void enterUserCode(long nowNanos) {
+    userCodeStartNanos = nowNanos;
+  }
+
+  void leaveUserCode() {
+    userCodeStartNanos = NOT_IN_USER_CODE;
+  }
+
+  /** Of several stall causes, reports the one that the others follow from. */
+  TaskStatus createStatus(
+      long nowNanos, @Nullable String stopReason, Optional<String> logStallCause) {
+    Progress current = progress;
+    Optional<String> stallCause =
+        Optional.ofNullable(stopReason)
+            .or(() -> current.stallCause().filter(cause -> current.state() == TaskState.SUSPENDED))
+            .or(() -> findBlockedUserCode(nowNanos))
+            .or(() -> logStallCause)
+            .or(current::stallCause)
+            .or(() -> findSlowRestore(current, nowNanos));
+    boolean hasChanges = current.oldestChangeNanos() != CommitScheduler.NO_CHANGE;
+    return new TaskStatus(
+        spec.id(),
+        spec.epoch(),
+        stopReason == null ? current.state() : TaskState.FENCED,
+        stallCause,
+        current.processedRecordCount(),
+        current.queuedInputBytes(),
+        current.retainedOutputBytes(),
+        current.checkpointCount(),
+        hasChanges
+            ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNanos - current.oldestChangeNanos()))
+            : 0);
+  }
+
+  private Optional<String> findBlockedUserCode(long nowNanos) {
+    long entryNanos = userCodeStartNanos;
+    if (entryNanos == NOT_IN_USER_CODE || nowNanos - entryNanos < USER_CODE_TIMEOUT_NANOS) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        String.format(
+            "user code in stages %s has not returned for %d s; a dump of thread %s shows where",
+            spec.findActiveChain().map(ChainPlan::getStageNames).orElse(List.of()),
+            TimeUnit.NANOSECONDS.toSeconds(nowNanos - entryNanos),
+            spec.getLoopName()));
+  }
+
+  private Optional<String> findSlowRestore(Progress current, long nowNanos) {
+    return current.state() == TaskState.RESTORING && nowNanos - startNanos > RESTORE_TIMEOUT_NANOS
+        ? Optional.of("loading the job's code and restoring state")
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.api.plan.ChainPlan;
+import dev.gtflow.api.plan.ChannelPlan;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What one epoch of a task runs. It never changes during the epoch.
+ *
+ * @param plan the job's current plan, which has no chain for a relay or for a retired group
+ */
+record TaskSpec(
+    TaskId id, long epoch, JobInfo job, TaskGroup group, ExecutionPlan plan, TaskConfig config) {
+  /** Returns the chain to run, which a relay or a read-only task does not have. */
+  Optional<ChainPlan> findActiveChain() {
+    return job.state() == JobState.RUNNING ? plan.findChain(group.id()) : Optional.empty();
+  }
+
+  String getLoopName() {
+    return "task-" + id;
+  }
+
+  String[] getMetricLabels() {
+    return new String[] {"job", job.name(), "task", id.groupId() + "/" + id.partition()};
+  }
+
+  boolean isReadOnly() {
+    return group.kind() == TaskGroup.Kind.RELAY
+        ? job.state() != JobState.RUNNING
+        : findActiveChain().isEmpty();
+  }
+
+  boolean isCheckpointed() {
+    return plan.findChain(group.id()).map(ChainPlan::checkpointed).orElse(true);
+  }
+
+  boolean hasSource() {
+    return findActiveChain().filter(chain -> !chain.getSources().isEmpty()).isPresent();
+  }
+
+  List<ChannelPlan> getInboundChannels() {
+    return findActiveChain().map(ChainPlan::inboundChannels).orElse(List.of());
+  }
+
+  List<ChannelPlan> getOutboundChannels() {
+    return findActiveChain().map(ChainPlan::outboundChannels).orElse(List.of());
+  }
+}
