@@ -69,6 +69,7 @@ public final class RaftGroup {
   private final RaftNodeImpl node;
   private final ElectionTimer electionTimer;
   private final Queue<Outbound> outbox = new ArrayDeque<>();
+  private long witnessedPosition;
 
   /** Starts the voter. The replica's listeners also run whenever the leader changes. */
   public RaftGroup(
@@ -141,11 +142,6 @@ public final class RaftGroup {
     return Voter.castAll(node.getCommittedMembers().getVotingMembers());
   }
 
-  /** Returns the number of durable writes to this voter's store. */
-  public long getStorePosition() {
-    return store.getPosition();
-  }
-
   /** On the leader, returns when the server last responded, or else when the term began. */
   public long getResponseNanos(String nodeId) {
     return electionTimer.getResponseNanos(nodeId);
@@ -185,9 +181,8 @@ public final class RaftGroup {
   }
 
   private void receiveEnvelope(RaftEnvelope envelope) {
-    Voter sender = envelope.sender();
-    witness.observeRaftPosition(
-        new Member(sender.nodeId(), sender.incarnation()), envelope.senderPosition());
+
+    witness.observeRaftPosition(envelope.sender().toMember(), envelope.senderPosition());
     if (!envelope.targetId().equals(local.nodeId())
         || envelope.targetIncarnation() != local.incarnation()
         || executor.isFull()
@@ -211,6 +206,10 @@ public final class RaftGroup {
   }
 
   private void finishTask() {
+    if (witnessedPosition != store.getPosition()) {
+      witnessedPosition = store.getPosition();
+      witness.observeRaftPosition(local.toMember(), witnessedPosition);
+    }
     if (electionTimer.updateLeader()) {
       LOG.info(
           "controller in term {}: {}",

@@ -1,5 +1,6 @@
 package dev.gtflow.control.raft;
 
+import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.net.Peer;
 import io.microraft.RaftEndpoint;
@@ -14,6 +15,10 @@ public record Voter(String nodeId, long incarnation, Peer address) implements Ra
 
   static List<Voter> castAll(Collection<RaftEndpoint> endpoints) {
     return endpoints.stream().map(Voter.class::cast).toList();
+  }
+
+  Member toMember() {
+    return new Member(nodeId, incarnation);
   }
 
   @Override

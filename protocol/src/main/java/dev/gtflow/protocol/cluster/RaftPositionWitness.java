@@ -1,8 +1,9 @@
 package dev.gtflow.protocol.cluster;
 
 /**
- * Persists how far other servers' Raft stores have advanced, so that a server whose store was
- * rolled back finds out before it votes again. Main loop only; called for every Raft message.
+ * Persists how far servers' Raft stores have advanced, so that a server whose store was rolled back
+ * finds out before it votes again. Main loop only; called for every Raft message, and after every
+ * sync of the local store.
  */
 @FunctionalInterface
 public interface RaftPositionWitness {

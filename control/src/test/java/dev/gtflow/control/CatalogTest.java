@@ -1,0 +1,140 @@
+package dev.gtflow.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.cluster.JobCatalog;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.LogCatalog;
+import dev.gtflow.protocol.cluster.LogChain;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.NetworkFaults;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class CatalogTest {
+  private final TestCluster cluster = TestCluster.startCluster(1, 3, 1);
+  private final TestNode worker = cluster.getLastNode();
+  private final JobCatalog jobs = worker.getControl().getJobCatalog();
+  private final LogCatalog logs = worker.getControl().getLogCatalog();
+
+  private void assertRefused(
+      CompletableFuture<?> change, String expectedCode, String expectedText) {
+    RequestException failure =
+        RequestException.from(cluster.awaitResult(change.handle((result, thrown) -> thrown)));
+    assertThat(failure.getCode()).isEqualTo(expectedCode);
+    assertThat(failure.getMessage()).contains(expectedText);
+  }
+
+  @Test
+  void appliesEachChangeOnceDespiteLossAndDuplication() {
+    cluster
+        .simulator
+        .getNetwork()
+        .setFaults(new NetworkFaults(0.1, 0.3, 0.2, Duration.ofMillis(500)));
+    JobInfo job = cluster.createJob("job", 4);
+    for (int update = 0; update < 30; update++) {
+      job = cluster.awaitResult(jobs.updateJob(job, false));
+      assertThat(worker.getView().findJob("job")).contains(job);
+    }
+    assertThat(job.version()).isEqualTo(31);
+  }
+
+  @Test
+  void refusesConflictingAndOversizedJobs() {
+    JobInfo job = cluster.createJob("job", 4);
+    cluster.awaitResult(jobs.updateJob(job, true));
+    List<TaskGroup> hugeGroups = List.of(new TaskGroup(0, TaskGroup.Kind.CHAIN, Integer.MAX_VALUE));
+
+    assertThat(cluster.listEpochs(job)).containsOnly(2L);
+    assertRefused(jobs.updateJob(job, false), JobCatalog.JOB_CONFLICT, "has version 2, expected 1");
+    assertRefused(
+        jobs.createJob("job", job.state(), job.groups(), Bytes.EMPTY),
+        JobCatalog.JOB_CONFLICT,
+        "already exists");
+    assertRefused(
+        jobs.createJob("huge", job.state(), hugeGroups, Bytes.EMPTY),
+        JobCatalog.JOB_CONFLICT,
+        "the limit is 32768");
+    assertRefused(
+        jobs.createJob("long", job.state(), job.groups(), Bytes.wrap(new byte[2 << 20])),
+        JobCatalog.JOB_CONFLICT,
+        "the limit is 1048576");
+  }
+
+  @Test
+  void publishesChainOnlyWithCurrentEpochAndVersion() {
+    cluster.createJob("job", 4);
+    TaskAssignment assignment = worker.getView().getLocalAssignments().iterator().next();
+    LogId log = new LogId(assignment.task(), LogId.Kind.CHECKPOINT);
+    LogChain chain =
+        cluster.awaitResult(
+            TestCluster.publishChain(worker, assignment, cluster.nodes.subList(0, 3)));
+
+    assertRefused(
+        logs.publishChain(log, 1, 0, List.of()), LogCatalog.VERSION_CONFLICT, "expected 0");
+    cluster.awaitResult(jobs.restartTask(assignment.task(), 1));
+    assertRefused(logs.publishChain(log, 1, 1, List.of()), LogCatalog.STALE_EPOCH, "epoch 1");
+    assertThat(logs.getChain(log)).isEqualTo(chain);
+    assertThat(cluster.getLeader().countStaleEpochs()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsOnlyRemovedGroupsAndJobsAsDeleted() {
+    JobInfo job = cluster.createJob("job", 2, 2);
+    JobInfo reduced =
+        cluster.awaitResult(
+            jobs.updateJob(
+                new JobInfo(
+                    job.id(), "job", 1, job.state(), job.groups().subList(0, 1), Bytes.EMPTY),
+                false));
+
+    assertThat(isDeleted(job.id(), 0)).isFalse();
+    assertThat(isDeleted(job.id(), 1)).isTrue();
+    assertThat(isDeleted(job.id(), 2)).isFalse();
+    assertThat(isDeleted(job.id() + 1, 0)).isFalse();
+    assertRefused(
+        jobs.updateJob(job.withNextVersion(), false), JobCatalog.JOB_CONFLICT, "unused identifier");
+    cluster.awaitResult(jobs.deleteJob(reduced.id()));
+    assertThat(isDeleted(job.id(), 0)).isTrue();
+    assertThat(worker.getView().getLocalAssignments()).isEmpty();
+  }
+
+  private boolean isDeleted(long jobId, int groupId) {
+    return logs.isDeleted(new LogId(new TaskId(jobId, groupId, 0), LogId.Kind.OUTPUT));
+  }
+
+  @Test
+  void restoresSnapshotAfterLagAndPowerLoss() {
+    TestNode lagging = cluster.listFollowers().get(0);
+    lagging.getProcess().kill();
+    cluster.createJob("job", 4);
+    TaskAssignment assignment = worker.getView().getLocalAssignments().iterator().next();
+    for (int publication = 0; publication < 600; publication++) {
+      cluster.awaitResult(
+          TestCluster.publishChain(worker, assignment, cluster.nodes.subList(0, 3)));
+    }
+    Map<LogId, LogChain> expectedChains = Map.copyOf(logs.getChains());
+    lagging.startProcess();
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    TestNode leader = cluster.getLeader();
+
+    cluster.nodes.forEach(node -> node.getProcess().losePower());
+    cluster.nodes.stream().filter(node -> node != leader).forEach(TestNode::startProcess);
+    cluster.waitUntilConnected();
+
+    for (TestNode node : cluster.listActiveNodes()) {
+      assertThat(node.getControl().getLogCatalog().getChains()).isEqualTo(expectedChains);
+      assertThat(node.incarnation).isEqualTo(Member.FIRST_INCARNATION);
+      assertThat(node.disk.getUsedBytes()).isLessThan(32 << 10);
+    }
+  }
+}

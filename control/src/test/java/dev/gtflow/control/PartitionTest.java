@@ -1,0 +1,86 @@
+package dev.gtflow.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.simulator.SimulatedNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PartitionTest {
+  private final TestCluster cluster = TestCluster.startCluster(1, 5, 2);
+  private final JobInfo job = cluster.createJob("job", 7);
+  private final SimulatedNetwork network = cluster.simulator.getNetwork();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replacesNodesThatCommunicateOneWay(boolean canSend) {
+    for (TestNode victim :
+        List.of(cluster.getLeader(), cluster.listFollowers().get(0), cluster.getLastNode())) {
+      for (TestNode other : cluster.listNodesExcept(victim)) {
+        network.blockLink(
+            canSend ? other.address : victim.address, canSend ? victim.address : other.address);
+      }
+      assertThat(cluster.waitUntilOwned(job, cluster.listNodesExcept(victim)))
+          .isLessThan(Duration.ofSeconds(8));
+      cluster.simulator.runFor(Duration.ofSeconds(10));
+      network.heal();
+      cluster.simulator.runFor(Duration.ofSeconds(20));
+      assertThat(cluster.listTaskCounts()).containsOnly(1);
+    }
+    assertThat(cluster.getLeader().getControl().getRecentFailovers()).hasSize(3);
+  }
+
+  @Test
+  void serverCutOffFromLeaderOnlyKeepsItsTasksAndCommits() {
+    TestNode leader = cluster.getLeader();
+    TestNode follower = cluster.listFollowers().get(0);
+    network.partition(List.of(leader.address), List.of(follower.address));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(
+            cluster
+                .awaitResult(follower.getControl().getJobCatalog().updateJob(job, false))
+                .version())
+        .isEqualTo(2);
+    assertThat(cluster.getLeader()).isSameAs(leader);
+    assertThat(cluster.listEpochs(job)).containsOnly(1L);
+  }
+
+  @Test
+  void evacuatesOneEndOfBrokenDataLinkUntilItHeals() {
+    TestNode first = cluster.listFollowers().get(0);
+    TestNode second = cluster.listFollowers().get(1);
+    network.partition(List.of(first.address), List.of(second.address));
+    first.getControl().getFailureReporter().reportUnresponsive(second.id);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    List<Long> epochs = cluster.listEpochs(job);
+    cluster.simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(first.getControl().getFailureReporter().isSuspected(second.id)).isTrue();
+    assertThat(List.of(first, second))
+        .filteredOn(node -> node.getView().getLocalAssignments().isEmpty())
+        .hasSize(1);
+    assertThat(cluster.listEpochs(job)).isEqualTo(epochs);
+    network.heal();
+    cluster.simulator.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.listTaskCounts()).containsOnly(1);
+  }
+
+  @Test
+  void minorityCommitsNothingUntilHealed() {
+    TestNode leader = cluster.getLeader();
+    network.isolate(leader.address);
+    CompletableFuture<JobInfo> update = leader.getControl().getJobCatalog().updateJob(job, false);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(update).isNotDone();
+    assertThat(leader.getControl().isConnected()).isFalse();
+    network.heal();
+    assertThat(cluster.awaitResult(update).version()).isEqualTo(2);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.gtflow.control;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.simulator.SimulatedDisk;
+import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.simulator.Simulator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated node that runs only its control plane. */
+final class TestNode {
+  final String id;
+  final Peer address;
+  final NodeRole role;
+  SimulatedDisk disk;
+  long incarnation = Member.FIRST_INCARNATION;
+
+  private final Simulator simulator;
+  private final ControlSettings settings;
+  private final Map<Member, Long> witnessedPositions;
+  private @Nullable SimulatedProcess process;
+  private @Nullable ControlPlane control;
+  private Metrics metrics = new Metrics();
+
+  TestNode(Simulator simulator, ControlSettings settings, Map<Member, Long> witnessedPositions) {
+    this.simulator = simulator;
+    this.settings = settings;
+    this.witnessedPositions = witnessedPositions;
+    id = settings.nodeId();
+    role = settings.role();
+    address = new Peer(id, 1);
+    disk = simulator.createDisk();
+  }
+
+  void startProcess() {
+    process = simulator.startNode(address, disk);
+    metrics = new Metrics();
+    ControlPlane plane = new ControlPlane(process, new Messenger(process), metrics, settings);
+    control = plane;
+    if (role == NodeRole.WORKER) {
+      plane.startWorker();
+      return;
+    }
+    EventLoop loop = process.getMainLoop();
+    plane.openStore().thenAccept(position -> loop.execute(() -> startServer(plane, position)));
+  }
+
+  /** Stands in for the storage service, which decides the incarnation in a real node. */
+  private void startServer(ControlPlane plane, long position) {
+    if (position < witnessedPositions.getOrDefault(new Member(id, incarnation), 0L)) {
+      incarnation++;
+    }
+    plane.startServer(
+        incarnation, (server, seen) -> witnessedPositions.merge(server, seen, Math::max));
+  }
+
+  SimulatedProcess getProcess() {
+    return requireNonNull(process);
+  }
+
+  ControlPlane getControl() {
+    return requireNonNull(control);
+  }
+
+  ClusterView getView() {
+    return getControl().getClusterView();
+  }
+
+  long countStaleEpochs() {
+    return metrics.getStaleEpochCounter(ControlContext.COMPONENT).get();
+  }
+
+  boolean isActive() {
+    return process != null && process.isAlive() && !process.isPaused();
+  }
+
+  @Override
+  public String toString() {
+    return id;
+  }
+}
