@@ -1,0 +1,162 @@
+package dev.gtflow.client;
+
+import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.client.route.TaskCall;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.RetireProducerRequest;
+import dev.gtflow.protocol.ingest.SourcePartition;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.TrimRequest;
+import dev.gtflow.protocol.system.SystemEnvironment;
+import dev.gtflow.protocol.transport.NetworkSettings;
+import dev.gtflow.protocol.transport.TlsSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * A connection to a cluster, with one network thread. Thread-safe; share one among all producers
+ * and readers of a process.
+ */
+public final class GtflowClient implements AutoCloseable {
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(60);
+
+  private final List<Peer> servers;
+  private final SystemEnvironment environment;
+  private final LoopBridge bridge;
+  private final EventLoop loop;
+  private final ClusterConnection connection;
+
+  private GtflowClient(List<Peer> servers, SystemEnvironment environment, LoopBridge bridge) {
+    this.servers = servers;
+    this.environment = environment;
+    this.bridge = bridge;
+    loop = environment.getMainLoop();
+    connection =
+        bridge.compute(
+            loop, () -> new ClusterConnection(environment, new Messenger(environment), servers));
+  }
+
+  /**
+   * Creates a client. It connects to nodes on demand.
+   *
+   * @throws IOException if the TLS certificates cannot be read
+   */
+  public static GtflowClient connect(ClientConfig config) throws IOException {
+    LoopBridge bridge = new LoopBridge();
+    TlsSettings tls = config.tlsAuthority().map(TlsSettings::forClient).orElse(null);
+    SystemEnvironment environment =
+        SystemEnvironment.createForClient(
+            NetworkSettings.forClient(config.token(), tls),
+            cause -> bridge.failAll(RequestException.from(cause)));
+    return new GtflowClient(config.servers(), environment, bridge);
+  }
+
+  /**
+   * Opens a producer, which fences earlier instances with the same producer id. Blocks until every
+   * partition of the source has answered.
+   */
+  public Producer openProducer(String jobName, String sourceName, ProducerOptions options) {
+    return callWithRoutes(
+        jobName,
+        routes -> {
+          AsyncProducer producer = new AsyncProducer(connection, jobName, sourceName, options);
+          return producer
+              .whenOpen()
+              .thenApply(unused -> new Producer(bridge, loop, producer, options));
+        });
+  }
+
+  public SinkReader openReader(String jobName, String sinkName, ReaderOptions options) {
+    return callWithRoutes(
+        jobName,
+        routes -> {
+          AsyncReader reader = new AsyncReader(connection, jobName, sinkName, options);
+          return reader.whenOpen().thenApply(unused -> new SinkReader(bridge, loop, reader));
+        });
+  }
+
+  /** Makes a source refuse a producer id from now on. Needs an administration token. */
+  public void retireProducer(String jobName, String sourceName, String producerId) {
+    ProducerRequest.checkProducerId(producerId);
+    callWithRoutes(
+        jobName,
+        routes ->
+            TaskCall.startAll(
+                routes,
+                routes.listTasks(routes.getSource(sourceName).getCurrentGeneration().groupId()),
+                task ->
+                    new RetireProducerRequest(new SourcePartition(task, sourceName), producerId),
+                ProducerRequest.Response.class));
+  }
+
+  /**
+   * Allows a sink to delete the records before {@code cursor}, which it does in whole blocks. Needs
+   * an administration token.
+   */
+  public void trimSink(String jobName, String sinkName, Cursor cursor) {
+    callWithRoutes(
+        jobName,
+        routes -> {
+          cursor.checkSink(routes.getJobId(), routes.getSink(sinkName).name());
+          return TaskCall.startAll(
+              routes,
+              List.copyOf(cursor.offsets().keySet()),
+              task -> new TrimRequest(task, sinkName, cursor.offsets().getOrDefault(task, 0L)),
+              TrimRequest.Response.class);
+        });
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  /** Returns the messenger, for use on the environment's main loop. */
+  public Messenger getMessenger() {
+    return connection.getMessenger();
+  }
+
+  /** Returns what non-blocking producers and readers need, for use on the main loop. */
+  public ClusterConnection getConnection() {
+    return connection;
+  }
+
+  /** Ends all producers and readers without flushing, and stops the network thread. */
+  @Override
+  public void close() {
+    bridge.failAll(new RequestException("client_closed", "the client is closed"));
+    environment.close();
+  }
+
+  private <T> T callWithRoutes(
+      String jobName, Function<RouteWatcher, CompletableFuture<T>> action) {
+    return bridge.await(
+        loop,
+        () -> {
+          CompletableFuture<RouteWatcher> lookup = connection.watchRoutes(jobName).whenResolved();
+          Cancellable timeout =
+              loop.schedule(
+                  LOOKUP_TIMEOUT.toNanos(),
+                  () ->
+                      lookup.completeExceptionally(
+                          new RequestException(
+                              RequestException.TIMEOUT,
+                              "none of the servers %s found job \"%s\" within %s s; is the cluster running?"
+                                  .formatted(servers, jobName, LOOKUP_TIMEOUT.toSeconds()))));
+          return lookup.thenCompose(
+              routes -> {
+                timeout.cancel();
+                return action.apply(routes);
+              });
+        });
+  }
+}

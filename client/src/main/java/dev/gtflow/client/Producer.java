@@ -1,0 +1,234 @@
+package dev.gtflow.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.graph.SourceKeyRule;
+import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.producer.RecordBuffer;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.RequestException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends records to one source, exactly once and in order, through any failures. Thread-safe.
+ *
+ * <p>Sending copies the record into a buffer that the network thread takes over as a whole, and
+ * blocks only while too much is unacknowledged. Every method throws a {@link RequestException}
+ * after a permanent failure.
+ */
+public final class Producer implements AutoCloseable {
+  private static final int MAX_HANDOVER_BYTES = 4 << 20;
+
+  private final LoopBridge bridge;
+  private final EventLoop loop;
+  private final AsyncProducer producer;
+  private final JobEndpoints.Endpoint source;
+  private final int handoverBytes;
+  private final long previouslyStoredCount;
+  private final Object lock = new Object();
+
+  // Guarded by lock.
+  private RecordBuffer buffer = new RecordBuffer();
+  private long handoverCount;
+  private boolean isHandoverDue;
+  private long lingerNanos;
+  private Cancellable lingerTimer = Cancellable.NONE;
+  private @Nullable RequestException failure;
+
+  /** Used on the loop only. */
+  private RecordBuffer spareBuffer = new RecordBuffer();
+
+  /** Wraps an open producer, on its loop. */
+  Producer(LoopBridge bridge, EventLoop loop, AsyncProducer producer, ProducerOptions options) {
+    this.bridge = bridge;
+    this.loop = loop;
+    this.producer = producer;
+    source = producer.getSource();
+    previouslyStoredCount = producer.getOverlapCount();
+    handoverBytes = (int) Math.max(1, Math.min(MAX_HANDOVER_BYTES, options.bufferBytes() / 4));
+    lingerNanos = producer.computeLingerNanos();
+    producer.setCapacityListener(this::handOverIfDue);
+    bridge
+        .submit(loop, producer::whenClosed)
+        .whenComplete(
+            (unused, cause) -> {
+              synchronized (lock) {
+                failure =
+                    cause == null
+                        ? AsyncProducer.createClosedError()
+                        : RequestException.from(cause);
+                lock.notifyAll();
+              }
+            });
+  }
+
+  /** Returns whether the source takes text and finds its keys itself. */
+  public boolean acceptsLines() {
+    return source.acceptsLines();
+  }
+
+  /** Returns how many records after the resume point earlier instances had stored. */
+  public long getPreviouslyStoredCount() {
+    return previouslyStoredCount;
+  }
+
+  /** Sends one line, without its terminator, to a source of text. */
+  public void sendLine(String line) {
+    checkSchema(Codecs.TEXT);
+    byte[] record = line.getBytes(UTF_8);
+    send(record, 0, record.length);
+  }
+
+  /** Sends one value to a source without keys. */
+  public <T> void send(Codec<T> codec, T value) {
+    checkSchema(codec);
+    byte[] record = codec.encode(value);
+    send(record, 0, record.length);
+  }
+
+  /** Sends one encoded record; for a source of text, a line without its terminator. */
+  public void send(byte[] record, int offset, int length) {
+    addRecord(
+        RecordBuffer.computeRoutingHash(source.keyRule(), record, offset, length),
+        record,
+        offset,
+        length);
+  }
+
+  /** Sends one value to a source whose producers supply the key. */
+  public <K, T> void sendKeyed(Codec<K> keyCodec, K key, Codec<T> codec, T value) {
+    if (source.keyRule().kind() != SourceKeyRule.Kind.PRODUCER_SUPPLIED) {
+      throw new IllegalArgumentException(
+          "source \"" + source.name() + "\" takes no key from its producers; use send");
+    }
+    checkSchema(codec);
+    byte[] keyBytes = keyCodec.encode(key);
+    byte[] record = codec.encode(value);
+    addRecord(
+        Partitioner.computeRoutingHash(keyBytes, 0, keyBytes.length), record, 0, record.length);
+  }
+
+  /**
+   * Blocks until everything sent so far is acknowledged.
+   *
+   * @throws RequestException also if an earlier instance with this producer id sent different or
+   *     more records
+   */
+  public void flush() {
+    synchronized (lock) {
+      if (buffer.getRecordCount() > 0) {
+        loop.execute(this::requestHandover);
+        waitForHandover();
+      }
+    }
+    bridge.await(loop, producer::flush);
+  }
+
+  /** Returns the length of the acknowledged prefix, counted from the producer id's first record. */
+  public long getAcknowledgedCount() {
+    return bridge.compute(loop, producer::getAcknowledgedCount);
+  }
+
+  /** Returns the token with which a new instance continues after the acknowledged prefix. */
+  public ResumeToken getResumeToken() {
+    return bridge.compute(loop, producer::getResumeToken);
+  }
+
+  /** Flushes, unless the producer has already ended, and then ends it. */
+  @Override
+  public void close() {
+    try {
+      flush();
+    } catch (RequestException e) {
+      if (!e.getCode().equals(AsyncProducer.CLOSED)) {
+        // A copy, because try-with-resources cannot suppress an exception with itself.
+        throw new RequestException(e.getCode(), e.getMessage());
+      }
+    } finally {
+      abort();
+    }
+  }
+
+  /** Ends the producer without flushing. Unacknowledged records may or may not be stored. */
+  public void abort() {
+    bridge
+        .submit(
+            loop,
+            () -> {
+              producer.close();
+              return producer.whenClosed();
+            })
+        .handle((unused, cause) -> true)
+        .join();
+  }
+
+  private void checkSchema(Codec<?> codec) {
+    if (!codec.getSchema().equals(source.schema())) {
+      throw new IllegalArgumentException(
+          "source \"%s\" takes %s, not %s"
+              .formatted(
+                  source.name(),
+                  source.schema().describeStructure(),
+                  codec.getSchema().describeStructure()));
+    }
+  }
+
+  private void addRecord(int routingHash, byte[] record, int offset, int length) {
+    synchronized (lock) {
+      while (failure != null || buffer.getByteCount() >= handoverBytes) {
+        waitForHandover();
+      }
+      buffer.addRecord(routingHash, record, offset, length);
+      if (buffer.getByteCount() >= handoverBytes) {
+        loop.execute(this::requestHandover);
+      } else if (buffer.getRecordCount() == 1) {
+        lingerTimer = loop.schedule(lingerNanos, this::requestHandover);
+      }
+    }
+  }
+
+  private void waitForHandover() {
+    long previousCount = handoverCount;
+    try {
+      while (failure == null && handoverCount == previousCount) {
+        lock.wait();
+      }
+    } catch (InterruptedException e) {
+      throw LoopBridge.convertInterrupt();
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void requestHandover() {
+    synchronized (lock) {
+      isHandoverDue = buffer.getRecordCount() > 0;
+    }
+    handOverIfDue();
+  }
+
+  private void handOverIfDue() {
+    RecordBuffer records;
+    synchronized (lock) {
+      if (!isHandoverDue || !producer.hasCapacity()) {
+        return;
+      }
+      records = buffer;
+      buffer = spareBuffer;
+      isHandoverDue = false;
+      handoverCount++;
+      lingerTimer.cancel();
+      lingerNanos = producer.computeLingerNanos();
+      lock.notifyAll();
+    }
+    producer.append(records);
+    records.clear();
+    spareBuffer = records;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.gtflow.client;
+
+import dev.gtflow.protocol.ingest.ProducerRequest;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+
+/**
+ * The settings of a producer.
+ *
+ * @param producerId names one sequence of records, so that a restarted producer adds nothing twice;
+ *     without it, retries are deduplicated only while this instance runs
+ * @param resumeToken where to continue; without it, the sequence is sent from its first record
+ * @param linger how long records may wait for a batch to fill; by default 25 ms, and longer when
+ *     the batches would be small for the number of nodes
+ * @param bufferBytes the bound on unacknowledged records, at which sending blocks
+ * @param acknowledgmentListener receives the length of the acknowledged prefix, on the client's
+ *     network thread, which it must not block
+ */
+public record ProducerOptions(
+    Optional<String> producerId,
+    Optional<ResumeToken> resumeToken,
+    Optional<Duration> linger,
+    long bufferBytes,
+    LongConsumer acknowledgmentListener) {
+  /** No producer id, and a buffer of 256 MiB or a quarter of the heap, whichever is less. */
+  public static final ProducerOptions DEFAULT =
+      new ProducerOptions(
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4),
+          count -> {});
+
+  public ProducerOptions {
+    producerId.ifPresent(ProducerRequest::checkProducerId);
+    if (bufferBytes <= 0 || linger.filter(Duration::isNegative).isPresent()) {
+      throw new IllegalArgumentException(
+          "bufferBytes " + bufferBytes + " must be positive and linger must not be negative");
+    }
+    if (resumeToken.isPresent() && !resumeToken.map(ResumeToken::producerId).equals(producerId)) {
+      throw new IllegalArgumentException(
+          "resumeToken belongs to producer \"%s\", not \"%s\""
+              .formatted(resumeToken.get().producerId(), producerId.orElse("")));
+    }
+  }
+
+  public ProducerOptions withProducerId(String id) {
+    return new ProducerOptions(
+        Optional.of(id), resumeToken, linger, bufferBytes, acknowledgmentListener);
+  }
+
+  /** Also sets the producer id to the token's, if none is set. */
+  public ProducerOptions withResumeToken(ResumeToken token) {
+    return new ProducerOptions(
+        Optional.of(producerId.orElse(token.producerId())),
+        Optional.of(token),
+        linger,
+        bufferBytes,
+        acknowledgmentListener);
+  }
+
+  public ProducerOptions withLinger(Duration duration) {
+    return new ProducerOptions(
+        producerId, resumeToken, Optional.of(duration), bufferBytes, acknowledgmentListener);
+  }
+
+  public ProducerOptions withBufferBytes(long byteCount) {
+    return new ProducerOptions(producerId, resumeToken, linger, byteCount, acknowledgmentListener);
+  }
+
+  public ProducerOptions withAcknowledgmentListener(LongConsumer listener) {
+    return new ProducerOptions(producerId, resumeToken, linger, bufferBytes, listener);
+  }
+}

@@ -1,0 +1,73 @@
+package dev.gtflow.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.RecordCursor;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Consecutive committed records of one sink partition. The triple ({@code groupId}, {@code
+ * partition}, offset) identifies a record for good.
+ *
+ * @param records length-prefixed records, for a {@link RecordCursor}
+ */
+public record SinkBatch(
+    int groupId, int partition, long firstOffset, int recordCount, Bytes records, Schema schema) {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  /** Decodes the records with a codec that has the sink's schema. */
+  public <T> List<T> decode(Codec<T> codec) {
+    if (!codec.getSchema().equals(schema)) {
+      throw new IllegalArgumentException(
+          "the codec reads "
+              + codec.getSchema().describeStructure()
+              + ", but the sink has "
+              + schema.describeStructure());
+    }
+    List<T> values = new ArrayList<>(recordCount);
+    for (RecordCursor cursor = new RecordCursor(records); cursor.advance(); ) {
+      values.add(codec.decode(cursor.getArray(), cursor.getOffset(), cursor.getLength()));
+    }
+    return values;
+  }
+
+  /** Writes each record as one JSON value. */
+  public void writeJson(JsonGenerator generator) throws IOException {
+    RecordJsonWriter writer = new RecordJsonWriter(schema);
+    for (RecordCursor cursor = new RecordCursor(records); cursor.advance(); ) {
+      writer.writeRecord(generator, cursor.getArray(), cursor.getOffset(), cursor.getLength());
+    }
+  }
+
+  /** Writes each record as one line of UTF-8 JSON, and flushes {@code output}. */
+  public void writeJsonLines(OutputStream output) throws IOException {
+    try (JsonGenerator generator = JSON.createGenerator(output)) {
+      generator.disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
+      generator.setRootValueSeparator(new SerializedString("\n"));
+      writeJson(generator);
+      generator.writeRaw('\n');
+    }
+  }
+
+  /** Returns each record's JSON text. */
+  public List<String> toJson() {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      writeJsonLines(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toString(UTF_8).lines().toList();
+  }
+}

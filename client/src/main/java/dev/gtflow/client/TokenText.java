@@ -1,0 +1,35 @@
+package dev.gtflow.client;
+
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.MalformedDataException;
+import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.util.Base64;
+
+/** The URL-safe text form of cursors and resume tokens: a version, the value and a checksum. */
+final class TokenText {
+  private TokenText() {}
+
+  static <T> String encode(Class<T> type, int formatVersion, T value) {
+    WireWriter writer = new WireWriter();
+    writer.writeByte(formatVersion);
+    WireFormat.of(type).write(writer, value);
+    writer.writeInt(writer.toBytes().computeChecksum());
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toBytes().toArray());
+  }
+
+  static <T> T decode(Class<T> type, int formatVersion, String text) {
+    try {
+      WireReader reader = new WireReader(Bytes.wrap(Base64.getUrlDecoder().decode(text.strip())));
+      Bytes content = reader.readRaw(Math.max(1, reader.getRemaining() - Integer.BYTES));
+      if (content.computeChecksum() != reader.readInt() || content.array()[0] != formatVersion) {
+        throw new MalformedDataException("its checksum or format version differs");
+      }
+      return WireFormat.of(type).decode(content.slice(1, content.length() - 1));
+    } catch (IllegalArgumentException | MalformedDataException e) {
+      throw new IllegalArgumentException(
+          "the text is not a valid " + type.getSimpleName() + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,332 @@
+package dev.gtflow.client.producer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.api.graph.SourceKeyRule;
+import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.ResumeToken;
+import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.ingest.ProduceStatus;
+import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The non-blocking producer: it partitions records, keeps them until the receiving task's
+ * checkpoint is durable, and sends them again after failures. Main loop only.
+ */
+public final class AsyncProducer {
+  /** Error code: the producer was closed by its user. */
+  public static final String CLOSED = "producer_closed";
+
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+  private static final long RELEASE_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  private record Flush(long recordCount, CompletableFuture<Void> future) {}
+
+  private final ProducerOptions options;
+  private final EventLoop loop;
+  private final RouteWatcher routes;
+  private final ProducerSession session;
+  private final ProducerSequence sequence;
+  private final LingerPolicy lingerPolicy = new LingerPolicy();
+  private final List<Cancellable> subscriptions;
+  private final Deque<Flush> flushes = new ArrayDeque<>();
+  private final CompletableFuture<Void> opened = new CompletableFuture<>();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private Runnable capacityListener = () -> {};
+  private JobEndpoints.@Nullable Endpoint source;
+  private @Nullable RequestException failure;
+
+  /** False during a handshake, and after the end. */
+  private boolean isActive;
+
+  private boolean isTickScheduled;
+
+  public AsyncProducer(
+      ClusterConnection connection, String jobName, String sourceName, ProducerOptions options) {
+    this(connection, jobName, sourceName, options, 0);
+  }
+
+  /**
+   * Creates a producer whose instances are already ordered by an epoch of the caller's, so that a
+   * superseded caller cannot fence its successor by opening late.
+   *
+   * @param epoch higher than that of every earlier instance; 0 takes the next free one
+   */
+  public AsyncProducer(
+      ClusterConnection connection,
+      String jobName,
+      String sourceName,
+      ProducerOptions options,
+      long epoch) {
+    this.options = options;
+    loop = connection.getLoop();
+    routes = connection.watchRoutes(jobName);
+    session = new ProducerSession(routes, sourceName, options.producerId(), epoch);
+    sequence = new ProducerSequence(session, options);
+    Runnable routeListener = () -> runGuarded(this::followRoutes);
+    subscriptions =
+        List.of(
+            routes.addListener(routeListener),
+            connection.addStatusListener(
+                session.instanceId, status -> runGuarded(() -> handleStatus(status))));
+    loop.execute(routeListener);
+  }
+
+  /** Returns a future that completes when every partition has granted this instance its epoch. */
+  public CompletableFuture<Void> whenOpen() {
+    return opened;
+  }
+
+  /** Returns a future that completes after {@link #close}, or fails with a permanent error. */
+  public CompletableFuture<Void> whenClosed() {
+    return closed;
+  }
+
+  /** Returns the source's description. The producer must be open. */
+  public JobEndpoints.Endpoint getSource() {
+    return requireNonNull(source, "the producer is not open");
+  }
+
+  /** Returns whether records may be appended: the producer is open and its buffer is not full. */
+  public boolean hasCapacity() {
+    return isActive && sequence.getBufferedBytes() < options.bufferBytes();
+  }
+
+  /** Returns the error with which a closed producer refuses further use. */
+  public static RequestException createClosedError() {
+    return new RequestException(CLOSED, "the producer is closed");
+  }
+
+  /** Returns how long the caller should collect records before the next append. */
+  public long computeLingerNanos() {
+    return options
+        .linger()
+        .map(Duration::toNanos)
+        .orElseGet(() -> lingerPolicy.computeLingerNanos(routes.getNodeCount()));
+  }
+
+  /** Sets the action that runs when {@link #hasCapacity} may have become true. */
+  public void setCapacityListener(Runnable listener) {
+    capacityListener = listener;
+  }
+
+  /** Appends encoded records to a source whose keys, if any, are part of the records. */
+  public void append(List<Bytes> records) {
+    RecordBuffer buffer = new RecordBuffer();
+    for (Bytes record : records) {
+      buffer.addRecord(getSource().keyRule(), record.array(), record.offset(), record.length());
+    }
+    append(buffer);
+  }
+
+  /** Copies the records and sends them. {@link #hasCapacity} must be true. */
+  public void append(RecordBuffer records) {
+    if (!hasCapacity()) {
+      throw new IllegalStateException("append requires hasCapacity()");
+    }
+    lingerPolicy.recordAppend(loop.nowNanos(), records.getByteCount());
+    if (getSource().keyRule().kind() == SourceKeyRule.Kind.NONE) {
+      records.assignRoutingHashes(sequence.getAppendedCount(), session.producerId.hashCode());
+    }
+    runGuarded(
+        () -> {
+          sequence.appendRecords(records);
+          sendAllBatches();
+          reportAcknowledgments();
+        });
+  }
+
+  /**
+   * Returns a future that completes when everything appended so far is acknowledged. It fails, and
+   * the producer stays usable, if an earlier instance sent more records than this one has.
+   */
+  public CompletableFuture<Void> flush() {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    if (!opened.isDone()) {
+      return opened.thenCompose(unused -> flush());
+    }
+    long overlapCount = sequence.getOverlapCount();
+    if (overlapCount > 0) {
+      return CompletableFuture.failedFuture(
+          session.createMismatchError("lacks at least " + overlapCount + " records of"));
+    }
+    Flush flush = new Flush(sequence.getAppendedCount(), new CompletableFuture<>());
+    flushes.add(flush);
+    if (isActive) {
+      sequence
+          .getCurrentStreams()
+          .forEach(stream -> stream.sender.requestFlush(stream.getAppendedCount()));
+    }
+    reportAcknowledgments();
+    return flush.future();
+  }
+
+  /** Returns the length of the acknowledged prefix, counted from the producer id's first record. */
+  public long getAcknowledgedCount() {
+    return sequence.getAcknowledgedCount();
+  }
+
+  /** Returns how many records of earlier instances have not been appended again yet. */
+  public long getOverlapCount() {
+    return sequence.getOverlapCount();
+  }
+
+  /** Returns the token for the acknowledged prefix. */
+  public ResumeToken getResumeToken() {
+    return sequence.getCurrentStreams().isEmpty()
+        ? options.resumeToken().orElseGet(sequence::createResumeToken)
+        : sequence.createResumeToken();
+  }
+
+  /** Stops without flushing. Unacknowledged records may or may not be stored. */
+  public void close() {
+    if (failure != null) {
+      return;
+    }
+    List<TaskId> tasks = sequence.getCurrentStreams().stream().map(stream -> stream.task).toList();
+    stop(createClosedError());
+    if (options.producerId().isPresent()) {
+      closed.complete(null);
+      return;
+    }
+    CompletableFuture<?> release = session.callAll(tasks, ProducerRequest.Action.RELEASE);
+    loop.schedule(RELEASE_TIMEOUT_NANOS, () -> release.cancel(false));
+    release.whenComplete((responses, cause) -> closed.complete(null));
+  }
+
+  private void followRoutes() {
+    if (!routes.isResolved()) {
+      return;
+    }
+    JobEndpoints.Endpoint current = routes.getSource(session.sourceName);
+    if (source == null || !source.generations().equals(current.generations())) {
+      options.resumeToken().ifPresent(this::checkResumeToken);
+      source = current;
+      isActive = false;
+      session
+          .claimPartitions(current)
+          .whenComplete(
+              (states, cause) ->
+                  loop.execute(() -> runGuarded(() -> finishHandshake(current, states, cause))));
+    } else if (isActive) {
+      sequence.getCurrentStreams().forEach(stream -> stream.sender.followRoutes());
+      sendAllBatches();
+    }
+  }
+
+  private void checkResumeToken(ResumeToken token) {
+    if ((token.recordCount() > 0 && token.jobId() != routes.getJobId())
+        || !token.sourceName().equals(session.sourceName)) {
+      throw new RequestException(
+          ProducerErrors.POSITION_AHEAD,
+          "the resume token is for source \"%s\" of job %s, not source \"%s\" of job %s"
+              .formatted(token.sourceName(), token.jobId(), session.sourceName, routes.getJobId()));
+    }
+  }
+
+  private void finishHandshake(
+      JobEndpoints.Endpoint claimed,
+      Map<TaskId, ProducerRequest.Response> states,
+      @Nullable Throwable cause) {
+    if (!claimed.equals(source)) {
+      return;
+    }
+    if (cause != null) {
+      throw RequestException.from(cause);
+    }
+    sequence.addGenerations(claimed, states);
+    isActive = true;
+    sendAllBatches();
+    reportAcknowledgments();
+    opened.complete(null);
+    capacityListener.run();
+  }
+
+  private void handleStatus(ProduceStatus status) {
+    // During a handshake the old generation's final positions replace its acknowledgments.
+    if (!isActive || status.task().groupId() != getSource().getCurrentGeneration().groupId()) {
+      return;
+    }
+    PartitionSender sender = sequence.getCurrentStreams().get(status.task().partition()).sender;
+    sender.handleStatus(status);
+    sender.sendBatches();
+    reportAcknowledgments();
+    capacityListener.run();
+  }
+
+  private void sendAllBatches() {
+    // While the buffer lasts, store nothing until the input is known to repeat the earlier one.
+    if (sequence.getOverlapCount() == 0 || !hasCapacity()) {
+      sequence.getCurrentStreams().forEach(stream -> stream.sender.sendBatches());
+    }
+    scheduleTick();
+  }
+
+  private void scheduleTick() {
+    if (isTickScheduled || session.batchBytes == 0 || !isActive) {
+      return;
+    }
+    isTickScheduled = true;
+    loop.schedule(
+        TICK_NANOS,
+        () -> {
+          isTickScheduled = false;
+          sequence.getCurrentStreams().forEach(stream -> stream.sender.probeIfSilent());
+          scheduleTick();
+        });
+  }
+
+  private void reportAcknowledgments() {
+    if (sequence.advancePrefix()) {
+      options.acknowledgmentListener().accept(sequence.getAcknowledgedCount());
+    }
+    while (!flushes.isEmpty()
+        && flushes.element().recordCount() <= sequence.getAcknowledgedCount()) {
+      flushes.remove().future().complete(null);
+    }
+  }
+
+  /** Runs a step of the state machine. A {@link RequestException} ends the producer. */
+  private void runGuarded(Runnable step) {
+    if (failure != null) {
+      return;
+    }
+    try {
+      step.run();
+    } catch (RequestException e) {
+      stop(e);
+      closed.completeExceptionally(e);
+    }
+  }
+
+  private void stop(RequestException cause) {
+    failure = cause;
+    isActive = false;
+    subscriptions.forEach(Cancellable::cancel);
+    session.cancelHandshake();
+    sequence.getCurrentStreams().forEach(stream -> stream.sender.removeBatches());
+    opened.completeExceptionally(cause);
+    while (!flushes.isEmpty()) {
+      flushes.remove().future().completeExceptionally(cause);
+    }
+  }
+}

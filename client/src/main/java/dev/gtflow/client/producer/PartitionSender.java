@@ -1,0 +1,280 @@
+package dev.gtflow.client.producer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.ingest.ProduceBatch;
+import dev.gtflow.protocol.ingest.ProduceStatus;
+import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.SourcePartition;
+import dev.gtflow.protocol.ingest.StreamBatch;
+import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.route.JobRoutes;
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one partition's unacknowledged batches and delivers them, go-back-N within the task's
+ * window. After silence it sends an empty probe; data is sent again only if the task reports a loss
+ * or has a new epoch.
+ */
+final class PartitionSender {
+  /** The approximate heap cost of a batch apart from its records. */
+  private static final int BATCH_OVERHEAD_BYTES = 128;
+
+  private static final int INITIAL_WINDOW_BYTES = 2 << 20;
+  private static final long MAX_SOCKET_QUEUE_BYTES = 8 << 20;
+  private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(5);
+  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+
+  private final ProducerSession session;
+  private final EventLoop loop;
+  private final Messenger messenger;
+  private final SourcePartition partition;
+  private final long grantId;
+
+  // Consecutive parts of the unacknowledged batches, oldest first.
+  private final Deque<StreamBatch> processed = new ArrayDeque<>(2);
+  private final Deque<StreamBatch> inFlight = new ArrayDeque<>(2);
+  private final Deque<StreamBatch> unsent = new ArrayDeque<>(2);
+
+  private @Nullable Peer address;
+  private long taskEpoch;
+  private StreamPosition acknowledged;
+
+  /** Acknowledged by earlier task epochs; the current one must have restored at least this. */
+  private long inheritedCount;
+
+  private long flushCount;
+  private long inFlightBytes;
+  private int windowBytes = INITIAL_WINDOW_BYTES;
+  private int attempt;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private @Nullable Cancellable backoffTimer;
+  private long lastContactNanos;
+  private boolean isProbeUnanswered;
+
+  PartitionSender(ProducerSession session, TaskId task, ProducerRequest.Response grant) {
+    this.session = session;
+    loop = session.connection.getLoop();
+    messenger = session.connection.getMessenger();
+    partition = new SourcePartition(task, session.sourceName);
+    grantId = grant.grantId();
+    acknowledged = grant.position();
+    followRoutes();
+  }
+
+  long getAcknowledgedCount() {
+    return acknowledged.recordCount();
+  }
+
+  void addBatch(StreamBatch batch) {
+    unsent.add(batch);
+    session.batchBytes += computeCost(batch);
+  }
+
+  /** Starts over at the task's new owner, if it has one. */
+  void followRoutes() {
+    JobRoutes.Owner owner = session.routes.findOwner(partition.task());
+    if (owner != null && owner.epoch() > taskEpoch) {
+      address = owner.address();
+      adoptEpoch(owner.epoch());
+    }
+  }
+
+  /** Sends what the window allows. One batch may always be in flight, whatever its size. */
+  void sendBatches() {
+    while (address != null
+        && backoffTimer == null
+        && !unsent.isEmpty()
+        && (inFlight.isEmpty() || inFlightBytes < windowBytes)) {
+      if (messenger.getQueuedBytes(address) > MAX_SOCKET_QUEUE_BYTES) {
+        pauseSending(MIN_BACKOFF_NANOS);
+        return;
+      }
+      if (processed.isEmpty() && inFlight.isEmpty()) {
+        lastContactNanos = loop.nowNanos();
+      }
+      StreamBatch batch = unsent.remove();
+      inFlight.add(batch);
+      inFlightBytes += batch.records().length();
+      transmit(batch);
+    }
+  }
+
+  /** Asks the task to checkpoint as soon as it has the first {@code recordCount} records. */
+  void requestFlush(long recordCount) {
+    if (recordCount > Math.max(flushCount, acknowledged.recordCount())) {
+      flushCount = recordCount;
+      if (unsent.isEmpty()) {
+        sendProbe();
+      }
+    }
+  }
+
+  void probeIfSilent() {
+    if (processed.isEmpty() && inFlight.isEmpty() && backoffTimer == null) {
+      return;
+    }
+    if (isProbeUnanswered) {
+      session.routes.refreshRoutes();
+    }
+    if (loop.nowNanos() - lastContactNanos >= PROBE_INTERVAL_NANOS) {
+      lastContactNanos = loop.nowNanos();
+      isProbeUnanswered = true;
+      sendProbe();
+    }
+  }
+
+  /** Applies a status, or throws the {@link RequestException} that ends the producer. */
+  void handleStatus(ProduceStatus status) {
+    if (status.code() == ProduceStatus.Code.UNAVAILABLE) {
+      session.routes.refreshRoutes();
+      handleRefusal(status);
+      return;
+    }
+    if (status.taskEpoch() < taskEpoch) {
+      session.connection.countStaleEpochRejection();
+      return;
+    }
+    if (status.taskEpoch() > taskEpoch) {
+      // Only the routes tell where that epoch runs.
+      session.routes.refreshRoutes();
+      return;
+    }
+    switch (status.code()) {
+      case FENCED -> throw ProducerErrors.createFencedError(session.producerId);
+      case MISMATCH -> throw session.createMismatchError("differs from");
+      case PROGRESS -> applyProgress(status);
+      default -> {
+        applyProgress(status);
+        handleRefusal(status);
+      }
+    }
+  }
+
+  /** Stops sending, and returns the unacknowledged batches. */
+  List<StreamBatch> removeBatches() {
+    cancelBackoff();
+    rewindTo(0);
+    List<StreamBatch> batches = List.copyOf(unsent);
+    unsent.clear();
+    batches.forEach(batch -> session.batchBytes -= computeCost(batch));
+    return batches;
+  }
+
+  private void applyProgress(ProduceStatus status) {
+    if (status.durableCount() < inheritedCount) {
+      throw session.createPositionError(partition.task(), status.durableCount(), inheritedCount);
+    }
+    lastContactNanos = loop.nowNanos();
+    isProbeUnanswered = false;
+    windowBytes = status.windowBytes();
+    while (endsBy(inFlight.peek(), status.processedCount())) {
+      inFlightBytes -= inFlight.element().records().length();
+      processed.add(inFlight.remove());
+      backoffNanos = MIN_BACKOFF_NANOS;
+    }
+    while (endsBy(unsent.peek(), status.processedCount())) {
+      processed.add(unsent.remove());
+    }
+    while (endsBy(processed.peek(), status.durableCount())) {
+      StreamBatch batch = processed.remove();
+      acknowledged = batch.end();
+      session.batchBytes -= computeCost(batch);
+    }
+  }
+
+  private void handleRefusal(ProduceStatus status) {
+    if (status.attempt() != attempt) {
+      return;
+    }
+    rewindTo(Math.max(status.receivedCount(), getProcessedEnd().recordCount()));
+    if (status.code() != ProduceStatus.Code.GAP) {
+      // Try a single batch after the pause, until a status reopens the window.
+      windowBytes = 0;
+      pauseSending(backoffNanos + session.connection.getRandom().nextLong(backoffNanos));
+      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+    }
+  }
+
+  private void adoptEpoch(long epoch) {
+    taskEpoch = epoch;
+    inheritedCount = acknowledged.recordCount();
+    windowBytes = Math.max(windowBytes, INITIAL_WINDOW_BYTES);
+    backoffNanos = MIN_BACKOFF_NANOS;
+    isProbeUnanswered = false;
+    cancelBackoff();
+    rewindTo(0);
+  }
+
+  private void rewindTo(long recordCount) {
+    attempt++;
+    while (!inFlight.isEmpty() && !endsBy(inFlight.getLast(), recordCount)) {
+      inFlightBytes -= inFlight.getLast().records().length();
+      unsent.addFirst(inFlight.removeLast());
+    }
+    while (!processed.isEmpty() && !endsBy(processed.getLast(), recordCount)) {
+      unsent.addFirst(processed.removeLast());
+    }
+  }
+
+  private void pauseSending(long delayNanos) {
+    cancelBackoff();
+    backoffTimer =
+        loop.schedule(
+            delayNanos,
+            () -> {
+              backoffTimer = null;
+              sendBatches();
+              if (windowBytes == 0 && backoffTimer == null) {
+                sendProbe();
+              }
+            });
+  }
+
+  private void cancelBackoff() {
+    if (backoffTimer != null) {
+      backoffTimer.cancel();
+      backoffTimer = null;
+    }
+  }
+
+  private StreamPosition getProcessedEnd() {
+    return processed.isEmpty() ? acknowledged : processed.getLast().end();
+  }
+
+  private void sendProbe() {
+    StreamPosition sentEnd = inFlight.isEmpty() ? getProcessedEnd() : inFlight.getLast().end();
+    transmit(new StreamBatch(sentEnd, sentEnd, Bytes.EMPTY));
+  }
+
+  private void transmit(StreamBatch batch) {
+    if (address != null) {
+      boolean isFlush = batch.end().recordCount() == flushCount;
+      messenger.send(
+          address,
+          new ProduceBatch(
+              partition, session.producerId, session.instanceId, grantId, attempt, isFlush, batch));
+    }
+  }
+
+  private static boolean endsBy(@Nullable StreamBatch batch, long recordCount) {
+    return batch != null && batch.end().recordCount() <= recordCount;
+  }
+
+  private static int computeCost(StreamBatch batch) {
+    return batch.records().array().length + BATCH_OVERHEAD_BYTES;
+  }
+}

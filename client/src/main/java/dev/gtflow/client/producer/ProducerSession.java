@@ -1,0 +1,111 @@
+package dev.gtflow.client.producer;
+
+import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.client.route.TaskCall;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.ProducerRequest.Action;
+import dev.gtflow.protocol.ingest.SourcePartition;
+import dev.gtflow.protocol.net.RequestException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The identity of one producer instance, and the handshake by which it takes an epoch. */
+final class ProducerSession {
+  final RouteWatcher routes;
+  final ClusterConnection connection;
+  final String sourceName;
+  final String producerId;
+  final long instanceId;
+
+  /** The size of the unacknowledged batches of all partitions. */
+  long batchBytes;
+
+  /** Zero until chosen. It never changes afterwards, so a fenced instance cannot come back. */
+  private long epoch;
+
+  private CompletableFuture<?> pendingCalls = CompletableFuture.completedFuture(null);
+
+  ProducerSession(RouteWatcher routes, String sourceName, Optional<String> producerId, long epoch) {
+    this.routes = routes;
+    this.sourceName = sourceName;
+    this.epoch = epoch;
+    connection = routes.getConnection();
+    instanceId = connection.getRandom().nextLong();
+    this.producerId = producerId.orElse("~" + Long.toHexString(instanceId));
+  }
+
+  /**
+   * Reads the producer's epoch and position at every partition, then claims the current generation.
+   * A previous handshake that is still running is abandoned.
+   */
+  CompletableFuture<Map<TaskId, ProducerRequest.Response>> claimPartitions(
+      JobEndpoints.Endpoint source) {
+    cancelHandshake();
+    List<TaskId> allTasks =
+        source.generations().stream()
+            .flatMap(generation -> routes.listTasks(generation.groupId()).stream())
+            .toList();
+    return callAll(allTasks, Action.PROBE)
+        .thenCompose(
+            probes -> {
+              selectEpoch(probes.values());
+              return callAll(
+                      routes.listTasks(source.getCurrentGeneration().groupId()), Action.CLAIM)
+                  .thenApply(
+                      claims -> {
+                        probes.putAll(claims);
+                        return probes;
+                      });
+            });
+  }
+
+  CompletableFuture<Map<TaskId, ProducerRequest.Response>> callAll(
+      List<TaskId> tasks, Action action) {
+    CompletableFuture<Map<TaskId, ProducerRequest.Response>> calls =
+        TaskCall.startAll(
+            routes,
+            tasks,
+            task ->
+                new ProducerRequest(
+                    new SourcePartition(task, sourceName), producerId, action, epoch, instanceId),
+            ProducerRequest.Response.class);
+    pendingCalls = calls;
+    return calls;
+  }
+
+  void cancelHandshake() {
+    pendingCalls.cancel(false);
+  }
+
+  RequestException createMismatchError(String difference) {
+    return new RequestException(
+        ProducerErrors.INPUT_MISMATCH,
+        ("the input %s what producer \"%s\" already sent to source \"%s\"; repeat the same input,"
+                + " or use a new producer id")
+            .formatted(difference, producerId, sourceName));
+  }
+
+  RequestException createPositionError(TaskId task, long storedCount, long acknowledgedCount) {
+    return new RequestException(
+        ProducerErrors.POSITION_AHEAD,
+        "task %s has %s records of producer \"%s\", but %s were acknowledged"
+            .formatted(task, storedCount, producerId, acknowledgedCount));
+  }
+
+  private void selectEpoch(Collection<ProducerRequest.Response> probes) {
+    long highestEpoch =
+        probes.stream().mapToLong(ProducerRequest.Response::producerEpoch).max().orElse(0);
+    if (epoch == 0) {
+      epoch = highestEpoch + 1;
+    } else if (highestEpoch > epoch) {
+      throw ProducerErrors.createFencedError(producerId);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.gtflow.client.producer;
+
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.graph.SourceKeyRule;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.RecordCursor;
+import java.util.Arrays;
+
+/** Length-prefixed records in source order, each with its routing hash. Reusable. */
+public final class RecordBuffer {
+  private static final int MAX_PREFIX_BYTES = 3;
+
+  private byte[] array = new byte[256];
+  private int[] ends = new int[16];
+  private int[] routingHashes = new int[16];
+  private int recordCount;
+  private int byteCount;
+
+  /**
+   * Returns the routing hash of a record that carries its key. The producer assigns the hashes of
+   * unkeyed records.
+   */
+  public static int computeRoutingHash(SourceKeyRule rule, byte[] record, int offset, int length) {
+    return switch (rule.kind()) {
+      case NONE -> 0;
+      case DELIMITED_FIELD -> {
+        int keyStart = rule.findKeyStart(record, offset, offset + length);
+        int keyEnd = rule.findKeyEnd(record, keyStart, offset + length);
+        yield Partitioner.computeRoutingHash(record, keyStart, keyEnd - keyStart);
+      }
+      case PRODUCER_SUPPLIED ->
+          throw new IllegalArgumentException(
+              "this source needs a key with every record; use Producer.sendKeyed");
+    };
+  }
+
+  /** Copies one record that carries its key, if it has one. */
+  public void addRecord(SourceKeyRule rule, byte[] record, int offset, int length) {
+    addRecord(computeRoutingHash(rule, record, offset, length), record, offset, length);
+  }
+
+  /** Copies one record. */
+  public void addRecord(int routingHash, byte[] record, int offset, int length) {
+    if (length > RecordCursor.MAX_RECORD_BYTES) {
+      throw new IllegalArgumentException(
+          "a record has " + length + " bytes; the limit is " + RecordCursor.MAX_RECORD_BYTES);
+    }
+    ensureCapacity(length + MAX_PREFIX_BYTES);
+    int position = byteCount;
+    int prefix = length;
+    for (; prefix >= 0x80; prefix >>>= 7) {
+      array[position++] = (byte) (prefix | 0x80);
+    }
+    array[position++] = (byte) prefix;
+    System.arraycopy(record, offset, array, position, length);
+    byteCount = position + length;
+    ends[recordCount] = byteCount;
+    routingHashes[recordCount++] = routingHash;
+  }
+
+  public int getRecordCount() {
+    return recordCount;
+  }
+
+  public int getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns a view of the records, which is valid until {@link #clear}. */
+  public Bytes toBytes() {
+    return new Bytes(array, 0, byteCount);
+  }
+
+  public void clear() {
+    recordCount = 0;
+    byteCount = 0;
+  }
+
+  /** Copies a record of another buffer. */
+  void copyRecord(RecordBuffer source, int index) {
+    int length = source.getEnd(index) - source.getStart(index);
+    ensureCapacity(length);
+    System.arraycopy(source.array, source.getStart(index), array, byteCount, length);
+    byteCount += length;
+    ends[recordCount] = byteCount;
+    routingHashes[recordCount++] = source.routingHashes[index];
+  }
+
+  /** Spreads unkeyed records by their index, so that a restarted producer routes them alike. */
+  void assignRoutingHashes(long firstSequence, int seed) {
+    for (int index = 0; index < recordCount; index++) {
+      // Runs of 16 keep a slow producer's batches together; the golden ratio spreads runs evenly.
+      routingHashes[index] = ((int) ((firstSequence + index) >>> 4) + seed) * 0x9E3779B9;
+    }
+  }
+
+  byte[] getArray() {
+    return array;
+  }
+
+  /** Returns the array index of a record's length prefix. */
+  int getStart(int index) {
+    return index == 0 ? 0 : ends[index - 1];
+  }
+
+  int getEnd(int index) {
+    return ends[index];
+  }
+
+  int getRoutingHash(int index) {
+    return routingHashes[index];
+  }
+
+  int[] copyRoutingHashes() {
+    return Arrays.copyOf(routingHashes, recordCount);
+  }
+
+  private void ensureCapacity(int addedBytes) {
+    if (addedBytes > array.length - byteCount) {
+      array = Arrays.copyOf(array, Math.max(byteCount + addedBytes, array.length / 2 * 3));
+    }
+    if (recordCount == ends.length) {
+      ends = Arrays.copyOf(ends, 2 * recordCount);
+      routingHashes = Arrays.copyOf(routingHashes, 2 * recordCount);
+    }
+  }
+}

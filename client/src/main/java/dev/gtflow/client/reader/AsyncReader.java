@@ -1,0 +1,253 @@
+package dev.gtflow.client.reader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.Cursor;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.client.route.TaskCall;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.ReadRequest;
+import dev.gtflow.protocol.read.SinkChunk;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The non-blocking reader. It fetches all partitions of a sink in parallel, at most one response
+ * ahead in each, so a consumer that stops costs the cluster nothing. Generations are read one after
+ * another, which keeps each key's records in order across a repartitioning. Main loop only.
+ */
+public final class AsyncReader {
+  private static final int POLL_MILLIS = 5_000;
+  private static final int PREFETCH_BYTES = 16 << 20;
+  private static final int MAX_FETCH_BYTES = 1 << 20;
+  private static final long UNKNOWN_END = Long.MAX_VALUE;
+
+  private static final class Partition {
+    final TaskId task;
+    final Deque<SinkChunk> chunks = new ArrayDeque<>();
+    long endOffset = UNKNOWN_END;
+    CompletableFuture<?> call = CompletableFuture.completedFuture(null);
+
+    Partition(TaskId task) {
+      this.task = task;
+    }
+  }
+
+  private final EventLoop loop;
+  private final RouteWatcher routes;
+  private final String sinkName;
+  private final ReaderOptions options;
+  private final Cancellable subscription;
+  private final CompletableFuture<Void> opened = new CompletableFuture<>();
+  private final Map<TaskId, Long> offsets = new HashMap<>();
+  private final Set<Partition> unfinishedPartitions = new LinkedHashSet<>();
+  private final Deque<Partition> readyPartitions = new ArrayDeque<>();
+  private JobEndpoints.@Nullable Endpoint sink;
+  private int generationIndex;
+  private @Nullable CompletableFuture<Void> waiter;
+  private @Nullable RequestException failure;
+
+  public AsyncReader(
+      ClusterConnection connection, String jobName, String sinkName, ReaderOptions options) {
+    this.sinkName = sinkName;
+    this.options = options;
+    options.cursor().ifPresent(cursor -> offsets.putAll(cursor.offsets()));
+    loop = connection.getLoop();
+    routes = connection.watchRoutes(jobName);
+    subscription = routes.addListener(this::followRoutes);
+    loop.execute(this::followRoutes);
+  }
+
+  /** Returns a future that completes when the sink has been found. */
+  public CompletableFuture<Void> whenOpen() {
+    return opened;
+  }
+
+  /** Returns the next batch, or empty at the end. Call it again only after it has completed. */
+  public CompletableFuture<Optional<SinkBatch>> readNext() {
+    return whenReadable().thenApply(unused -> pollBatch());
+  }
+
+  /** Returns a future that completes when there is a batch, the end or a failure to report. */
+  public CompletableFuture<Void> whenReadable() {
+    if (isReadable()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (waiter == null || waiter.isDone()) {
+      waiter = new CompletableFuture<>();
+    }
+    return waiter;
+  }
+
+  /** Returns a fetched batch and moves the cursor past it, or throws the reader's failure. */
+  public Optional<SinkBatch> pollBatch() {
+    if (failure != null) {
+      throw failure;
+    }
+    Partition partition = readyPartitions.poll();
+    if (partition == null) {
+      return Optional.empty();
+    }
+    SinkChunk chunk = partition.chunks.remove();
+    offsets.put(partition.task, chunk.getEndOffset());
+    continuePartition(partition);
+    return Optional.of(
+        new SinkBatch(
+            partition.task.groupId(),
+            partition.task.partition(),
+            chunk.firstOffset(),
+            chunk.recordCount(),
+            chunk.records(),
+            requireNonNull(sink).schema()));
+  }
+
+  /** Returns whether a reader that does not follow has returned its last batch. */
+  public boolean isAtEnd() {
+    return sink != null && generationIndex == sink.generations().size();
+  }
+
+  /** Returns the position after the batches returned so far. */
+  public Cursor getCursor() {
+    return new Cursor(
+        options.cursor().map(Cursor::jobId).orElse(routes.getJobId()), sinkName, offsets);
+  }
+
+  public void close() {
+    stop(new RequestException("reader_closed", "the reader is closed"));
+  }
+
+  private void followRoutes() {
+    if (failure != null || !routes.isResolved() || isAtEnd()) {
+      return;
+    }
+    try {
+      JobEndpoints.Endpoint current = routes.getSink(sinkName);
+      options
+          .cursor()
+          .filter(cursor -> !cursor.offsets().isEmpty())
+          .ifPresent(cursor -> cursor.checkSink(routes.getJobId(), sinkName));
+      if (!current.equals(sink)) {
+        // End offsets that were confirmed before a repartitioning are not final.
+        sink = current;
+        startGeneration();
+        opened.complete(null);
+      }
+    } catch (RequestException e) {
+      stop(e);
+    }
+  }
+
+  private void startGeneration() {
+    cancelFetches();
+    if (!isAtEnd()) {
+      routes
+          .listTasks(getGeneration().groupId())
+          .forEach(task -> unfinishedPartitions.add(new Partition(task)));
+      unfinishedPartitions.forEach(this::fetchRecords);
+    }
+  }
+
+  private JobEndpoints.Generation getGeneration() {
+    return requireNonNull(sink).generations().get(generationIndex);
+  }
+
+  private void continuePartition(Partition partition) {
+    if (!partition.chunks.isEmpty()) {
+      readyPartitions.add(partition);
+    } else if (offsets.getOrDefault(partition.task, 0L) < partition.endOffset) {
+      fetchRecords(partition);
+    } else {
+      unfinishedPartitions.remove(partition);
+      if (unfinishedPartitions.isEmpty()) {
+        generationIndex++;
+        startGeneration();
+      }
+    }
+  }
+
+  private void fetchRecords(Partition partition) {
+    boolean isFollowing =
+        options.isFollowing()
+            && getGeneration().equals(requireNonNull(sink).getCurrentGeneration());
+    ReadRequest request =
+        new ReadRequest(
+            partition.task,
+            sinkName,
+            offsets.getOrDefault(partition.task, ReadRequest.EARLIEST),
+            Math.min(MAX_FETCH_BYTES, PREFETCH_BYTES / getGeneration().partitionCount()),
+            isFollowing ? POLL_MILLIS : 0,
+            !isFollowing && partition.endOffset == UNKNOWN_END);
+    CompletableFuture<ReadRequest.Response> call =
+        TaskCall.start(
+            routes, partition.task, request, ReadRequest.Response.class, request.waitMillis());
+    partition.call = call;
+    call.whenComplete(
+        (response, cause) ->
+            loop.execute(() -> handleResponse(partition, request, response, cause)));
+  }
+
+  private void handleResponse(
+      Partition partition,
+      ReadRequest request,
+      ReadRequest.Response response,
+      @Nullable Throwable cause) {
+    if (!unfinishedPartitions.contains(partition)) {
+      return;
+    }
+    if (cause != null) {
+      stop(RequestException.from(cause));
+      return;
+    }
+    if (request.confirmsEnd()) {
+      partition.endOffset = response.endOffset();
+    }
+    if (response.chunks().isEmpty()) {
+      offsets.putIfAbsent(partition.task, response.endOffset());
+    } else {
+      offsets.putIfAbsent(partition.task, response.chunks().get(0).firstOffset());
+    }
+    partition.chunks.addAll(response.chunks());
+    continuePartition(partition);
+    wakeWaiter();
+  }
+
+  private boolean isReadable() {
+    return failure != null || !readyPartitions.isEmpty() || isAtEnd();
+  }
+
+  private void wakeWaiter() {
+    if (waiter != null && isReadable()) {
+      waiter.complete(null);
+    }
+  }
+
+  private void cancelFetches() {
+    unfinishedPartitions.forEach(partition -> partition.call.cancel(false));
+    unfinishedPartitions.clear();
+    readyPartitions.clear();
+  }
+
+  private void stop(RequestException cause) {
+    if (failure == null) {
+      failure = cause;
+      subscription.cancel();
+      cancelFetches();
+      opened.completeExceptionally(cause);
+      wakeWaiter();
+    }
+  }
+}

@@ -1,0 +1,262 @@
+package dev.gtflow.client.route;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.ReadRequest;
+import dev.gtflow.protocol.route.JobRoutes;
+import dev.gtflow.protocol.route.RouteRequest;
+import dev.gtflow.protocol.route.RouteVersion;
+import dev.gtflow.protocol.wire.WireFormat;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the routes of one job current. It has a request waiting at two nodes, so a reassignment
+ * arrives at once even if one of them is the node that was paused.
+ */
+public final class RouteWatcher {
+  private static final int POLL_COUNT = 2;
+  private static final int POLL_MILLIS = 10_000;
+  private static final long RESPONSE_TIMEOUT_NANOS = SECONDS.toNanos(3);
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
+  private static final int MAX_WITNESS_COUNT = 16;
+  private static final long UNKNOWN_JOB_GRACE_NANOS = MILLISECONDS.toNanos(500);
+
+  private final ClusterConnection connection;
+  private final EventLoop loop;
+  private final List<Peer> servers;
+  private final String jobName;
+  private final Runnable onStop;
+  private final Set<Runnable> listeners = new LinkedHashSet<>();
+  private final Set<Peer> polledServers = new HashSet<>();
+  private final Set<Peer> refusingServers = new HashSet<>();
+  private int nextServerIndex;
+  private long nextRefreshNanos;
+  private long firstRefusalNanos;
+  private boolean isStopped;
+  private int nodeCount;
+  private RouteVersion version = RouteVersion.NONE;
+  private Map<TaskId, JobRoutes.Owner> owners = Map.of();
+  private @Nullable JobEndpoints endpoints;
+  private @Nullable RequestException failure;
+
+  public RouteWatcher(
+      ClusterConnection connection, List<Peer> servers, String jobName, Runnable onStop) {
+    this.connection = connection;
+    this.servers = servers;
+    this.jobName = jobName;
+    this.onStop = onStop;
+    loop = connection.getLoop();
+    nextServerIndex = connection.getRandom().nextInt(servers.size());
+    loop.execute(this::startPolls);
+    loop.schedule(3 * RETRY_NANOS, this::refreshUntilResolved);
+  }
+
+  /** Calls {@code listener} after every change of the routes, and after a failure. */
+  public Cancellable addListener(Runnable listener) {
+    listeners.add(listener);
+    return () -> listeners.remove(listener);
+  }
+
+  /** Returns whether the first routes have arrived or the watcher has failed. */
+  public boolean isResolved() {
+    return endpoints != null || failure != null;
+  }
+
+  /** Returns a future that completes when {@link #isResolved} is true. */
+  public CompletableFuture<RouteWatcher> whenResolved() {
+    if (isResolved()) {
+      return CompletableFuture.completedFuture(this);
+    }
+    CompletableFuture<RouteWatcher> resolved = new CompletableFuture<>();
+    Cancellable subscription = addListener(() -> resolved.complete(this));
+    resolved.whenComplete((routes, cause) -> subscription.cancel());
+    return resolved;
+  }
+
+  public ClusterConnection getConnection() {
+    return connection;
+  }
+
+  /** Returns how many nodes run tasks of the job. */
+  public int getNodeCount() {
+    return nodeCount;
+  }
+
+  public long getJobId() {
+    return version.jobId();
+  }
+
+  /** Returns a source of the resolved job, or throws the reason why there is none. */
+  public JobEndpoints.Endpoint getSource(String name) {
+    return getEndpoint(getEndpoints().sources(), "source", name, ProducerErrors.UNKNOWN_SOURCE);
+  }
+
+  /** Returns a sink of the resolved job, or throws the reason why there is none. */
+  public JobEndpoints.Endpoint getSink(String name) {
+    return getEndpoint(getEndpoints().sinks(), "sink", name, ReadRequest.UNKNOWN_SINK);
+  }
+
+  /** Returns the tasks of a group, by partition. */
+  public List<TaskId> listTasks(int groupId) {
+    return owners.keySet().stream().filter(task -> task.groupId() == groupId).sorted().toList();
+  }
+
+  public JobRoutes.@Nullable Owner findOwner(TaskId task) {
+    return owners.get(task);
+  }
+
+  /** Asks one more node, because an owner does not answer. Repeated calls are rate-limited. */
+  public void refreshRoutes() {
+    if (!isStopped && loop.nowNanos() >= nextRefreshNanos) {
+      nextRefreshNanos = loop.nowNanos() + RETRY_NANOS;
+      requestRoutes(selectServer(), 0);
+    }
+  }
+
+  @Nullable RequestException getFailure() {
+    return failure;
+  }
+
+  private JobEndpoints getEndpoints() {
+    if (failure != null) {
+      throw failure;
+    }
+    return requireNonNull(endpoints, "the routes are not resolved");
+  }
+
+  private JobEndpoints.Endpoint getEndpoint(
+      List<JobEndpoints.Endpoint> candidates, String kind, String name, String errorCode) {
+    List<String> names = candidates.stream().map(JobEndpoints.Endpoint::name).toList();
+    if (!names.contains(name)) {
+      throw new RequestException(
+          errorCode,
+          "job \"%s\" has no %s \"%s\"; it has %s".formatted(jobName, kind, name, names));
+    }
+    return candidates.get(names.indexOf(name));
+  }
+
+  private void refreshUntilResolved() {
+    if (!isResolved() && !isStopped) {
+      refreshRoutes();
+      loop.schedule(3 * RETRY_NANOS, this::refreshUntilResolved);
+    }
+  }
+
+  private void startPolls() {
+    while (!isStopped && polledServers.size() < Math.min(POLL_COUNT, servers.size())) {
+      Peer server = selectServer();
+      if (polledServers.add(server)) {
+        requestRoutes(server, POLL_MILLIS)
+            .whenComplete(
+                (response, cause) ->
+                    loop.schedule(cause == null ? 0 : RETRY_NANOS, () -> renewPoll(server)));
+      }
+    }
+  }
+
+  private void renewPoll(Peer previousServer) {
+    polledServers.remove(previousServer);
+    if (listeners.isEmpty()) {
+      stop();
+    }
+    startPolls();
+  }
+
+  private Peer selectServer() {
+    nextServerIndex = (nextServerIndex + 1) % servers.size();
+    return servers.get(nextServerIndex);
+  }
+
+  private CompletableFuture<RouteRequest.Response> requestRoutes(Peer server, int waitMillis) {
+    CompletableFuture<RouteRequest.Response> call =
+        connection
+            .getMessenger()
+            .call(
+                server,
+                new RouteRequest(jobName, version, waitMillis),
+                RouteRequest.Response.class,
+                MILLISECONDS.toNanos(waitMillis) + RESPONSE_TIMEOUT_NANOS);
+    // A future would swallow a listener's exception.
+    return call.whenComplete(
+        (response, cause) ->
+            loop.execute(
+                () -> {
+                  if (cause == null) {
+                    refusingServers.remove(server);
+                    response.routes().ifPresent(this::adoptRoutes);
+                  } else {
+                    handleFailure(server, RequestException.from(cause));
+                  }
+                }));
+  }
+
+  private void adoptRoutes(JobRoutes routes) {
+    if (isStopped || !routes.version().isNewerThan(version)) {
+      return;
+    }
+    if (endpoints != null && routes.version().jobId() != version.jobId()) {
+      fail(
+          new RequestException(
+              RouteRequest.UNKNOWN_JOB, "job \"" + jobName + "\" was deleted and deployed again"));
+      return;
+    }
+    version = routes.version();
+    owners = routes.owners();
+    nodeCount = (int) owners.values().stream().map(JobRoutes.Owner::address).distinct().count();
+    endpoints = WireFormat.of(JobEndpoints.class).decode(routes.endpoints());
+    refusingServers.clear();
+    notifyListeners();
+  }
+
+  /** A minority's metadata may lag without bound, so a refusal needs a majority of witnesses. */
+  private void handleFailure(Peer server, RequestException cause) {
+    if (isStopped || cause.isTransient()) {
+      return;
+    }
+    if (refusingServers.isEmpty()) {
+      firstRefusalNanos = loop.nowNanos();
+    }
+    refusingServers.add(server);
+    if (refusingServers.size() >= Math.min(servers.size() / 2 + 1, MAX_WITNESS_COUNT)
+        && loop.nowNanos() - firstRefusalNanos >= UNKNOWN_JOB_GRACE_NANOS) {
+      fail(cause);
+    }
+  }
+
+  private void fail(RequestException cause) {
+    failure = cause;
+    stop();
+    notifyListeners();
+  }
+
+  private void stop() {
+    if (!isStopped) {
+      isStopped = true;
+      onStop.run();
+    }
+  }
+
+  private void notifyListeners() {
+    for (Runnable listener : List.copyOf(listeners)) {
+      if (listeners.contains(listener)) {
+        listener.run();
+      }
+    }
+  }
+}

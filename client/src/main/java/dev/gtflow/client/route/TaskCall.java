@@ -1,0 +1,160 @@
+package dev.gtflow.client.route;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.route.JobRoutes;
+import dev.gtflow.protocol.route.TaskResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An idempotent request to a task, repeated until the task's current epoch answers it.
+ *
+ * @param <R> the response type
+ */
+public final class TaskCall<R extends Record & TaskResponse> {
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MIN_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  private static final long MAX_TIMEOUT_NANOS = SECONDS.toNanos(8);
+
+  private final RouteWatcher routes;
+  private final ClusterConnection connection;
+  private final TaskId task;
+  private final Message request;
+  private final Class<R> responseType;
+  private final long waitNanos;
+  private final CompletableFuture<R> result = new CompletableFuture<>();
+  private JobRoutes.@Nullable Owner owner;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private long timeoutNanos = MIN_TIMEOUT_NANOS;
+  private Cancellable retryTimer = Cancellable.NONE;
+
+  private TaskCall(
+      RouteWatcher routes, TaskId task, Message request, Class<R> responseType, int waitMillis) {
+    this.routes = routes;
+    this.task = task;
+    this.request = request;
+    this.responseType = responseType;
+    connection = routes.getConnection();
+    waitNanos = MILLISECONDS.toNanos(waitMillis);
+  }
+
+  /**
+   * Starts a call. The future fails on a permanent error only; cancelling it ends the retries.
+   *
+   * @param waitMillis how long the task may hold the request on purpose
+   */
+  public static <R extends Record & TaskResponse> CompletableFuture<R> start(
+      RouteWatcher routes, TaskId task, Message request, Class<R> responseType, int waitMillis) {
+    TaskCall<R> call = new TaskCall<>(routes, task, request, responseType, waitMillis);
+    Cancellable subscription = routes.addListener(call::followRoutes);
+    call.result.whenComplete(
+        (response, failure) -> {
+          subscription.cancel();
+          call.retryTimer.cancel();
+        });
+    call.followRoutes();
+    return call.result;
+  }
+
+  /** Calls every task. The first failure, or cancellation, ends all the calls. */
+  public static <R extends Record & TaskResponse> CompletableFuture<Map<TaskId, R>> startAll(
+      RouteWatcher routes,
+      List<TaskId> tasks,
+      Function<TaskId, Message> requestFactory,
+      Class<R> responseType) {
+    CompletableFuture<Map<TaskId, R>> result = new CompletableFuture<>();
+    Map<TaskId, R> responses = new TreeMap<>();
+    if (tasks.isEmpty()) {
+      result.complete(responses);
+    }
+    for (TaskId task : tasks) {
+      CompletableFuture<R> call = start(routes, task, requestFactory.apply(task), responseType, 0);
+      result.whenComplete((unused, failure) -> call.cancel(false));
+      call.whenComplete(
+          (response, failure) -> {
+            if (failure != null) {
+              result.completeExceptionally(failure);
+              return;
+            }
+            responses.put(task, response);
+            if (responses.size() == tasks.size()) {
+              result.complete(responses);
+            }
+          });
+    }
+    return result;
+  }
+
+  private void followRoutes() {
+    RequestException failure = routes.getFailure();
+    JobRoutes.Owner currentOwner = routes.findOwner(task);
+    if (failure != null) {
+      result.completeExceptionally(failure);
+    } else if (currentOwner != null && !currentOwner.equals(owner)) {
+      owner = currentOwner;
+      backoffNanos = MIN_BACKOFF_NANOS;
+      timeoutNanos = MIN_TIMEOUT_NANOS;
+      retryTimer.cancel();
+      sendRequest(currentOwner);
+    }
+  }
+
+  private void sendRequest(JobRoutes.Owner target) {
+    connection
+        .getMessenger()
+        .call(target.address(), request, responseType, waitNanos + timeoutNanos)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null) {
+                handleResponse(target, response);
+              } else {
+                handleFailure(target, RequestException.from(failure));
+              }
+            });
+  }
+
+  private void handleResponse(JobRoutes.Owner target, R response) {
+    long knownEpoch = requireNonNull(owner).epoch();
+    if (response.taskEpoch() == knownEpoch) {
+      result.complete(response);
+      return;
+    }
+    if (response.taskEpoch() < knownEpoch) {
+      connection.countStaleEpochRejection();
+    }
+    // A higher epoch may belong to a repartitioning, which the caller must see first.
+    scheduleRetry(target);
+  }
+
+  private void handleFailure(JobRoutes.Owner target, RequestException failure) {
+    if (failure.getCode().equals(RequestException.TIMEOUT)) {
+      timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
+    }
+    if (failure.isTransient()) {
+      scheduleRetry(target);
+    } else if (target.equals(owner)) {
+      result.completeExceptionally(failure);
+    }
+  }
+
+  private void scheduleRetry(JobRoutes.Owner target) {
+    if (!result.isDone() && target.equals(owner)) {
+      routes.refreshRoutes();
+      retryTimer = connection.getLoop().schedule(backoffNanos, () -> sendRequest(target));
+      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.gtflow.protocol.ingest;
+
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.MessageType;
+
+/**
+ * A task's progress on one producer's records.
+ *
+ * @param attempt for a refusal, that of the refused batch
+ * @param durableCount the acknowledgment: records covered by a durable checkpoint
+ * @param windowBytes how much the producer may send beyond {@code processedCount}
+ */
+@MessageType(id = 413)
+public record ProduceStatus(
+    TaskId task,
+    long taskEpoch,
+    long instanceId,
+    Code code,
+    int attempt,
+    long receivedCount,
+    long processedCount,
+    long durableCount,
+    int windowBytes)
+    implements Message {
+  /** Why the status was sent. The counts are valid for the first three codes only. */
+  public enum Code {
+    PROGRESS,
+    /** A batch was refused because its predecessor is missing. */
+    GAP,
+    /** A batch was refused because the task's queue is full. */
+    QUEUE_FULL,
+    /** The node does not run the task, or the task accepts no input now. */
+    UNAVAILABLE,
+    /** The batch's grant is superseded. */
+    FENCED,
+    /** The batch is malformed, or its predecessor's hash differs. */
+    MISMATCH
+  }
+
+  /** Creates a refusal that has no counts. */
+  public static ProduceStatus createRefusal(ProduceBatch message, long taskEpoch, Code code) {
+    return new ProduceStatus(
+        message.partition().task(),
+        taskEpoch,
+        message.instanceId(),
+        code,
+        message.attempt(),
+        0,
+        0,
+        0,
+        0);
+  }
+}

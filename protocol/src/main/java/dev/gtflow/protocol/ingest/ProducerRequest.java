@@ -1,0 +1,63 @@
+package dev.gtflow.protocol.ingest;
+
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.MessageType;
+import dev.gtflow.protocol.route.TaskResponse;
+
+/**
+ * Reads or changes a producer's registration at one partition.
+ *
+ * @param instanceId a random number that identifies one run of the producer
+ */
+@MessageType(id = 410)
+public record ProducerRequest(
+    SourcePartition partition,
+    String producerId,
+    Action action,
+    long producerEpoch,
+    long instanceId)
+    implements Message {
+  /** The longest producer id, in characters. */
+  public static final int MAX_ID_LENGTH = 200;
+
+  /** Starts the ids under which relay tasks forward, which nobody else may use. */
+  public static final String RELAY_ID_PREFIX = "~relay/";
+
+  /** What to do. The response to a change is sent once the change is durable. */
+  public enum Action {
+    /** Reads the epoch and the durable position. */
+    PROBE,
+    /** Takes {@code producerEpoch}, which fences earlier instances. */
+    CLAIM,
+    /** Like PROBE, for an id that is expected to be an HTTP producer's. */
+    PROBE_FOR_HTTP,
+    /** Marks the id as that of an HTTP producer, so that it cannot be claimed. */
+    RESERVE_FOR_HTTP,
+    /** Deletes the entry of a generated id, which nobody will use again. Not awaited. */
+    RELEASE
+  }
+
+  /**
+   * The producer's durable state.
+   *
+   * @param grantId identifies the successful claim; batches must carry it
+   */
+  public record Response(long taskEpoch, long producerEpoch, long grantId, StreamPosition position)
+      implements TaskResponse {}
+
+  public boolean isForHttp() {
+    return action == Action.PROBE_FOR_HTTP || action == Action.RESERVE_FOR_HTTP;
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code producerId} is empty or too long. */
+  public static void checkProducerId(String producerId) {
+    if (producerId.isEmpty() || producerId.length() > MAX_ID_LENGTH) {
+      throw new IllegalArgumentException(
+          "a producer id needs 1 to " + MAX_ID_LENGTH + " characters, got " + producerId.length());
+    }
+  }
+
+  public ProducerRequest {
+    checkProducerId(producerId);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.gtflow.protocol.ingest;
+
+import dev.gtflow.protocol.wire.Bytes;
+
+/**
+ * A prefix of the records that one producer has for one partition.
+ *
+ * @param hash the CRC32C of those records with their length prefixes, so it does not depend on how
+ *     they were divided into batches
+ */
+public record StreamPosition(long recordCount, int hash) {
+  public static final StreamPosition START = new StreamPosition(0, 0);
+
+  /** Returns the position after a batch of {@code addedCount} records. */
+  public StreamPosition advance(Bytes records, int addedCount) {
+    RunningPosition running = new RunningPosition(this);
+    running.addRecords(records.array(), records.offset(), records.length(), addedCount);
+    return running.toPosition();
+  }
+}

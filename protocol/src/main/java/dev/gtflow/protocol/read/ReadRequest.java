@@ -1,0 +1,37 @@
+package dev.gtflow.protocol.read;
+
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.MessageType;
+import dev.gtflow.protocol.route.TaskResponse;
+import java.util.List;
+
+/**
+ * Reads committed records of one sink partition.
+ *
+ * @param offset the number of records before the first one to return, or {@link #EARLIEST}
+ * @param maxBytes the approximate size of the response; 0 returns only the offsets
+ * @param waitMillis how long to wait for a record if there is none
+ * @param confirmsEnd whether the task must confirm that it is not superseded, so that the end
+ *     offset covers everything that was committed before this request
+ */
+@MessageType(id = 420)
+public record ReadRequest(
+    TaskId task, String sinkName, long offset, int maxBytes, int waitMillis, boolean confirmsEnd)
+    implements Message {
+  /** Stands for the first offset that is not trimmed. */
+  public static final long EARLIEST = -1;
+
+  /** Error code: the job has no sink of that name. */
+  public static final String UNKNOWN_SINK = "unknown_sink";
+
+  /** Error code: the cursor is malformed, of another sink, or beyond the end. */
+  public static final String INVALID_CURSOR = "invalid_cursor";
+
+  /** Error code: the records at the cursor were deleted. */
+  public static final String CURSOR_TRIMMED = "cursor_trimmed";
+
+  /** Consecutive chunks from the requested offset, and the partition's committed end. */
+  public record Response(long taskEpoch, List<SinkChunk> chunks, long endOffset)
+      implements TaskResponse {}
+}

@@ -1,0 +1,16 @@
+package dev.gtflow.protocol.route;
+
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.Map;
+
+/**
+ * What a producer or reader needs to know about a job.
+ *
+ * @param endpoints the encoded description of its sources and sinks
+ */
+public record JobRoutes(RouteVersion version, Bytes endpoints, Map<TaskId, Owner> owners) {
+  /** The node that runs one epoch of a task. */
+  public record Owner(Peer address, long epoch) {}
+}

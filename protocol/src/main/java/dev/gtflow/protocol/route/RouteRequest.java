@@ -1,0 +1,19 @@
+package dev.gtflow.protocol.route;
+
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.MessageType;
+import java.util.Optional;
+
+/**
+ * Asks any node where a job's tasks run. The node holds the request until it knows routes that are
+ * newer than {@code knownVersion}, or for {@code waitMillis}.
+ */
+@MessageType(id = 400, urgent = true)
+public record RouteRequest(String jobName, RouteVersion knownVersion, int waitMillis)
+    implements Message {
+  /** Error code: the node knows no job of that name. Its metadata may lag. */
+  public static final String UNKNOWN_JOB = "unknown_job";
+
+  /** The answer; {@code routes} is empty if the node knows nothing newer. */
+  public record Response(Optional<JobRoutes> routes) {}
+}

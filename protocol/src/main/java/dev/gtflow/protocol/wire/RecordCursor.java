@@ -1,0 +1,72 @@
+package dev.gtflow.protocol.wire;
+
+/** Iterates over a batch of (unsigned varint length, record) pairs without allocating. */
+public final class RecordCursor {
+  /** The largest encoded record, in bytes. */
+  public static final int MAX_RECORD_BYTES = 1 << 20;
+
+  private final Bytes batch;
+  private int offset;
+  private int end;
+
+  public RecordCursor(Bytes batch) {
+    this.batch = batch;
+    offset = batch.offset();
+    end = offset;
+  }
+
+  /** Returns {@code batch} without its first {@code recordCount} records. */
+  public static Bytes skipRecords(Bytes batch, long recordCount) {
+    RecordCursor cursor = new RecordCursor(batch);
+    for (long skippedCount = 0; skippedCount < recordCount; skippedCount++) {
+      if (!cursor.advance()) {
+        throw new MalformedDataException(
+            "expected " + recordCount + " records, but the batch has " + skippedCount);
+      }
+    }
+    return new Bytes(batch.array(), cursor.end, batch.end() - cursor.end);
+  }
+
+  /**
+   * Moves to the next record, and returns false if there is none.
+   *
+   * @throws MalformedDataException if the length prefix is invalid
+   */
+  public boolean advance() {
+    byte[] array = batch.array();
+    int limit = batch.end();
+    int position = end;
+    if (position == limit) {
+      return false;
+    }
+    int next = array[position++];
+    int length = next & 0x7F;
+    for (int shift = 7; next < 0; shift += 7) {
+      if (position == limit || shift > 21) {
+        throw new MalformedDataException("a record length is truncated or longer than 4 bytes");
+      }
+      next = array[position++];
+      length |= (next & 0x7F) << shift;
+    }
+    if (length > limit - position) {
+      throw new MalformedDataException(
+          "a record has length " + length + ", but " + (limit - position) + " bytes remain");
+    }
+    offset = position;
+    end = position + length;
+    return true;
+  }
+
+  public byte[] getArray() {
+    return batch.array();
+  }
+
+  /** Returns the array index of the current record, after its length prefix. */
+  public int getOffset() {
+    return offset;
+  }
+
+  public int getLength() {
+    return end - offset;
+  }
+}
