@@ -27,7 +27,7 @@ public record JobDefinition(
   public static final int RELAY_GROUP_ID = 1_000_000;
 
   /** The job's jar, which is stored in the log of the only task of group {@code groupId}. */
-  public record Artifact(int groupId, int sizeBytes, String sha256) {}
+  public record Artifact(int groupId, int sizeBytes) {}
 
   public JobDefinition {
     if (formatVersion != FORMAT_VERSION) {
@@ -49,7 +49,7 @@ public record JobDefinition(
         plan,
         Map.of(),
         Map.of(),
-        new Artifact(RELAY_GROUP_ID + 1, 0, ""),
+        new Artifact(RELAY_GROUP_ID + 1, 0),
         List.of());
   }
 }

@@ -9,6 +9,7 @@ public final class AdminErrors {
   public static final String INVALID_JOB = "invalid_job";
 
   public static final String INVALID_REQUEST = "invalid_request";
+  public static final String CONCURRENT_CHANGE = "concurrent_change";
   public static final String JOB_EXISTS = "job_exists";
   public static final String UNKNOWN_JOB = "unknown_job";
 

@@ -1,0 +1,132 @@
+package dev.gtflow.client.admin;
+
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.admin.DeployJob;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.FindJob;
+import dev.gtflow.protocol.admin.FindJob.JobVersion;
+import dev.gtflow.protocol.admin.FlushJob;
+import dev.gtflow.protocol.admin.GetStatus;
+import dev.gtflow.protocol.admin.Operation;
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.admin.UploadChunk;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.wire.Bytes;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * Deploys and manages jobs. Any thread may call it, and no method blocks. Futures complete on the
+ * main loop, and fail with a {@link RequestException} whose code may be in {@link AdminErrors}.
+ */
+public final class AdminClient {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(3);
+  private static final int UPLOAD_CHUNK_BYTES = 256 << 10;
+
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final ServerCaller caller;
+
+  public AdminClient(Environment environment, Messenger messenger, List<Peer> servers) {
+    loop = environment.getMainLoop();
+    random = environment.createRandom();
+    caller = new ServerCaller(loop, messenger, servers);
+  }
+
+  /** Prefers the status of a node that is in contact with the controller, but accepts any. */
+  public CompletableFuture<ClusterStatus> getStatus() {
+    CompletableFuture<ClusterStatus> fallback = new CompletableFuture<>();
+    Function<ClusterStatus, ClusterStatus> requireConnected =
+        status -> {
+          if (!status.connected()) {
+            fallback.complete(status);
+            throw Retries.createUnavailable(status.reportingNode() + " has no controller");
+          }
+          return status;
+        };
+    return caller
+        .callAnyServer(
+            STATUS_TIMEOUT,
+            server ->
+                caller
+                    .callServer(server, new GetStatus(), ClusterStatus.class)
+                    .thenApply(requireConnected))
+        .exceptionallyCompose(
+            cause -> fallback.isDone() ? fallback : CompletableFuture.failedFuture(cause));
+  }
+
+  /** Has the cluster check and start the job in {@code jar}. Completes when every task runs. */
+  public CompletableFuture<Void> deployJob(String name, Bytes jar, DeployOptions options) {
+    return runWithJar(jar, operationId -> new DeployJob(operationId, name, options));
+  }
+
+  /** Completes when the job has committed the output of all input acknowledged so far. */
+  public CompletableFuture<Void> flushJob(String name, Duration timeout) {
+    return runOperation(timeout, operationId -> new FlushJob(operationId, name));
+  }
+
+  public CompletableFuture<Void> changeJob(String name, ChangeJob.Action action) {
+    return findJob(name)
+        .thenCompose(
+            job ->
+                runOperation(
+                    CHANGE_TIMEOUT, operationId -> new ChangeJob(operationId, job, action)));
+  }
+
+  /** Drains or removes a node. The cluster continues the change after {@code timeout}. */
+  public CompletableFuture<Void> changeNode(
+      String nodeId, ChangeNode.Action action, Duration timeout) {
+    return runOperation(timeout, operationId -> new ChangeNode(operationId, nodeId, action));
+  }
+
+  private CompletableFuture<JobVersion> findJob(String name) {
+    return caller.callAnyServer(
+        CHANGE_TIMEOUT, server -> caller.callServer(server, new FindJob(name), JobVersion.class));
+  }
+
+  private CompletableFuture<Void> runOperation(Duration timeout, LongFunction<Operation> factory) {
+    return createOperation(factory)
+        .thenCompose(
+            operation ->
+                caller.completeOperation(
+                    timeout, operation, server -> CompletableFuture.completedFuture(null)));
+  }
+
+  private CompletableFuture<Void> runWithJar(Bytes jar, LongFunction<Operation> factory) {
+    return createOperation(factory)
+        .thenCompose(
+            operation ->
+                caller.completeOperation(
+                    CHANGE_TIMEOUT,
+                    operation,
+                    server -> uploadJar(server, operation.operationId(), jar, 0)));
+  }
+
+  private CompletableFuture<Operation> createOperation(LongFunction<Operation> factory) {
+    return CompletableFuture.supplyAsync(() -> factory.apply(random.nextLong()), loop);
+  }
+
+  private CompletableFuture<Void> uploadJar(Peer server, long operationId, Bytes jar, int offset) {
+    Bytes chunk = jar.slice(offset, Math.min(UPLOAD_CHUNK_BYTES, jar.length() - offset));
+    return caller
+        .callServer(
+            server,
+            new UploadChunk(operationId, jar.length(), offset, chunk),
+            UploadChunk.Receipt.class)
+        .thenCompose(
+            receipt ->
+                receipt.receivedBytes() == jar.length()
+                    ? CompletableFuture.completedFuture(null)
+                    : uploadJar(server, operationId, jar, receipt.receivedBytes()));
+  }
+}

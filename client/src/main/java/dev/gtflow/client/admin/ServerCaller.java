@@ -1,0 +1,108 @@
+package dev.gtflow.client.admin;
+
+import dev.gtflow.protocol.admin.Operation;
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Sends requests to one server until it fails, and then to the next. */
+final class ServerCaller {
+  private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final EventLoop loop;
+  private final Messenger messenger;
+  private final List<Peer> servers;
+  private int serverIndex;
+
+  ServerCaller(EventLoop loop, Messenger messenger, List<Peer> servers) {
+    this.loop = loop;
+    this.messenger = messenger;
+    this.servers = List.copyOf(servers);
+  }
+
+  <R extends Record> CompletableFuture<R> callServer(
+      Peer server, Message request, Class<R> responseType) {
+    return messenger.call(server, request, responseType, CALL_TIMEOUT_NANOS);
+  }
+
+  /** Repeats {@code attempt} on successive servers until it succeeds or fails permanently. */
+  <T> CompletableFuture<T> callAnyServer(
+      Duration timeout, Function<Peer, CompletableFuture<T>> attempt) {
+    Request<T> request = new Request<>();
+    loop.execute(() -> request.start(timeout, attempt));
+    return request.result;
+  }
+
+  /** Polls an operation until it is complete, running {@code preparation} on each new server. */
+  CompletableFuture<Void> completeOperation(
+      Duration timeout, Operation operation, Function<Peer, CompletableFuture<Void>> preparation) {
+    Request<Void> request = new Request<>();
+    Function<Peer, CompletableFuture<Void>> attempt =
+        server ->
+            preparation
+                .apply(server)
+                .thenCompose(prepared -> request.pollOperation(server, operation));
+    loop.execute(() -> request.start(timeout, attempt));
+    return request.result;
+  }
+
+  /** All attempts at one request. */
+  private final class Request<T> {
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private String lastProblem = "no server has answered";
+
+    void start(Duration timeout, Function<Peer, CompletableFuture<T>> attempt) {
+      Cancellable timer = loop.schedule(timeout.toNanos(), () -> reportTimeout(timeout));
+      Retries.retryWhile(loop, () -> !result.isDone(), () -> runAttempt(attempt))
+          .whenComplete(
+              (value, cause) -> {
+                timer.cancel();
+                if (cause == null) {
+                  result.complete(value);
+                } else {
+                  result.completeExceptionally(RequestException.from(cause));
+                }
+              });
+    }
+
+    CompletableFuture<Void> pollOperation(Peer server, Operation operation) {
+      return callServer(server, operation, Operation.Progress.class)
+          .thenCompose(
+              progress -> {
+                lastProblem = "the cluster is still working on it; see \"gtflow status\"";
+                return progress.isComplete() || result.isDone()
+                    ? CompletableFuture.completedFuture(null)
+                    : pollOperation(server, operation);
+              });
+    }
+
+    private CompletableFuture<T> runAttempt(Function<Peer, CompletableFuture<T>> attempt) {
+      int index = serverIndex;
+      return attempt
+          .apply(servers.get(index))
+          .whenComplete(
+              (value, cause) -> {
+                if (cause != null && RequestException.from(cause).isTransient()) {
+                  lastProblem = RequestException.from(cause).getMessage();
+                  serverIndex = (index + 1) % servers.size();
+                }
+              });
+    }
+
+    private void reportTimeout(Duration timeout) {
+      result.completeExceptionally(
+          new RequestException(
+              RequestException.TIMEOUT,
+              "timed out after " + timeout.toSeconds() + " s: " + lastProblem));
+    }
+  }
+}
