@@ -22,8 +22,8 @@ public record StorageSettings(
   /** The highest tolerance that stripes of 64 members provide at a fourfold storage cost. */
   public static final int MAX_TOLERANCE = 44;
 
-  // An index entry takes about 110 bytes, so a full index takes about a fifth of the heap.
-  private static final int HEAP_BYTES_PER_SHARD = 512;
+  // An index entry takes about 400 bytes, so a full index takes about a quarter of the heap.
+  private static final int HEAP_BYTES_PER_SHARD = 1536;
 
   public static final StorageSettings DEFAULT =
       new StorageSettings(

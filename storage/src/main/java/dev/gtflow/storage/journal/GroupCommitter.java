@@ -1,0 +1,237 @@
+package dev.gtflow.storage.journal;
+
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.metrics.Counter;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.storage.StorageSettings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Collects writes on the main loop while the previous batch is being synced, and applies each batch
+ * to the index once it is durable.
+ */
+final class GroupCommitter {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupCommitter.class);
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long SLOW_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final class PendingBatch {
+    final Map<LogId, LogMarks> marks = new LinkedHashMap<>();
+    final Map<ShardHeader, Bytes> shards = new LinkedHashMap<>();
+    final List<Runnable> callbacks = new ArrayList<>();
+    long byteCount;
+    boolean hasNewShards;
+  }
+
+  private final EventLoop mainLoop;
+  private final EventLoop diskLoop;
+  private final RandomGenerator random;
+  private final JournalWriter writer;
+  private final ShardIndex index;
+  private final int fileBytes;
+  private final Runnable onCommit;
+  private final Counter syncCounter;
+  private final Counter byteCounter;
+  private PendingBatch collecting = new PendingBatch();
+  private @Nullable PendingBatch writing;
+  private boolean isScheduled;
+  private boolean isProbeScheduled;
+  private long fileId;
+  private Optional<String> writeFailure = Optional.empty();
+  private long writeStartNanos;
+  private long slowWriteNanos;
+  private long slowReportEndNanos;
+
+  GroupCommitter(
+      Environment environment,
+      EventLoop diskLoop,
+      JournalDirectory directory,
+      ShardIndex index,
+      StorageSettings settings,
+      Metrics metrics,
+      Runnable onCommit) {
+    this.diskLoop = diskLoop;
+    this.index = index;
+    this.onCommit = onCommit;
+    mainLoop = environment.getMainLoop();
+    random = environment.createRandom();
+    writer = new JournalWriter(directory, settings);
+    fileBytes = settings.journalFileBytes();
+    syncCounter =
+        metrics.counter("gtflow_journal_syncs_total", "Journal batches written and synced.");
+    byteCounter =
+        metrics.counter(
+            "gtflow_journal_written_bytes_total", "Shard bytes written, compaction included.");
+  }
+
+  /** Returns the log's marks, including those that are not durable yet. */
+  LogMarks getAcceptedMarks(LogId log) {
+    LogMarks marks = collecting.marks.get(log);
+    if (marks == null && writing != null) {
+      marks = writing.marks.get(log);
+    }
+    return marks == null ? index.getMarks(log) : marks;
+  }
+
+  long getQueuedBytes() {
+    return collecting.byteCount;
+  }
+
+  /** Returns why shards cannot be written, until a periodic probe finds free space again. */
+  Optional<String> findWriteFailure() {
+    return writeFailure;
+  }
+
+  Optional<String> findSlowWrite() {
+    long now = mainLoop.nowNanos();
+    long nanos =
+        Math.max(
+            writing == null ? 0 : now - writeStartNanos,
+            now < slowReportEndNanos ? slowWriteNanos : 0);
+    return nanos < SLOW_WRITE_NANOS
+        ? Optional.empty()
+        : Optional.of(
+            "disk is slow: a journal write took " + TimeUnit.NANOSECONDS.toMillis(nanos) + " ms");
+  }
+
+  void addMarks(LogId log, LogMarks marks) {
+    LogMarks accepted = getAcceptedMarks(log);
+    if (!accepted.includesMarks(marks)) {
+      collecting.marks.put(log, accepted.mergeWith(marks));
+      scheduleWrite();
+    }
+  }
+
+  /** Queues a shard, unless it is queued already. A failed write drops it. */
+  void addShard(ShardHeader header, Bytes data, boolean isNew) {
+    boolean isBeingWritten = writing != null && writing.shards.containsKey(header);
+    if (!isBeingWritten && collecting.shards.put(header, data) == null) {
+      collecting.byteCount += ShardIndex.estimateStoredBytes(header);
+      collecting.hasNewShards |= isNew;
+      scheduleWrite();
+    }
+  }
+
+  /** Runs {@code callback} once all earlier marks are durable, and shards durable or dropped. */
+  void awaitCommit(Runnable callback) {
+    collecting.callbacks.add(callback);
+    scheduleWrite();
+  }
+
+  int getCallbackCount() {
+    return collecting.callbacks.size();
+  }
+
+  /** Starts a batch after this pass of the loop, if there is anything to write or release. */
+  void scheduleWrite() {
+    if (!isScheduled && writing == null) {
+      isScheduled = true;
+      mainLoop.execute(this::startWrite);
+    }
+  }
+
+  private void startWrite() {
+    isScheduled = false;
+    PendingBatch batch = collecting;
+    collecting = new PendingBatch();
+    List<Long> unusedFileIds = index.listUnusedFileIds();
+    if (batch.marks.isEmpty() && batch.shards.isEmpty() && unusedFileIds.isEmpty()) {
+      batch.callbacks.forEach(Runnable::run);
+      return;
+    }
+    writing = batch;
+    writeStartNanos = mainLoop.nowNanos();
+    if (fileId == 0 || (index.getFileLength(fileId) >= fileBytes && !batch.shards.isEmpty())) {
+      // Unpredictable identifiers keep user data in a recycled file from passing as a batch.
+      fileId = index.getLastFileId() + random.nextLong(1, 1L << 32);
+    }
+    long targetId = fileId;
+    long position = index.getPosition() + 1;
+    BatchMetadata metadata = describeBatch(batch, unusedFileIds);
+    List<Bytes> data = List.copyOf(batch.shards.values());
+    diskLoop.execute(
+        () -> {
+          try {
+            StoredBatch stored =
+                writer.writeBatch(targetId, position, metadata, data, !batch.hasNewShards);
+            mainLoop.execute(() -> completeWrite(batch, stored));
+          } catch (IOException e) {
+            mainLoop.execute(() -> failWrite(batch, e));
+          }
+        });
+  }
+
+  private BatchMetadata describeBatch(PendingBatch batch, List<Long> unusedFileIds) {
+    List<ShardHeader> headers = List.copyOf(batch.shards.keySet());
+    if (index.hasFile(fileId)) {
+      return new BatchMetadata(Optional.empty(), unusedFileIds, batch.marks, headers);
+    }
+    Map<LogId, LogMarks> allMarks = new LinkedHashMap<>(index.getAllMarks());
+    allMarks.putAll(batch.marks);
+    return new BatchMetadata(Optional.of(index.summarizeFiles()), unusedFileIds, allMarks, headers);
+  }
+
+  private void completeWrite(PendingBatch batch, StoredBatch stored) {
+    long now = mainLoop.nowNanos();
+    if (now - writeStartNanos >= SLOW_WRITE_NANOS) {
+      slowWriteNanos = now - writeStartNanos;
+      slowReportEndNanos = now + SLOW_REPORT_NANOS;
+    }
+    syncCounter.increment();
+    byteCounter.add(stored.metadata().sumShardLengths());
+    index.applyBatch(stored);
+    stored.metadata().releasedFileIds().forEach(index::removeFile);
+    writing = null;
+    batch.callbacks.forEach(Runnable::run);
+    onCommit.run();
+    scheduleWrite();
+  }
+
+  private void failWrite(PendingBatch batch, IOException cause) {
+    if (writeFailure.isEmpty()) {
+      LOG.warn("cannot write the journal: {}", cause.getMessage());
+    }
+    recordFailure(cause);
+    // Marks are retried at once without the shards, because they may fit into the reserve.
+    mainLoop.schedule(
+        batch.shards.isEmpty() ? RETRY_NANOS : 0,
+        () -> {
+          batch.marks.forEach(collecting.marks::putIfAbsent);
+          collecting.callbacks.addAll(0, batch.callbacks);
+          writing = null;
+          scheduleWrite();
+        });
+  }
+
+  private void recordFailure(IOException cause) {
+    writeFailure = Optional.of("cannot write the journal: " + cause.getMessage());
+    if (!isProbeScheduled) {
+      isProbeScheduled = true;
+      diskLoop.schedule(RETRY_NANOS, this::probeFreeSpace);
+    }
+  }
+
+  private void probeFreeSpace() {
+    mainLoop.execute(() -> isProbeScheduled = false);
+    try {
+      writer.requireFreeBytes(fileBytes / 2);
+      mainLoop.execute(() -> writeFailure = Optional.empty());
+    } catch (IOException e) {
+      mainLoop.execute(() -> recordFailure(e));
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.gtflow.storage.log;
+
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.LogCatalog;
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.storage.StorageSettings;
+import dev.gtflow.storage.witness.PositionWitness;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** What all logs of a node share. */
+record LogContext(
+    EventLoop loop,
+    Messenger messenger,
+    Metrics metrics,
+    ClusterView view,
+    LogCatalog catalog,
+    FailureReporter failures,
+    PositionWitness witness,
+    MemberSelector selector,
+    RepairThrottle throttle,
+    StorageSettings settings) {
+  private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  Optional<Peer> findAddress(Member member) {
+    return view.findNode(member.nodeId()).map(NodeInfo::address);
+  }
+
+  /**
+   * Sends a request once, and passes on the reply, or empty after any failure. The callback runs as
+   * an action of the loop, so that an exception in it is not swallowed by a future.
+   */
+  <R extends Record> void callMember(
+      Member member, Message request, Class<R> replyType, Consumer<Optional<R>> callback) {
+    findAddress(member)
+        .map(address -> messenger.call(address, request, replyType, CALL_TIMEOUT_NANOS))
+        .orElseGet(() -> CompletableFuture.completedFuture(null))
+        .whenComplete(
+            (reply, failure) -> loop.execute(() -> callback.accept(Optional.ofNullable(reply))));
+  }
+}

@@ -1,0 +1,163 @@
+package dev.gtflow.storage.log;
+
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.storage.shard.ShardMessages.AppendResult;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a log's chain to the shape that the policy prescribes, one step at a time: drops trimmed
+ * segments, renews the open one, and repairs or merges closed ones. It has no timer while there is
+ * nothing to do.
+ */
+final class LogMaintenance {
+  private static final long REVIEW_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int MAX_SEGMENT_COUNT = 32;
+  private static final int MERGED_SEGMENT_COUNT = 8;
+
+  private final LogContext context;
+  private final MemberSelector selector;
+  private final StripedLog log;
+  private final OwnedChain chain;
+  private final Set<SegmentId> corruptSegments = new HashSet<>();
+  private final Map<SegmentId, Long> degradedSinceNanos = new HashMap<>();
+  private @Nullable SegmentRepair repair;
+  private boolean isReviewScheduled;
+
+  LogMaintenance(LogContext context, StripedLog log, OwnedChain chain) {
+    this.context = context;
+    this.log = log;
+    this.chain = chain;
+    selector = context.selector();
+  }
+
+  void scheduleReview() {
+    if (!isReviewScheduled) {
+      isReviewScheduled = true;
+      context.loop().schedule(REVIEW_DELAY_NANOS, this::reviewChain);
+    }
+  }
+
+  void recordCorruption(SegmentId segment) {
+    corruptSegments.add(segment);
+    scheduleReview();
+  }
+
+  void handleResult(Member sender, AppendResult result) {
+    if (repair != null) {
+      repair.handleResult(sender, result);
+    }
+  }
+
+  void cancelRepair() {
+    if (repair != null) {
+      repair.cancel();
+      repair = null;
+    }
+  }
+
+  // Every publication and the end of every repair schedule the next review.
+  private void reviewChain() {
+    isReviewScheduled = false;
+    if (log.findPublishedSegment().isEmpty() || chain.isPublishing() || repair != null) {
+      return;
+    }
+    List<Segment> segments = chain.getSegments();
+    List<Member> members = selector.selectMembers();
+    trackDegradedSegments(segments, members);
+    Segment open = segments.get(segments.size() - 1);
+    if (segments.size() > 1 && segments.get(1).firstIndex() <= log.getFirstIndex()) {
+      chain.publishTrim(log.getFirstIndex());
+    } else if (!members.isEmpty()
+        && (isRepairDue(open) || members.size() > open.members().size())) {
+      log.startSegment(members);
+    } else if (!members.isEmpty()) {
+      repairClosedSegments(segments, members);
+    }
+    if (!degradedSinceNanos.isEmpty() || selector.hasExclusions()) {
+      scheduleReview();
+    }
+  }
+
+  private void trackDegradedSegments(List<Segment> segments, List<Member> members) {
+    List<SegmentId> ids = segments.stream().map(Segment::id).toList();
+    corruptSegments.retainAll(ids);
+    degradedSinceNanos.keySet().retainAll(ids);
+    for (Segment segment : segments) {
+      boolean isOutsideGroup =
+          chain.endsWith(segment.id())
+              && members.size() == segment.members().size()
+              && !members.equals(segment.members());
+      boolean isWasteful =
+          !members.isEmpty()
+              && segment.dataShardCount()
+                  < StripeShape.of(members.size(), selector.getTolerance()).dataShardCount();
+      if (isOutsideGroup
+          || isWasteful
+          || selector.computePresentTolerance(segment) < selector.getTolerance()) {
+        degradedSinceNanos.putIfAbsent(segment.id(), context.loop().nowNanos());
+      } else {
+        degradedSinceNanos.remove(segment.id());
+      }
+    }
+  }
+
+  private boolean isRepairDue(Segment segment) {
+    Long sinceNanos = degradedSinceNanos.get(segment.id());
+    return corruptSegments.contains(segment.id())
+        || segment.members().stream().anyMatch(selector::isLost)
+        || segment.writeQuorum() - segment.dataShardCount() < selector.getTolerance()
+        || (sinceNanos != null
+            && context.loop().nowNanos() - sinceNanos
+                >= context.settings().repairDelay().toNanos());
+  }
+
+  private void repairClosedSegments(List<Segment> segments, List<Member> members) {
+    int closedCount = segments.size() - 1;
+    int start = 0;
+    while (start < closedCount && !isRepairDue(segments.get(start))) {
+      start++;
+    }
+    int end = start;
+    while (end < closedCount && isRepairDue(segments.get(end))) {
+      end++;
+    }
+    if (start == end && segments.size() > MAX_SEGMENT_COUNT) {
+      start = findShortestRun(segments);
+      end = start + MERGED_SEGMENT_COUNT;
+    }
+    if (start < end) {
+      Segment target =
+          chain.createSegment(
+              Math.max(log.getFirstIndex(), segments.get(start).firstIndex()), members);
+      repair =
+          new SegmentRepair(
+              context, log, chain, target, segments.get(end).firstIndex(), this::endRepair);
+    }
+  }
+
+  private static int findShortestRun(List<Segment> segments) {
+    return IntStream.range(0, segments.size() - MERGED_SEGMENT_COUNT)
+        .boxed()
+        .min(
+            Comparator.comparingLong(
+                start ->
+                    segments.get(start + MERGED_SEGMENT_COUNT).firstIndex()
+                        - segments.get(start).firstIndex()))
+        .orElseThrow();
+  }
+
+  private void endRepair() {
+    repair = null;
+    scheduleReview();
+  }
+}

@@ -1,0 +1,125 @@
+package dev.gtflow.storage.log;
+
+import dev.gtflow.protocol.cluster.LogChain;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log's segment chain, as its owner publishes it. Publications are serial, and new segments must
+ * be published in the order of their identifiers, because members delete an unpublished segment as
+ * soon as the chain has a higher one.
+ */
+final class OwnedChain {
+  private final LogContext context;
+  private final LogId log;
+  private final long epoch;
+  private final Runnable onPublished;
+  private final Runnable onFenced;
+  private LogChain chain;
+  private int attemptCount;
+  private boolean isPublishing;
+
+  OwnedChain(LogContext context, LogId log, long epoch, Runnable onPublished, Runnable onFenced) {
+    this.context = context;
+    this.log = log;
+    this.epoch = epoch;
+    this.onPublished = onPublished;
+    this.onFenced = onFenced;
+    chain = context.catalog().getChain(log);
+  }
+
+  List<Segment> getSegments() {
+    return chain.segments();
+  }
+
+  boolean isPublishing() {
+    return isPublishing;
+  }
+
+  boolean endsWith(SegmentId id) {
+    return !getSegments().isEmpty() && getSegments().get(getSegments().size() - 1).id().equals(id);
+  }
+
+  Segment createSegment(long firstIndex, List<Member> members) {
+    attemptCount++;
+    return context
+        .selector()
+        .createSegment(new SegmentId(log, epoch, attemptCount), firstIndex, members);
+  }
+
+  /** Makes one attempt to read durable entries from the segment that has {@code fromIndex}. */
+  void readEntries(long fromIndex, long endIndex, int maxBytes, Consumer<List<Bytes>> callback) {
+    List<Segment> suffix = sliceFrom(getSegments(), fromIndex);
+    long segmentEnd = suffix.size() > 1 ? Math.min(endIndex, suffix.get(1).firstIndex()) : endIndex;
+    SegmentRead.readEntries(context, suffix.get(0), fromIndex, segmentEnd, maxBytes, callback);
+  }
+
+  /** Publishes {@code segment} as the last one. */
+  void publishOpenSegment(Segment segment, long trimIndex) {
+    publishSegments(replaceSuffix(segment), trimIndex);
+  }
+
+  /** Publishes {@code segment} as the holder of the entries up to {@code endIndex}. */
+  void publishRepairedSegment(Segment segment, long endIndex, long trimIndex) {
+    List<Segment> segments = replaceSuffix(segment);
+    segments.addAll(sliceFrom(getSegments(), endIndex));
+    publishSegments(segments, trimIndex);
+  }
+
+  /** Drops the segments that are wholly below {@code trimIndex}. */
+  void publishTrim(long trimIndex) {
+    publishSegments(getSegments(), trimIndex);
+  }
+
+  private List<Segment> replaceSuffix(Segment last) {
+    List<Segment> segments = new ArrayList<>(getSegments());
+    segments.removeIf(segment -> segment.firstIndex() >= last.firstIndex());
+    segments.add(last);
+    return segments;
+  }
+
+  // The chain starts at the trim index, which a new segment's members would otherwise not know.
+  private void publishSegments(List<Segment> segments, long trimIndex) {
+    if (isPublishing) {
+      throw new IllegalStateException("log " + log + " is already publishing a chain");
+    }
+    isPublishing = true;
+    context
+        .catalog()
+        .publishChain(log, epoch, chain.version(), sliceFrom(segments, trimIndex))
+        .whenComplete(
+            (published, failure) -> context.loop().execute(() -> completePublication(published)));
+  }
+
+  private void completePublication(@Nullable LogChain published) {
+    isPublishing = false;
+    if (published == null || published.version() != chain.version() + 1) {
+      onFenced.run();
+    } else {
+      chain = published;
+      onPublished.run();
+    }
+  }
+
+  /** Returns the segments that hold entries from {@code index} on, the first one starting there. */
+  private static List<Segment> sliceFrom(List<Segment> segments, long index) {
+    int start = segments.size() - 1;
+    while (segments.get(start).firstIndex() > index) {
+      start--;
+    }
+    List<Segment> suffix = new ArrayList<>(segments.subList(start, segments.size()));
+    Segment first = suffix.get(0);
+    suffix.set(
+        0,
+        new Segment(
+            first.id(), index, first.members(), first.dataShardCount(), first.writeQuorum()));
+    return suffix;
+  }
+}

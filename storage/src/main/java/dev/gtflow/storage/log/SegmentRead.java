@@ -1,0 +1,143 @@
+package dev.gtflow.storage.log;
+
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.storage.coding.ReedSolomon;
+import dev.gtflow.storage.journal.Shard;
+import dev.gtflow.storage.shard.ShardMessages.ReadShards;
+import dev.gtflow.storage.shard.ShardMessages.ShardsReply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * One attempt to read consecutive entries of a segment. It asks k members, and more when one fails,
+ * lacks the first entry or is slow.
+ */
+final class SegmentRead {
+  private static final long FIRST_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MIN_REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private final LogContext context;
+  private final Segment segment;
+  private final ReadShards request;
+  private final Consumer<List<Bytes>> callback;
+  private final Deque<Integer> unaskedMembers;
+  private final Set<Integer> awaitedMembers = new TreeSet<>();
+  private final Map<Integer, List<Shard>> shardsByMember = new TreeMap<>();
+  private Cancellable timer = Cancellable.NONE;
+  private boolean isFinished;
+
+  private SegmentRead(
+      LogContext context, Segment segment, ReadShards request, Consumer<List<Bytes>> callback) {
+    this.context = context;
+    this.segment = segment;
+    this.request = request;
+    this.callback = callback;
+    unaskedMembers =
+        IntStream.range(0, segment.members().size())
+            .boxed()
+            .sorted(Comparator.comparingInt(this::rankMember))
+            .collect(Collectors.toCollection(ArrayDeque::new));
+  }
+
+  /** Passes on entries from {@code fromIndex}, or none if fewer than k shards could be read. */
+  static void readEntries(
+      LogContext context,
+      Segment segment,
+      long fromIndex,
+      long endIndex,
+      int maxBytes,
+      Consumer<List<Bytes>> callback) {
+    ReadShards request =
+        new ReadShards(segment.id(), fromIndex, endIndex, maxBytes / segment.dataShardCount());
+    SegmentRead read = new SegmentRead(context, segment, request, callback);
+    read.askMoreMembers(segment.dataShardCount());
+    read.scheduleHedge(FIRST_HEDGE_NANOS);
+  }
+
+  // The sort is stable, so data shards, which need no decoding, come first within a rank.
+  private int rankMember(int memberIndex) {
+    Member member = segment.members().get(memberIndex);
+    if (!context.selector().isPreferred(member)) {
+      return context.selector().isAvailable(member) ? 2 : 3;
+    }
+    return member.nodeId().equals(context.view().getLocalNodeId()) ? 0 : 1;
+  }
+
+  private int countMissingShards() {
+    return segment.dataShardCount() - shardsByMember.size();
+  }
+
+  private void askMoreMembers(int count) {
+    for (int asked = 0; asked < count && !unaskedMembers.isEmpty(); asked++) {
+      int memberIndex = unaskedMembers.remove();
+      awaitedMembers.add(memberIndex);
+      askMember(memberIndex);
+    }
+  }
+
+  private void askMember(int memberIndex) {
+    context.callMember(
+        segment.members().get(memberIndex),
+        request,
+        ShardsReply.class,
+        reply -> handleReply(memberIndex, reply.map(ShardsReply::shards).orElse(List.of())));
+  }
+
+  private void scheduleHedge(long delayNanos) {
+    Runnable hedge =
+        () -> {
+          if (unaskedMembers.isEmpty() && delayNanos >= MIN_REPEAT_NANOS) {
+            awaitedMembers.forEach(this::askMember);
+          }
+          askMoreMembers(countMissingShards());
+          scheduleHedge(2 * delayNanos);
+        };
+    timer = context.loop().schedule(delayNanos, hedge);
+  }
+
+  private void handleReply(int memberIndex, List<Shard> shards) {
+    if (isFinished) {
+      return;
+    }
+    awaitedMembers.remove(memberIndex);
+    if (!shards.isEmpty()) {
+      shardsByMember.put(memberIndex, shards);
+    }
+    askMoreMembers(countMissingShards() - awaitedMembers.size());
+    if (countMissingShards() == 0 || awaitedMembers.isEmpty()) {
+      isFinished = true;
+      timer.cancel();
+      callback.accept(countMissingShards() == 0 ? decodeEntries() : List.of());
+    }
+  }
+
+  private List<Bytes> decodeEntries() {
+    ReedSolomon code = new ReedSolomon(segment.dataShardCount(), segment.members().size());
+    List<Shard> shortest =
+        Collections.min(shardsByMember.values(), Comparator.comparingInt(List::size));
+    List<Bytes> entries = new ArrayList<>();
+    for (Shard sample : shortest) {
+      NavigableMap<Integer, Bytes> stripe = new TreeMap<>();
+      shardsByMember.forEach(
+          (memberIndex, shards) -> stripe.put(memberIndex, shards.get(entries.size()).data()));
+      entries.add(code.decodeEntry(stripe, sample.entryLength()));
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,233 @@
+package dev.gtflow.storage.log;
+
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.storage.coding.ReedSolomon;
+import dev.gtflow.storage.journal.LogMarks;
+import dev.gtflow.storage.journal.Shard;
+import dev.gtflow.storage.shard.ShardMessages.AppendResult;
+import dev.gtflow.storage.shard.ShardMessages.AppendShard;
+import dev.gtflow.storage.shard.ShardMessages.AppendStatus;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the shards of consecutive entries to a segment's members until each entry has a write
+ * quorum. Nothing is retained for the other members, so a slow one costs no memory and has gaps.
+ */
+final class SegmentWriter {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_RETRANSMIT_TICKS = 32;
+  private static final long MAX_WINDOW_BYTES = 8 << 20;
+  private static final int MAX_WINDOW_ENTRIES = 256;
+  private static final long MAX_QUEUED_BYTES = 8 << 20;
+  private static final long MAX_QUEUED_BYTES_FOR_RETRANSMISSION = 256 << 10;
+
+  /** Receives the writer's events. */
+  interface Listener {
+    /** The quorum index has risen. */
+    void onProgress();
+
+    /** Called repeatedly while the oldest entry lacks a quorum. */
+    void onDelay(QuorumDelay delay);
+  }
+
+  private static final class InFlightEntry {
+    final long index;
+    final int length;
+    final List<Bytes> shards;
+    final long startNanos;
+    long sentMask;
+    long confirmedMask;
+    int tickCount;
+    int retransmitTick;
+
+    InFlightEntry(long index, int length, List<Bytes> shards, long startNanos) {
+      this.index = index;
+      this.length = length;
+      this.shards = shards;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final LogContext context;
+  private final Segment segment;
+  private final Supplier<LogMarks> marks;
+  private final Listener listener;
+  private final ReedSolomon code;
+  private final Deque<Bytes> waitingEntries = new ArrayDeque<>();
+  private final NavigableMap<Long, InFlightEntry> window = new TreeMap<>();
+  private long windowBytes;
+  private long quorumIndex;
+  private long fullMask;
+  private int silentTickCount;
+  private @Nullable Cancellable timer;
+
+  SegmentWriter(LogContext context, Segment segment, Supplier<LogMarks> marks, Listener listener) {
+    this.context = context;
+    this.segment = segment;
+    this.marks = marks;
+    this.listener = listener;
+    code = new ReedSolomon(segment.dataShardCount(), segment.members().size());
+    quorumIndex = segment.firstIndex();
+  }
+
+  Segment getSegment() {
+    return segment;
+  }
+
+  /** Returns the index below which every entry of the segment is on a write quorum. */
+  long getQuorumIndex() {
+    return quorumIndex;
+  }
+
+  Optional<QuorumDelay> findDelay() {
+    InFlightEntry oldest = window.get(quorumIndex);
+    if (oldest == null) {
+      return Optional.empty();
+    }
+    long waitNanos = context.loop().nowNanos() - oldest.startNanos;
+    return Optional.of(
+        new QuorumDelay(
+            segment, oldest.confirmedMask, fullMask, waitNanos, silentTickCount * TICK_NANOS));
+  }
+
+  void addEntry(Bytes entry) {
+    waitingEntries.add(entry);
+    fillWindow();
+  }
+
+  void handleResult(Member sender, AppendResult result) {
+    InFlightEntry entry = window.get(result.index());
+    if (entry == null || !result.segment().equals(segment.id())) {
+      return;
+    }
+    long memberBit = findMemberBit(sender.nodeId());
+    if (result.status() == AppendStatus.DISK_FULL) {
+      fullMask |= memberBit;
+      context.selector().excludeMember(sender);
+    } else if (result.status() == AppendStatus.DURABLE && (entry.confirmedMask & memberBit) == 0) {
+      fullMask &= ~memberBit;
+      entry.confirmedMask |= memberBit;
+      if (entry.index == quorumIndex) {
+        silentTickCount = 0;
+        advanceQuorumIndex();
+      }
+    }
+  }
+
+  void close() {
+    waitingEntries.clear();
+    window.clear();
+    updateTimer();
+  }
+
+  private long findMemberBit(String nodeId) {
+    for (int index = 0; index < segment.members().size(); index++) {
+      if (segment.members().get(index).nodeId().equals(nodeId)) {
+        return 1L << index;
+      }
+    }
+    return 0;
+  }
+
+  private void advanceQuorumIndex() {
+    long previousIndex = quorumIndex;
+    InFlightEntry oldest = window.get(quorumIndex);
+    while (oldest != null && Long.bitCount(oldest.confirmedMask) >= segment.writeQuorum()) {
+      context.selector().recordCommitLatency(context.loop().nowNanos() - oldest.startNanos);
+      window.remove(quorumIndex++);
+      windowBytes -= oldest.length;
+      oldest = window.get(quorumIndex);
+    }
+    if (quorumIndex > previousIndex) {
+      window.values().forEach(entry -> sendShards(entry, false));
+      fillWindow();
+      listener.onProgress();
+    }
+  }
+
+  private void fillWindow() {
+    while (!waitingEntries.isEmpty()
+        && windowBytes < MAX_WINDOW_BYTES
+        && window.size() < MAX_WINDOW_ENTRIES) {
+      Bytes data = waitingEntries.remove();
+      InFlightEntry entry =
+          new InFlightEntry(
+              quorumIndex + window.size(),
+              data.length(),
+              code.encodeEntry(data),
+              context.loop().nowNanos());
+      // Retransmitting shortly before members count as slow repairs a lost message in time.
+      entry.retransmitTick = (int) (context.selector().getSlowTimeoutNanos() / TICK_NANOS) - 1;
+      window.put(entry.index, entry);
+      windowBytes += entry.length;
+      sendShards(entry, false);
+    }
+    updateTimer();
+  }
+
+  private void sendShards(InFlightEntry entry, boolean isRetransmission) {
+    long skippedMask = isRetransmission ? entry.confirmedMask : entry.sentMask;
+    for (int index = 0; index < segment.members().size(); index++) {
+      long memberBit = 1L << index;
+      Member member = segment.members().get(index);
+      if ((skippedMask & memberBit) != 0
+          || (!isRetransmission && context.failures().isSuspected(member.nodeId()))) {
+        continue;
+      }
+      long maxQueuedBytes =
+          (entry.sentMask & memberBit) == 0
+              ? MAX_QUEUED_BYTES
+              : MAX_QUEUED_BYTES_FOR_RETRANSMISSION;
+      Peer address = context.findAddress(member).orElse(null);
+      if (address != null && context.messenger().getQueuedBytes(address) < maxQueuedBytes) {
+        entry.sentMask |= memberBit;
+        Shard shard = new Shard(entry.length, entry.shards.get(index));
+        context
+            .messenger()
+            .send(
+                address,
+                new AppendShard(
+                    segment.id(), member.incarnation(), marks.get(), entry.index, shard));
+      }
+    }
+  }
+
+  private void updateTimer() {
+    if (window.isEmpty() && timer != null) {
+      timer.cancel();
+      timer = null;
+    } else if (!window.isEmpty() && timer == null) {
+      timer = context.loop().schedule(TICK_NANOS, this::handleTick);
+    }
+  }
+
+  // Time is counted in ticks, so that a pause of this process is not blamed on the members.
+  private void handleTick() {
+    timer = null;
+    silentTickCount++;
+    for (InFlightEntry entry : window.values()) {
+      entry.tickCount++;
+      boolean isRetransmission = entry.tickCount >= entry.retransmitTick;
+      if (isRetransmission) {
+        entry.retransmitTick += Math.min(entry.tickCount, MAX_RETRANSMIT_TICKS);
+      }
+      if (Long.bitCount(entry.confirmedMask) < segment.writeQuorum()) {
+        sendShards(entry, isRetransmission);
+      }
+    }
+    updateTimer();
+    findDelay().ifPresent(listener::onDelay);
+  }
+}

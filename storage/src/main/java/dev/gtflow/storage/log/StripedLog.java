@@ -1,0 +1,363 @@
+package dev.gtflow.storage.log;
+
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.storage.Log;
+import dev.gtflow.storage.journal.LogMarks;
+import dev.gtflow.storage.shard.ShardMessages.AppendResult;
+import dev.gtflow.storage.shard.ShardMessages.AppendStatus;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch's ownership of a log.
+ *
+ * <p>A takeover and the replacement of members end in the same way: the entries that are not known
+ * to be durable are rewritten into a new segment, that segment is published, and only then are
+ * entries released again.
+ */
+final class StripedLog implements Log, SegmentWriter.Listener {
+  private static final long TRIM_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private record PendingEntry(Bytes data, LogMarks marks, CompletableFuture<Void> durable) {}
+
+  private final LogContext context;
+  private final LogId id;
+  private final long epoch;
+  private final Runnable onFenced;
+  private final Consumer<StripedLog> onClosed;
+  private final OwnedChain chain;
+  private final OwnershipConfirmer confirmer;
+  private final LogMaintenance maintenance;
+  private final LogReader reader;
+  private final CompletableFuture<Log> opened = new CompletableFuture<>();
+  private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
+  private @Nullable LogRecovery recovery;
+  private @Nullable SegmentWriter writer;
+  private long segmentStartNanos;
+  private long rewriteEndIndex;
+  private long trimIndex;
+  private long durableIndex;
+  private LogMarks confirmedMarks = LogMarks.NONE;
+  private boolean isTrimFlushScheduled;
+  private boolean isClosed;
+
+  StripedLog(
+      LogContext context, LogId id, long epoch, Runnable onFenced, Consumer<StripedLog> onClosed) {
+    this.context = context;
+    this.id = id;
+    this.epoch = epoch;
+    this.onFenced = onFenced;
+    this.onClosed = onClosed;
+    chain = new OwnedChain(context, id, epoch, this::handlePublication, this::fence);
+    confirmer = new OwnershipConfirmer(context, this);
+    maintenance = new LogMaintenance(context, this, chain);
+    reader = new LogReader(context.loop(), this, chain);
+    segmentStartNanos = context.loop().nowNanos();
+  }
+
+  CompletableFuture<Log> open() {
+    if (isSuperseded()) {
+      context.loop().execute(this::fence);
+    } else if (chain.getSegments().isEmpty()) {
+      replaceUnusableMembers();
+    } else {
+      recovery =
+          new LogRecovery(context, chain.getSegments(), epoch, this::rewriteTail, this::fence);
+    }
+    return opened;
+  }
+
+  @Override
+  public long getFirstIndex() {
+    return trimIndex;
+  }
+
+  @Override
+  public long getEndIndex() {
+    return durableIndex + pendingEntries.size();
+  }
+
+  @Override
+  public CompletableFuture<Void> append(Bytes entry) {
+    if (entry.length() > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(
+          "entry has " + entry.length() + " bytes; the limit is " + MAX_ENTRY_BYTES);
+    }
+    CompletableFuture<Void> durable = new CompletableFuture<>();
+    pendingEntries.add(new PendingEntry(entry, getMarks(), durable));
+    if (writer != null) {
+      writer.addEntry(entry);
+    }
+    return durable;
+  }
+
+  @Override
+  public CompletableFuture<List<Bytes>> read(long fromIndex, int maxBytes) {
+    requireDurable(fromIndex + 1);
+    CompletableFuture<List<Bytes>> result = new CompletableFuture<>();
+    reader.readEntries(fromIndex, maxBytes, result);
+    return result;
+  }
+
+  @Override
+  public void trim(long index) {
+    requireDurable(index);
+    if (index > trimIndex) {
+      trimIndex = index;
+      scheduleTrimFlush();
+      if (chain.getSegments().size() > 1) {
+        maintenance.scheduleReview();
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmOwnership() {
+    return confirmer.requestConfirmation();
+  }
+
+  @Override
+  public Optional<String> findStallCause() {
+    if (recovery != null) {
+      return recovery.findStallCause();
+    }
+    return Optional.ofNullable(writer)
+        .flatMap(SegmentWriter::findDelay)
+        .or(confirmer::findDelay)
+        .filter(delay -> delay.waitNanos() >= QuorumDelay.STALL_NANOS || isPublicationOverdue())
+        .map(QuorumDelay::describeCause)
+        .or(this::findPublicationStall)
+        .or(reader::findStallCause);
+  }
+
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    if (recovery != null) {
+      recovery.cancel();
+    }
+    stopWriting();
+    onClosed.accept(this);
+  }
+
+  @Override
+  public void onProgress() {
+    SegmentWriter current = writer;
+    if (current == null) {
+      return;
+    }
+    if (findPublishedSegment().isEmpty()) {
+      if (!chain.isPublishing() && current.getQuorumIndex() >= rewriteEndIndex) {
+        chain.publishOpenSegment(current.getSegment(), trimIndex);
+      }
+      return;
+    }
+    while (!isClosed && durableIndex < current.getQuorumIndex()) {
+      PendingEntry entry = pendingEntries.remove();
+      durableIndex++;
+      recordConfirmedMarks(entry.marks());
+      entry.durable().complete(null);
+    }
+    opened.complete(this);
+  }
+
+  @Override
+  public void onDelay(QuorumDelay delay) {
+    if (delay.silenceNanos() >= context.selector().getSlowTimeoutNanos()
+        && delay.isCausedByMembers()) {
+      delay.listMissingMembers().forEach(context.selector()::excludeMember);
+    }
+    // Another owner would find the same disks full.
+    if ((delay.silenceNanos() >= QuorumDelay.STALL_NANOS || isPublicationOverdue())
+        && delay.fullMask() == 0) {
+      context.failures().reportCommitStall(id.task(), epoch);
+    }
+    if (delay.silenceNanos() >= 2 * QuorumDelay.STALL_NANOS && delay.fullMask() == 0) {
+      delay
+          .listMissingMembers()
+          .forEach(member -> context.failures().reportUnresponsive(member.nodeId()));
+    }
+    replaceUnusableMembers();
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  LogMarks getMarks() {
+    return new LogMarks(epoch, durableIndex, trimIndex, confirmedMarks.trimIndex());
+  }
+
+  /** Records that a write quorum of a published segment has these marks. */
+  void recordConfirmedMarks(LogMarks marks) {
+    confirmedMarks = confirmedMarks.mergeWith(marks);
+  }
+
+  /** Returns the segment that is being written, if it is published. */
+  Optional<Segment> findPublishedSegment() {
+    return Optional.ofNullable(writer)
+        .map(SegmentWriter::getSegment)
+        .filter(segment -> chain.endsWith(segment.id()));
+  }
+
+  void handleResult(Member sender, AppendResult result) {
+    if (result.status() == AppendStatus.FENCED) {
+      fence();
+    } else if (writer != null) {
+      writer.handleResult(sender, result);
+      maintenance.handleResult(sender, result);
+    }
+  }
+
+  void handleCorruption(SegmentId segment) {
+    maintenance.recordCorruption(segment);
+  }
+
+  void handleViewChange() {
+    if (isSuperseded()) {
+      fence();
+    } else if (recovery != null) {
+      recovery.findTail();
+    } else if (!isClosed) {
+      replaceUnusableMembers();
+      maintenance.scheduleReview();
+    }
+  }
+
+  void fence() {
+    if (!isClosed) {
+      close();
+      onFenced.run();
+    }
+  }
+
+  /** Continues the log in a new segment, from the first entry that has not been released. */
+  void startSegment(List<Member> members) {
+    if (findPublishedSegment().isPresent()) {
+      segmentStartNanos = context.loop().nowNanos();
+    }
+    stopWriting();
+    context
+        .metrics()
+        .counter(
+            "gtflow_log_segments_started_total",
+            "Segments started by takeovers and member replacements.")
+        .increment();
+    SegmentWriter next =
+        new SegmentWriter(
+            context, chain.createSegment(durableIndex, members), this::getMarks, this);
+    writer = next;
+    rewriteEndIndex = getEndIndex();
+    pendingEntries.forEach(entry -> next.addEntry(entry.data()));
+    onProgress();
+  }
+
+  private boolean isSuperseded() {
+    return context.catalog().isDeleted(id)
+        || context
+            .view()
+            .findAssignment(id.task())
+            .filter(owner -> owner.epoch() > epoch)
+            .isPresent();
+  }
+
+  private void rewriteTail(LogRecovery.Result result) {
+    recovery = null;
+    segmentStartNanos = context.loop().nowNanos();
+    trimIndex = result.trimIndex();
+    durableIndex = result.durableIndex();
+    result.tail().forEach(this::append);
+    replaceUnusableMembers();
+  }
+
+  private void replaceUnusableMembers() {
+    List<Member> current = writer == null ? List.of() : writer.getSegment().members();
+    if (writer == null
+        || current.stream().filter(context.selector()::isPreferred).count()
+            < writer.getSegment().writeQuorum()) {
+      List<Member> members = context.selector().selectMembers();
+      if (!members.isEmpty() && (writer == null || isImprovement(writer.getSegment(), members))) {
+        startSegment(members);
+      }
+    }
+  }
+
+  // A subset of the members that is a write quorum already can gain nothing from a new segment.
+  private static boolean isImprovement(Segment segment, List<Member> members) {
+    return members.size() < segment.writeQuorum() || !segment.members().containsAll(members);
+  }
+
+  private void stopWriting() {
+    if (writer != null) {
+      writer.close();
+      writer = null;
+    }
+    confirmer.cancelPoll();
+    maintenance.cancelRepair();
+  }
+
+  private void handlePublication() {
+    onProgress();
+    confirmer.startPoll();
+    maintenance.scheduleReview();
+  }
+
+  private boolean isPublicationOverdue() {
+    return !isClosed
+        && findPublishedSegment().isEmpty()
+        && context.loop().nowNanos() - segmentStartNanos >= QuorumDelay.STALL_NANOS;
+  }
+
+  private Optional<String> findPublicationStall() {
+    if (!isPublicationOverdue()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        writer == null
+            ? "log needs " + (context.selector().getTolerance() + 1) + " available servers"
+            : "log is waiting for the controller to publish a segment");
+  }
+
+  // Appends carry a trim to the members, so only a log that has become idle sends anything here.
+  private void scheduleTrimFlush() {
+    if (!isTrimFlushScheduled && !isClosed && confirmedMarks.deleteIndex() < trimIndex) {
+      isTrimFlushScheduled = true;
+      long targetIndex = trimIndex;
+      context.loop().schedule(TRIM_FLUSH_NANOS, () -> flushTrim(targetIndex));
+    }
+  }
+
+  private void flushTrim(long targetIndex) {
+    if (confirmedMarks.deleteIndex() < targetIndex) {
+      confirmOwnership().thenRun(() -> flushTrim(targetIndex));
+    } else {
+      isTrimFlushScheduled = false;
+      scheduleTrimFlush();
+    }
+  }
+
+  private void requireDurable(long endIndex) {
+    if (endIndex > durableIndex) {
+      throw new IllegalArgumentException(
+          "entry %d of log %s is not durable; only those below %d are"
+              .formatted(endIndex - 1, id, durableIndex));
+    }
+  }
+}

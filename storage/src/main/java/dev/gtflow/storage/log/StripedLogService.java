@@ -1,0 +1,124 @@
+package dev.gtflow.storage.log;
+
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.LogCatalog;
+import dev.gtflow.protocol.cluster.LogChain;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.storage.Log;
+import dev.gtflow.storage.LogService;
+import dev.gtflow.storage.StorageSettings;
+import dev.gtflow.storage.Tolerance;
+import dev.gtflow.storage.shard.ShardMessages.AppendResult;
+import dev.gtflow.storage.shard.ShardMessages.AppendResults;
+import dev.gtflow.storage.shard.ShardMessages.ReportCorruption;
+import dev.gtflow.storage.witness.PositionWitness;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The owners' side of the log protocol: opens logs, and routes messages and changes to them. */
+public final class StripedLogService implements LogService {
+  private final LogContext context;
+  private final Map<LogId, StripedLog> logs = new LinkedHashMap<>();
+
+  public StripedLogService(
+      EventLoop loop,
+      Messenger messenger,
+      Metrics metrics,
+      ClusterView view,
+      LogCatalog catalog,
+      FailureReporter failures,
+      PositionWitness witness,
+      StorageSettings settings) {
+    MemberSelector selector = new MemberSelector(loop, view, failures, settings.maxTolerance());
+    RepairThrottle throttle = new RepairThrottle(loop, settings.repairBytesPerSecond());
+    context =
+        new LogContext(
+            loop, messenger, metrics, view, catalog, failures, witness, selector, throttle,
+            settings);
+    messenger.subscribe(
+        AppendResults.class, Permission.NODE, (peer, results) -> handleResults(results));
+    messenger.subscribe(
+        ReportCorruption.class,
+        Permission.NODE,
+        (peer, report) ->
+            findLog(report.segment().log())
+                .ifPresent(log -> log.handleCorruption(report.segment())));
+    view.addListener(this::handleViewChange);
+  }
+
+  @Override
+  public CompletableFuture<Log> open(LogId id, long epoch, Runnable onFenced) {
+    Optional<StripedLog> previous = findLog(id);
+    if (previous.filter(log -> log.getEpoch() > epoch).isPresent()) {
+      context.loop().execute(onFenced);
+      return new CompletableFuture<>();
+    }
+    if (previous.filter(log -> log.getEpoch() == epoch).isPresent()
+        || context.catalog().getChain(id).segments().stream()
+            .anyMatch(segment -> segment.id().epoch() == epoch)) {
+      throw new IllegalStateException("log " + id + " was already opened in epoch " + epoch);
+    }
+    previous.ifPresent(StripedLog::fence);
+    // The caller may be a view listener that runs before this service's own.
+    context.selector().refreshServers();
+    StripedLog log =
+        new StripedLog(context, id, epoch, onFenced, closed -> logs.remove(id, closed));
+    logs.put(id, log);
+    return log.open();
+  }
+
+  @Override
+  public boolean exists(LogId id) {
+    return !context.catalog().getChain(id).segments().isEmpty();
+  }
+
+  @Override
+  public Optional<String> findStallCause(LogId id) {
+    return findLog(id).flatMap(StripedLog::findStallCause);
+  }
+
+  /** Returns the tolerance of all logs of the cluster, as this node sees them. */
+  public Tolerance getTolerance() {
+    MemberSelector selector = context.selector();
+    selector.refreshServers();
+    int configured = selector.getTolerance();
+    int present = configured;
+    int degradedCount = 0;
+    for (LogChain chain : context.catalog().getChains().values()) {
+      for (Segment segment : chain.segments()) {
+        int tolerance = selector.computePresentTolerance(segment);
+        present = Math.min(present, tolerance);
+        degradedCount += tolerance < configured ? 1 : 0;
+      }
+    }
+    return new Tolerance(configured, present, degradedCount);
+  }
+
+  private Optional<StripedLog> findLog(LogId id) {
+    return Optional.ofNullable(logs.get(id));
+  }
+
+  private void handleResults(AppendResults results) {
+    context.witness().observePosition(results.sender());
+    for (AppendResult result : results.results()) {
+      StripedLog log = logs.get(result.segment().log());
+      if (log != null && log.getEpoch() == result.segment().epoch()) {
+        log.handleResult(results.sender().server(), result);
+      }
+    }
+  }
+
+  private void handleViewChange() {
+    context.selector().refreshServers();
+    List.copyOf(logs.values()).forEach(StripedLog::handleViewChange);
+  }
+}

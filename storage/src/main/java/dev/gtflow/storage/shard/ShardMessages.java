@@ -1,0 +1,61 @@
+package dev.gtflow.storage.shard;
+
+import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.MessageType;
+import dev.gtflow.storage.journal.LogMarks;
+import dev.gtflow.storage.journal.Shard;
+import dev.gtflow.storage.witness.ServerPosition;
+import java.util.List;
+
+/** The messages between a log's owner and its members. All are idempotent. */
+public final class ShardMessages {
+  private ShardMessages() {}
+
+  /** Stores a shard at the member that has {@code incarnation}. */
+  @MessageType(id = 200)
+  public record AppendShard(
+      SegmentId segment, long incarnation, LogMarks marks, long index, Shard shard)
+      implements Message {}
+
+  /** The outcome of an append. */
+  public enum AppendStatus {
+    DURABLE,
+    /** A higher epoch has sealed the log. */
+    FENCED,
+    /** The member has another incarnation than the segment names. */
+    WRONG_INCARNATION,
+    DISK_FULL
+  }
+
+  /** The outcome for one entry. */
+  public record AppendResult(SegmentId segment, long index, AppendStatus status) {}
+
+  /** The results of one journal batch for one node. */
+  @MessageType(id = 201, urgent = true)
+  public record AppendResults(ServerPosition sender, List<AppendResult> results)
+      implements Message {}
+
+  /** Raises a log's marks durably. This seals the log, confirms ownership, or trims it. */
+  @MessageType(id = 202, urgent = true)
+  public record UpdateMarks(SegmentId segment, LogMarks marks) implements Message {}
+
+  /**
+   * A member's marks after an update.
+   *
+   * @param tailIndexes the segment's stored indexes from {@code marks.durableIndex()} on, ascending
+   */
+  public record MarksReply(ServerPosition sender, LogMarks marks, long[] tailIndexes) {}
+
+  /** Reads a member's shards of consecutive entries. */
+  @MessageType(id = 203)
+  public record ReadShards(SegmentId segment, long fromIndex, long endIndex, int maxBytes)
+      implements Message {}
+
+  /** Shards from the requested index on, up to the first that is missing or corrupt. */
+  public record ShardsReply(List<Shard> shards) {}
+
+  /** Asks the owner to repair a segment in which a member found a corrupt shard. */
+  @MessageType(id = 204)
+  public record ReportCorruption(SegmentId segment) implements Message {}
+}

@@ -1,0 +1,51 @@
+package dev.gtflow.storage.witness;
+
+import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+
+/** The persisted positions of this server and its peers, and this server's last known witnesses. */
+record WitnessFile(List<ServerPosition> positions, WitnessSet witnesses) {
+  private static final String PATH = "journal/positions";
+  private static final int FORMAT_VERSION = 1;
+
+  /** Returns the content, or empty if the file is missing or corrupt. */
+  static Optional<WitnessFile> readFrom(Disk disk) {
+    Bytes content;
+    try {
+      content = disk.readFile(PATH).orElse(Bytes.EMPTY);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + PATH, e);
+    }
+    WireReader reader = new WireReader(content);
+    if (content.length() <= Integer.BYTES || reader.readInt() != computeChecksum(content)) {
+      return Optional.empty();
+    }
+    int version = reader.readVarInt();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "%s has format version %d, but this release reads version %d"
+              .formatted(PATH, version, FORMAT_VERSION));
+    }
+    return Optional.of(WireFormat.of(WitnessFile.class).read(reader));
+  }
+
+  void writeTo(Disk disk) throws IOException {
+    WireWriter writer = new WireWriter();
+    writer.writeInt(0);
+    writer.writeVarInt(FORMAT_VERSION);
+    WireFormat.of(WitnessFile.class).write(writer, this);
+    writer.setInt(0, computeChecksum(writer.toBytes()));
+    disk.replaceFile(PATH, writer.toBytes());
+  }
+
+  private static int computeChecksum(Bytes content) {
+    return content.slice(Integer.BYTES, content.length() - Integer.BYTES).computeChecksum();
+  }
+}
