@@ -8,6 +8,7 @@ import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.StorageSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ final class GroupCommitter {
     boolean hasNewShards;
   }
 
+  private final Environment environment;
   private final EventLoop mainLoop;
   private final EventLoop diskLoop;
   private final RandomGenerator random;
@@ -64,6 +66,7 @@ final class GroupCommitter {
       StorageSettings settings,
       Metrics metrics,
       Runnable onCommit) {
+    this.environment = environment;
     this.diskLoop = diskLoop;
     this.index = index;
     this.onCommit = onCommit;
@@ -171,6 +174,8 @@ final class GroupCommitter {
             mainLoop.execute(() -> completeWrite(batch, stored));
           } catch (IOException e) {
             mainLoop.execute(() -> failWrite(batch, e));
+          } catch (UncheckedIOException e) {
+            environment.halt(e);
           }
         });
   }

@@ -76,7 +76,8 @@ public final class Journal {
           try {
             content = JournalScanner.scanJournal(directory);
           } catch (IOException e) {
-            throw new UncheckedIOException("cannot read the journal in " + path, e);
+            environment.halt(new UncheckedIOException("cannot read the journal in " + path, e));
+            return;
           }
           EventLoop mainLoop = environment.getMainLoop();
           mainLoop.execute(

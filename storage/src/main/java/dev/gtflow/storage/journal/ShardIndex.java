@@ -78,6 +78,10 @@ final class ShardIndex {
   void applyBatch(StoredBatch batch) {
     position = batch.position();
     FileUsage file = files.computeIfAbsent(batch.fileId(), FileUsage::new);
+    if (file.batchCount == 0) {
+      // Every file needs a manifest, so compaction cannot reclaim it.
+      file.liveBytes += batch.dataOffset();
+    }
     file.length = batch.endOffset();
     file.batchCount++;
     batch.metadata().marks().forEach(this::applyMarks);

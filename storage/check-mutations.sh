@@ -1,0 +1,80 @@
+#!/usr/bin/env bash
+# Shows that the storage simulation detects deliberate protocol bugs. Each bug is applied to a
+# temporary copy of the sources. Usage: check-mutations.sh [NAME_PATTERN [SEED_COUNT]]
+set -euo pipefail
+
+name_pattern=${1:-.}
+seed_count=${2:-20000}
+copy_directory=$(mktemp -d)
+trap 'rm -rf "$copy_directory"' EXIT
+cd "$(dirname "$0")/.."
+git ls-files -z --cached --others --exclude-standard | tar -c --null -T - | tar -x -C "$copy_directory"
+cd "$copy_directory"
+undetected_count=0
+
+# check_mutation NAME CLASS ORIGINAL_TEXT MUTATED_TEXT
+check_mutation() {
+  [[ $1 =~ $name_pattern ]] || return 0
+  local path source failure
+  path=$(find storage/src -name "$2.java")
+  source=$(<"$path")
+  if [[ $source != *"$3"* ]]; then
+    echo "$1: $2.java does not contain: $3" >&2
+    exit 2
+  fi
+  printf '%s\n' "${source/"$3"/"$4"}" >"$path"
+  mvn -B -q -Dquick -pl storage -am test -Dtest='StorageSimulationTest#keeps*' \
+    -Dgtflow.seedCount="$seed_count" >build.log 2>&1 || true
+  if failure=$(grep -m 1 -oE 'seed [0-9]+ failed.*' build.log); then
+    echo "$1: ${failure:0:150}"
+  else
+    echo "$1: NOT DETECTED $(grep -m 3 ERROR build.log)"
+    undetected_count=$((undetected_count + 1))
+  fi
+  printf '%s\n' "$source" >"$path"
+}
+
+check_mutation read_does_not_seal ShardServer \
+  'journal.writeMarks(segment.log(), request.marks(), reply);' \
+  'journal.writeMarks(segment.log(), request.marks().epoch() > segment.epoch() ? LogMarks.NONE : request.marks(), reply);'
+check_mutation volatile_seal Journal \
+  'committer.awaitCommit(onDurable);' 'onDurable.run();'
+check_mutation no_rewrite StripedLog \
+  'result.tail().forEach(this::append);' 'durableIndex += result.tail().size();'
+check_mutation publish_before_rewrite StripedLog \
+  ' && current.getQuorumIndex() >= rewriteEndIndex' ''
+check_mutation release_before_publish StripedLog \
+  $'      return;\n    }\n    while (!isClosed' $'      if (!opened.isDone()) return;\n    }\n    while (!isClosed'
+check_mutation publish_ignores_epoch_and_version FakeController \
+  ' || owner.epoch() != epoch || getChain(log).version() != expectedVersion' ''
+check_mutation unknown_is_absent LogRecovery \
+  'return hasWholeHistory && ' 'return '
+check_mutation absent_quorum_too_small LogRecovery \
+  'absentCount > segment.members().size() - segment.writeQuorum()' 'absentCount > 0'
+check_mutation w_too_small SegmentWriter \
+  '>= segment.writeQuorum()' '>= segment.writeQuorum() - 1'
+check_mutation k_too_large StripeShape \
+  'writeQuorum - tolerance, writeQuorum' 'writeQuorum - tolerance + 1, writeQuorum'
+check_mutation new_incarnation_accepts_appends ShardServer \
+  'append.incarnation() != Objects.requireNonNull(identity).incarnation()' 'false'
+check_mutation delete_seal_with_segment Journal \
+  'index.deleteMarks(catalog::isDeleted);' \
+  'index.deleteMarks(log -> index.getSegmentIds().stream().noneMatch(id -> id.log().equals(log)));'
+check_mutation delete_unpublished Journal \
+  'segment.id().compareTo(id) > 0' 'true'
+check_mutation segment_id_is_reused OwnedChain \
+  'attemptCount++;' ''
+check_mutation no_start_rule LogRecovery \
+  'new Result(marks.trimIndex(),' 'new Result(publishedMarks.trimIndex(),'
+check_mutation delete_before_trim_is_confirmed StripedLog \
+  'trimIndex, confirmedMarks.trimIndex())' 'trimIndex, trimIndex)'
+check_mutation wiped_counts_as_healthy MemberSelector \
+  'return !currentMembers.contains(member);' 'return false;'
+check_mutation rollback_is_ignored StartupCheck \
+  'seen.journalPosition() > journalPosition || ' ''
+check_mutation journal_is_not_synced JournalWriter \
+  'file.sync();' ''
+check_mutation confirmation_quorum_too_small OwnershipConfirmer \
+  '< delay.segment().writeQuorum()' '< 1'
+
+exit $((undetected_count > 0))

@@ -1,0 +1,114 @@
+package dev.gtflow.storage;
+
+import dev.gtflow.protocol.cluster.LogChain;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+
+/** The committed metadata of a test cluster, without consensus. Replicas follow it with a delay. */
+final class FakeController {
+  /** The metadata as of one commit. */
+  record Snapshot(
+      long version,
+      Map<String, NodeInfo> nodes,
+      Map<TaskId, TaskAssignment> assignments,
+      Map<LogId, LogChain> chains,
+      Set<TaskId> deletedTasks) {}
+
+  private final Map<String, NodeInfo> nodes = new TreeMap<>();
+  private final Map<TaskId, TaskAssignment> assignments = new TreeMap<>();
+  private final Map<LogId, LogChain> chains = new TreeMap<>();
+  private final Set<TaskId> deletedTasks = new TreeSet<>();
+  private final Map<String, FakeReplica> replicas = new TreeMap<>();
+  private Snapshot snapshot = new Snapshot(0, nodes, assignments, chains, deletedTasks);
+  private LongSupplier delayNanos = () -> 1_000_000;
+
+  Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  void setDelay(LongSupplier nanos) {
+    delayNanos = nanos;
+  }
+
+  long drawDelayNanos() {
+    return delayNanos.getAsLong();
+  }
+
+  void addReplica(FakeReplica replica) {
+    replicas.put(replica.getLocalNodeId(), replica);
+  }
+
+  NodeInfo getNode(String nodeId) {
+    return Objects.requireNonNull(nodes.get(nodeId));
+  }
+
+  void putServer(ServerAddress server, long incarnation, NodeState state) {
+    String id = server.nodeId();
+    nodes.put(
+        id,
+        new NodeInfo(id, id, NodeRole.SERVER, server.address(), incarnation, 1, state, 0, "", ""));
+    commitChanges();
+  }
+
+  void setState(String nodeId, NodeState state) {
+    nodes.put(nodeId, getNode(nodeId).withState(state));
+    commitChanges();
+  }
+
+  /** Returns the task's new epoch. */
+  long assignTask(TaskId task, String nodeId) {
+    TaskAssignment previous = assignments.get(task);
+    long epoch = previous == null ? 1 : previous.epoch() + 1;
+    assignments.put(task, new TaskAssignment(task, nodeId, 1, epoch));
+    commitChanges();
+    return epoch;
+  }
+
+  void deleteTask(TaskId task) {
+    assignments.remove(task);
+    chains.keySet().removeIf(log -> log.task().equals(task));
+    deletedTasks.add(task);
+    commitChanges();
+  }
+
+  LogChain getChain(LogId log) {
+    return chains.getOrDefault(log, LogChain.EMPTY);
+  }
+
+  /** Returns the new chain, or empty if the epoch or the version does not match. */
+  Optional<LogChain> publishChain(
+      LogId log, long epoch, long expectedVersion, List<Segment> segments) {
+    TaskAssignment owner = assignments.get(log.task());
+    if (owner == null || owner.epoch() != epoch || getChain(log).version() != expectedVersion) {
+      return Optional.empty();
+    }
+    chains.put(log, new LogChain(expectedVersion + 1, segments));
+    commitChanges();
+    return Optional.of(getChain(log));
+  }
+
+  private void commitChanges() {
+    snapshot =
+        new Snapshot(
+            snapshot.version() + 1,
+            new TreeMap<>(nodes),
+            new TreeMap<>(assignments),
+            new TreeMap<>(chains),
+            Set.copyOf(deletedTasks));
+    replicas.values().forEach(replica -> replica.deliverSnapshot(() -> {}));
+  }
+}

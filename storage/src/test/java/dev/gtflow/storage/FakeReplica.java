@@ -1,0 +1,152 @@
+package dev.gtflow.storage;
+
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.LogCatalog;
+import dev.gtflow.protocol.cluster.LogChain;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.simulator.Simulator;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** One node's lagging view of a {@link FakeController}. */
+final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
+  private final Simulator simulator;
+  private final FakeController controller;
+  private final EventLoop loop;
+  private final String nodeId;
+  private final List<Runnable> listeners = new ArrayList<>();
+  private FakeController.Snapshot snapshot =
+      new FakeController.Snapshot(0, Map.of(), Map.of(), Map.of(), Set.of());
+
+  FakeReplica(Simulator simulator, FakeController controller, EventLoop loop, String nodeId) {
+    this.simulator = simulator;
+    this.controller = controller;
+    this.loop = loop;
+    this.nodeId = nodeId;
+  }
+
+  /** After a delay, applies the controller's present metadata and runs {@code action}. */
+  void deliverSnapshot(Runnable action) {
+    FakeController.Snapshot committed = controller.getSnapshot();
+    loop.schedule(
+        controller.drawDelayNanos(),
+        () -> {
+          if (committed.version() > snapshot.version()) {
+            snapshot = committed;
+            listeners.forEach(Runnable::run);
+          }
+          action.run();
+        });
+  }
+
+  @Override
+  public CompletableFuture<LogChain> publishChain(
+      LogId log, long epoch, long expectedVersion, List<Segment> segments) {
+    CompletableFuture<LogChain> result = new CompletableFuture<>();
+    Runnable reject =
+        () -> result.completeExceptionally(new RequestException(STALE_EPOCH, "stale"));
+    simulator.schedule(
+        controller.drawDelayNanos(),
+        () -> {
+          Optional<LogChain> chain = controller.publishChain(log, epoch, expectedVersion, segments);
+          deliverSnapshot(() -> chain.ifPresentOrElse(result::complete, reject));
+        });
+    return result;
+  }
+
+  @Override
+  public LogChain getChain(LogId log) {
+    return snapshot.chains().getOrDefault(log, LogChain.EMPTY);
+  }
+
+  @Override
+  public Map<LogId, LogChain> getChains() {
+    return snapshot.chains();
+  }
+
+  @Override
+  public boolean isDeleted(LogId log) {
+    return snapshot.deletedTasks().contains(log.task());
+  }
+
+  @Override
+  public String getLocalNodeId() {
+    return nodeId;
+  }
+
+  @Override
+  public long getLocalStartId() {
+    return 1;
+  }
+
+  @Override
+  public Collection<NodeInfo> getNodes() {
+    return snapshot.nodes().values();
+  }
+
+  @Override
+  public Optional<NodeInfo> findNode(String id) {
+    return Optional.ofNullable(snapshot.nodes().get(id));
+  }
+
+  @Override
+  public List<NodeInfo> getServers() {
+    return List.copyOf(getNodes());
+  }
+
+  @Override
+  public Collection<JobInfo> getJobs() {
+    return List.of();
+  }
+
+  @Override
+  public Optional<JobInfo> findJob(long jobId) {
+    return Optional.empty();
+  }
+
+  @Override
+  public Optional<JobInfo> findJob(String name) {
+    return Optional.empty();
+  }
+
+  @Override
+  public Optional<TaskAssignment> findAssignment(TaskId task) {
+    return Optional.ofNullable(snapshot.assignments().get(task));
+  }
+
+  @Override
+  public Collection<TaskAssignment> getLocalAssignments() {
+    return List.of();
+  }
+
+  @Override
+  public Cancellable addListener(Runnable listener) {
+    listeners.add(listener);
+    return () -> listeners.remove(listener);
+  }
+
+  @Override
+  public void reportUnresponsive(String id) {}
+
+  @Override
+  public void reportCommitStall(TaskId task, long epoch) {}
+
+  @Override
+  public boolean isSuspected(String id) {
+    return !id.equals(nodeId) && !findNode(id).map(NodeInfo::isRunning).orElse(false);
+  }
+}

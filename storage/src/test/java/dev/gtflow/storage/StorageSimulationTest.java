@@ -1,0 +1,20 @@
+package dev.gtflow.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class StorageSimulationTest {
+  @Test
+  void keepsReleasedEntriesAndResumesUnderRandomFaults() {
+    LongStream.range(0, Long.getLong("gtflow.seedCount", 1000)).forEach(StorageSimulation::runSeed);
+  }
+
+  @Test
+  void replaysASeedExactly() {
+    for (long seed = 0; seed < 10; seed++) {
+      assertThat(StorageSimulation.runSeed(seed)).isEqualTo(StorageSimulation.runSeed(seed));
+    }
+  }
+}
