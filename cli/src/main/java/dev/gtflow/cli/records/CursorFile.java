@@ -1,0 +1,36 @@
+package dev.gtflow.cli.records;
+
+import dev.gtflow.client.Cursor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** A file that holds a reader's cursor. */
+record CursorFile(Path path) {
+  Cursor readCursor() throws IOException {
+    try {
+      return Cursor.decode(Files.readString(path));
+    } catch (IllegalArgumentException e) {
+      throw new IOException("cannot use the cursor file " + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns whether the file exists and is not empty. */
+  boolean hasCursor() throws IOException {
+    return Files.exists(path) && Files.size(path) > 0;
+  }
+
+  /** Replaces the file atomically. */
+  void writeCursor(Cursor cursor) throws IOException {
+    Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
+    Files.writeString(
+        temporary,
+        cursor.encode() + "\n",
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.DSYNC);
+    Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

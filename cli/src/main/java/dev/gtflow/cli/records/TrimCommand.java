@@ -1,0 +1,38 @@
+package dev.gtflow.cli.records;
+
+import dev.gtflow.cli.ClientOptions;
+import dev.gtflow.client.GtflowClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Deletes the records of a sink that a reader has passed. */
+@Command(name = "trim", description = "Deletes a sink's records before a cursor, in whole blocks.")
+public final class TrimCommand implements Callable<Integer> {
+  @Mixin private ClientOptions clientOptions;
+
+  @Parameters(index = "0", paramLabel = "JOB")
+  private String jobName;
+
+  @Parameters(index = "1", paramLabel = "SINK")
+  private String sinkName;
+
+  @Option(
+      names = "--cursor",
+      paramLabel = "FILE",
+      required = true,
+      description = "A cursor file written by read.")
+  private Path cursorPath;
+
+  @Override
+  public Integer call() throws IOException {
+    try (GtflowClient client = GtflowClient.connect(clientOptions.loadConfig())) {
+      client.trimSink(jobName, sinkName, new CursorFile(cursorPath).readCursor());
+    }
+    return 0;
+  }
+}

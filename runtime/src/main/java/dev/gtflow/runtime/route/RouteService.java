@@ -1,0 +1,141 @@
+package dev.gtflow.runtime.route;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.route.JobRoutes;
+import dev.gtflow.protocol.route.RouteRequest;
+import dev.gtflow.protocol.route.RouteVersion;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireFormat;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tells clients where a job's tasks run. Clients keep a request waiting here, so they learn of a
+ * reassignment as soon as this node does. Main loop only.
+ */
+public final class RouteService {
+  private static final int MAX_WAIT_MILLIS = 60_000;
+  private static final int MAX_WAITER_COUNT = 100_000;
+
+  private static final class Waiter {
+    final RouteRequest request;
+    final CompletableFuture<RouteRequest.Response> response = new CompletableFuture<>();
+    Cancellable timeout = Cancellable.NONE;
+
+    Waiter(RouteRequest request) {
+      this.request = request;
+    }
+  }
+
+  private final EventLoop loop;
+  private final Messenger messenger;
+  private final ClusterView cluster;
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private final Map<Long, JobRoutes> cachedRoutes = new HashMap<>();
+
+  public RouteService(EventLoop loop, Messenger messenger, ClusterView cluster) {
+    this.loop = loop;
+    this.messenger = messenger;
+    this.cluster = cluster;
+  }
+
+  /** Returns the sources and sinks in a job's definition. */
+  public static JobEndpoints describeEndpoints(JobInfo job) {
+    JobDefinition definition = WireFormat.of(JobDefinition.class).decode(job.definition());
+    return JobEndpoints.describe(definition.plan(), definition.retiredPlans());
+  }
+
+  public void start() {
+    messenger.serve(
+        RouteRequest.class, Permission.ANY, (sender, request) -> handleRequest(request));
+    cluster.addListener(
+        () -> {
+          cachedRoutes.clear();
+          List.copyOf(waiters).forEach(this::respondIfChanged);
+        });
+  }
+
+  private CompletableFuture<RouteRequest.Response> handleRequest(RouteRequest request) {
+    // Until its view shows this run of the node, the view may predate every job.
+    boolean hasJoined =
+        cluster
+            .findNode(cluster.getLocalNodeId())
+            .filter(node -> node.startId() == cluster.getLocalStartId())
+            .isPresent();
+    if (!hasJoined || waiters.size() >= MAX_WAITER_COUNT) {
+      throw new RequestException(
+          RequestException.UNAVAILABLE,
+          "node "
+              + cluster.getLocalNodeId()
+              + (hasJoined ? " has too many waiting clients" : " is starting"));
+    }
+    Waiter waiter = new Waiter(request);
+    respondIfChanged(waiter);
+    if (!waiter.response.isDone()) {
+      waiters.add(waiter);
+      long waitMillis = Math.max(0, Math.min(request.waitMillis(), MAX_WAIT_MILLIS));
+      waiter.timeout =
+          loop.schedule(
+              MILLISECONDS.toNanos(waitMillis),
+              () -> removeWaiter(waiter).complete(new RouteRequest.Response(Optional.empty())));
+    }
+    return waiter.response;
+  }
+
+  private void respondIfChanged(Waiter waiter) {
+    String jobName = waiter.request.jobName();
+    JobInfo job = cluster.findJob(jobName).orElse(null);
+    if (job == null) {
+      removeWaiter(waiter)
+          .completeExceptionally(
+              new RequestException(
+                  RouteRequest.UNKNOWN_JOB, "there is no job \"" + jobName + "\""));
+    } else if (job.state() != JobState.DEPLOYING) {
+      JobRoutes routes = cachedRoutes.computeIfAbsent(job.id(), jobId -> createRoutes(job));
+      if (routes.version().isNewerThan(waiter.request.knownVersion())) {
+        removeWaiter(waiter).complete(new RouteRequest.Response(Optional.of(routes)));
+      }
+    }
+  }
+
+  private CompletableFuture<RouteRequest.Response> removeWaiter(Waiter waiter) {
+    waiters.remove(waiter);
+    waiter.timeout.cancel();
+    return waiter.response;
+  }
+
+  private JobRoutes createRoutes(JobInfo job) {
+    Map<TaskId, JobRoutes.Owner> owners = new LinkedHashMap<>();
+    long epochSum = 0;
+    for (TaskId task : job.listTasks()) {
+      long epoch = cluster.findAssignment(task).map(TaskAssignment::epoch).orElse(0L);
+      epochSum += epoch;
+      // Clients partition by this table, so it lists every task. This node refuses for a missing
+      // owner.
+      Peer address = cluster.findOwnerAddress(task).orElseGet(messenger::getLocalPeer);
+      owners.put(task, new JobRoutes.Owner(address, epoch));
+    }
+    Bytes endpoints = WireFormat.of(JobEndpoints.class).encode(describeEndpoints(job));
+    return new JobRoutes(new RouteVersion(job.id(), job.version(), epochSum), endpoints, owners);
+  }
+}

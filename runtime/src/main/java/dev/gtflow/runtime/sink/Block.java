@@ -1,0 +1,78 @@
+package dev.gtflow.runtime.sink;
+
+import com.github.luben.zstd.Zstd;
+import dev.gtflow.protocol.read.SinkChunk;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.MalformedDataException;
+import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.util.List;
+
+/** One entry of a sink's output log: consecutive records, compressed with zstd. */
+record Block(Header header, int uncompressedBytes, Bytes compressedRecords) {
+  private static final int FORMAT_VERSION = 1;
+  private static final int COMPRESSION_LEVEL = 1;
+  private static final WireFormat<Block> FORMAT = WireFormat.of(Block.class);
+
+  /** What a search of the log compares. */
+  record Header(long firstOffset, long endOffset, long createdMillis) {}
+
+  static Block compress(List<SinkChunk> chunks, long createdMillis) {
+    Bytes records = chunks.get(0).records();
+    if (chunks.size() > 1) {
+      WireWriter writer =
+          new WireWriter(chunks.stream().mapToInt(chunk -> chunk.records().length()).sum());
+      chunks.forEach(chunk -> writer.writeRaw(chunk.records()));
+      records = writer.toBytes();
+    }
+    byte[] target = new byte[(int) Zstd.compressBound(records.length())];
+    long length =
+        Zstd.compressByteArray(
+            target,
+            0,
+            target.length,
+            records.array(),
+            records.offset(),
+            records.length(),
+            COMPRESSION_LEVEL);
+    Header header =
+        new Header(
+            chunks.get(0).firstOffset(),
+            chunks.get(chunks.size() - 1).getEndOffset(),
+            createdMillis);
+    return new Block(header, records.length(), new Bytes(target, 0, (int) length));
+  }
+
+  static Block decode(Bytes entry) {
+    WireReader reader = new WireReader(entry);
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "a sink block has format version " + version + "; expected " + FORMAT_VERSION);
+    }
+    return FORMAT.read(reader);
+  }
+
+  Bytes encode() {
+    WireWriter writer = new WireWriter(compressedRecords.length() + 64);
+    writer.writeByte(FORMAT_VERSION);
+    FORMAT.write(writer, this);
+    return writer.toBytes();
+  }
+
+  SinkChunk decompress() {
+    byte[] records = new byte[uncompressedBytes];
+    Zstd.decompressByteArray(
+        records,
+        0,
+        records.length,
+        compressedRecords.array(),
+        compressedRecords.offset(),
+        compressedRecords.length());
+    return new SinkChunk(
+        header.firstOffset(),
+        (int) (header.endOffset() - header.firstOffset()),
+        Bytes.wrap(records));
+  }
+}

@@ -1,0 +1,12 @@
+package dev.gtflow.runtime.sink;
+
+/**
+ * The bounds of one sink of one task.
+ *
+ * @param blockBytes the uncompressed size at which records become a block of the output log
+ * @param bufferBytes records that are in no durable block yet; beyond it the sink's inputs pause
+ * @param cacheBytes committed records kept in memory for readers that follow the end
+ */
+public record SinkConfig(int blockBytes, int bufferBytes, int cacheBytes) {
+  public static final SinkConfig DEFAULT = new SinkConfig(256 << 10, 8 << 20, 512 << 10);
+}

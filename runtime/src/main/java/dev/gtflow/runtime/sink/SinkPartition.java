@@ -1,0 +1,273 @@
+package dev.gtflow.runtime.sink;
+
+import dev.gtflow.protocol.metrics.Counter;
+import dev.gtflow.protocol.read.SinkChunk;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.task.SinkWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/**
+ * The records that one task emits to one sink.
+ *
+ * <p>Records become a block of the output log as soon as there are enough, without waiting for a
+ * checkpoint. A checkpoint holds the list of durable blocks and only the records after them, so a
+ * busy sink writes most records once. Readers see nothing beyond the last durable checkpoint.
+ */
+final class SinkPartition implements SinkWriter, CheckpointParticipant {
+  private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
+
+  /** Blocks hold the records before {@code rolledOffset}; this and earlier sections, the rest. */
+  record Section(BlockRanges blocks, long rolledOffset, List<SinkChunk> chunks) {}
+
+  private final SinkConfig config;
+  private final BlockLog blocks;
+  private final LongSupplier wallClockMillis;
+  private final Counter recordCounter;
+
+  /** The memory tail, by end offset: all uncommitted or unrolled chunks, and some older ones. */
+  private final NavigableMap<Long, SinkChunk> chunks = new TreeMap<>();
+
+  private Runnable commitListener = () -> {};
+  private WireWriter openChunk = new WireWriter();
+  private int openRecordCount;
+
+  private long sealedOffset;
+  private long submittedOffset;
+  private long rolledOffset;
+  private long checkpointedOffset;
+  private long committedOffset;
+
+  /** The {@code rolledOffset} of the last durable checkpoint. */
+  private long committedRolledOffset;
+
+  private long unsubmittedBytes;
+  private long unrolledBytes;
+  private long committedTailBytes;
+  private boolean isSnapshotDue;
+
+  SinkPartition(
+      SinkConfig config, BlockLog blocks, LongSupplier wallClockMillis, Counter recordCounter) {
+    this.config = config;
+    this.blocks = blocks;
+    this.wallClockMillis = wallClockMillis;
+    this.recordCounter = recordCounter;
+  }
+
+  void setCommitListener(Runnable listener) {
+    commitListener = listener;
+  }
+
+  long getCommittedOffset() {
+    return committedOffset;
+  }
+
+  @Override
+  public void write(byte[] array, int offset, int length) {
+    openChunk.writeVarInt(length);
+    openChunk.writeRaw(array, offset, length);
+    openRecordCount++;
+    if (unsubmittedBytes + openChunk.getSize() >= config.blockBytes()) {
+      rollBlock();
+    }
+  }
+
+  @Override
+  public boolean hasCapacity() {
+    return unrolledBytes - unsubmittedBytes < config.bufferBytes();
+  }
+
+  @Override
+  public boolean hasChanges() {
+    return sealedOffset + openRecordCount > checkpointedOffset;
+  }
+
+  @Override
+  public CheckpointSection writeSection() {
+    sealChunk();
+    long startOffset = isSnapshotDue ? rolledOffset : Math.max(rolledOffset, checkpointedOffset);
+    Bytes section =
+        FORMAT.encode(new Section(blocks.getRanges(), rolledOffset, listChunksAfter(startOffset)));
+    isSnapshotDue = false;
+    checkpointedOffset = sealedOffset;
+    long endOffset = sealedOffset;
+    long blockEndOffset = rolledOffset;
+    return new CheckpointSection(section, () -> commitRecords(endOffset, blockEndOffset));
+  }
+
+  @Override
+  public void restoreSection(Bytes data) {
+    Section section = FORMAT.decode(data);
+    blocks.restoreRanges(section.blocks());
+    rolledOffset = section.rolledOffset();
+    chunks.headMap(rolledOffset, true).clear();
+    sealedOffset = Math.max(sealedOffset, rolledOffset);
+    for (SinkChunk chunk : section.chunks()) {
+      if (chunk.firstOffset() > sealedOffset) {
+        throw new IllegalStateException(
+            "the checkpoint log lacks sink offsets " + sealedOffset + " to " + chunk.firstOffset());
+      }
+      chunks.put(
+          chunk.getEndOffset(),
+          new SinkChunk(
+              chunk.firstOffset(), chunk.recordCount(), Bytes.wrap(chunk.records().toArray())));
+      sealedOffset = Math.max(sealedOffset, chunk.getEndOffset());
+    }
+  }
+
+  /** Makes the restored records readable. */
+  void finishRestore() {
+    submittedOffset = rolledOffset;
+    committedRolledOffset = rolledOffset;
+    checkpointedOffset = sealedOffset;
+    committedOffset = sealedOffset;
+    unrolledBytes = sumBytes(chunks.values());
+    unsubmittedBytes = unrolledBytes;
+    committedTailBytes = unrolledBytes;
+  }
+
+  @Override
+  public void beginSnapshot() {
+    isSnapshotDue = true;
+  }
+
+  @Override
+  public boolean isSnapshotComplete() {
+    return !isSnapshotDue;
+  }
+
+  /**
+   * Reads committed records from {@code offset} on, or from the first untrimmed one if that is
+   * later. The result is empty only at the end.
+   */
+  CompletableFuture<List<SinkChunk>> readRecords(long offset, int maxBytes) {
+    long tailOffset =
+        chunks.isEmpty() ? sealedOffset : chunks.firstEntry().getValue().firstOffset();
+    if (offset >= Math.min(tailOffset, committedOffset)) {
+      return CompletableFuture.completedFuture(readTail(offset, maxBytes));
+    }
+    return blocks
+        .readBlockAt(offset)
+        .thenApply(
+            block ->
+                block
+                    .map(chunk -> sliceCommitted(chunk.sliceFrom(offset)))
+                    .orElseGet(() -> readTail(offset, maxBytes)));
+  }
+
+  /** Deletes the committed blocks before the first one that {@code isNeeded} accepts. */
+  CompletableFuture<Void> trimBlocks(Predicate<Block.Header> isNeeded) {
+    long limitOffset = committedRolledOffset;
+    return blocks.trimBlocks(isNeeded.or(header -> header.endOffset() > limitOffset));
+  }
+
+  private List<SinkChunk> readTail(long offset, int maxBytes) {
+    List<SinkChunk> result = new ArrayList<>();
+    int byteCount = 0;
+    for (SinkChunk chunk : chunks.subMap(offset, false, committedOffset, true).values()) {
+      if (byteCount >= maxBytes) {
+        break;
+      }
+      result.add(chunk.sliceFrom(offset));
+      byteCount += chunk.records().length();
+    }
+    return result;
+  }
+
+  private List<SinkChunk> sliceCommitted(SinkChunk chunk) {
+    long recordCount = committedOffset - chunk.firstOffset();
+    if (recordCount >= chunk.recordCount()) {
+      return List.of(chunk);
+    }
+    if (recordCount <= 0) {
+      return List.of();
+    }
+    int length = chunk.records().length() - chunk.sliceFrom(committedOffset).records().length();
+    return List.of(
+        new SinkChunk(chunk.firstOffset(), (int) recordCount, chunk.records().slice(0, length)));
+  }
+
+  private void sealChunk() {
+    if (openRecordCount == 0) {
+      return;
+    }
+    Bytes records = openChunk.toBytes();
+    // A mostly empty array would pin more memory than the bounds account for.
+    boolean isSparse = records.length() < records.array().length / 2;
+    SinkChunk chunk =
+        new SinkChunk(
+            sealedOffset, openRecordCount, isSparse ? Bytes.wrap(records.toArray()) : records);
+    sealedOffset = chunk.getEndOffset();
+    chunks.put(sealedOffset, chunk);
+    unsubmittedBytes += records.length();
+    unrolledBytes += records.length();
+    openChunk = new WireWriter(records.length() + records.length() / 8 + 16);
+    openRecordCount = 0;
+  }
+
+  private void rollBlock() {
+    sealChunk();
+    Block block = Block.compress(listChunksAfter(submittedOffset), wallClockMillis.getAsLong());
+    long endOffset = sealedOffset;
+    long byteCount = unsubmittedBytes;
+    submittedOffset = endOffset;
+    unsubmittedBytes = 0;
+    blocks.appendBlock(
+        block,
+        () -> {
+          rolledOffset = endOffset;
+          unrolledBytes -= byteCount;
+          evictUncommittedChunks();
+        });
+  }
+
+  private void commitRecords(long endOffset, long blockEndOffset) {
+    // Evicting first keeps this checkpoint's records in memory for readers, however many they are.
+    while (committedTailBytes > config.cacheBytes() && chunks.firstKey() <= rolledOffset) {
+      evictFirstChunk();
+    }
+    committedTailBytes += sumBytes(chunks.subMap(committedOffset, false, endOffset, true).values());
+    recordCounter.add(endOffset - committedOffset);
+    committedOffset = endOffset;
+    committedRolledOffset = blockEndOffset;
+    commitListener.run();
+  }
+
+  /** Bounds the tail when blocks become durable but checkpoints do not. */
+  private void evictUncommittedChunks() {
+    long excessBytes = sumBytes(chunks.headMap(rolledOffset, true).values()) - config.bufferBytes();
+    while (excessBytes > 0) {
+      excessBytes -= evictFirstChunk();
+    }
+  }
+
+  private int evictFirstChunk() {
+    SinkChunk chunk = chunks.pollFirstEntry().getValue();
+    if (chunk.getEndOffset() <= committedOffset) {
+      committedTailBytes -= chunk.records().length();
+    }
+    return chunk.records().length();
+  }
+
+  private List<SinkChunk> listChunksAfter(long offset) {
+    return List.copyOf(chunks.tailMap(offset, false).values());
+  }
+
+  private static long sumBytes(Collection<SinkChunk> selected) {
+    long byteCount = 0;
+    for (SinkChunk chunk : selected) {
+      byteCount += chunk.records().length();
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.gtflow.runtime.source;
+
+import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.net.Peer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What one source partition knows about one producer id. */
+final class ProducerEntry {
+  /** How the id is used. */
+  enum Kind {
+    DIRECT,
+    HTTP,
+    RETIRED,
+    RELEASED
+  }
+
+  /** The part that changes only when a producer opens or ends. */
+  record Registration(Kind kind, long epoch, long instanceId, long grantId) {
+    static Registration createWithoutGrant(Kind kind) {
+      return new Registration(kind, 0, 0, 0);
+    }
+  }
+
+  final String id;
+  Registration registration;
+  StreamPosition received;
+  StreamPosition processed;
+  StreamPosition durable;
+
+  /** Checkpoints that contain this entry and are not durable yet. */
+  int pendingWriteCount;
+
+  /** Bytes processed since the last status. */
+  long unreportedBytes;
+
+  /** Where acknowledgments go; null until the instance that holds the grant sends a batch. */
+  @Nullable Peer address;
+
+  /** Completes when the registration and all received records are durable. */
+  @Nullable CompletableFuture<Void> durableFuture;
+
+  ProducerEntry(String id, Registration registration, StreamPosition position) {
+    this.id = id;
+    this.registration = registration;
+    received = position;
+    processed = position;
+    durable = position;
+  }
+}

@@ -1,0 +1,11 @@
+package dev.gtflow.runtime.source;
+
+/**
+ * The bounds of one source of one task.
+ *
+ * @param queueBytes received but unprocessed input; batches beyond it are refused and sent again
+ * @param maxProducerCount registered producers; further ids are refused
+ */
+public record SourceConfig(int queueBytes, int maxProducerCount) {
+  public static final SourceConfig DEFAULT = new SourceConfig(8 << 20, 100_000);
+}

@@ -1,0 +1,128 @@
+package dev.gtflow.runtime.source;
+
+import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.ingest.ProduceBatch;
+import dev.gtflow.protocol.ingest.ProduceStatus;
+import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.RetireProducerRequest;
+import dev.gtflow.protocol.ingest.SourcePartition;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.route.ClientCalls;
+import dev.gtflow.runtime.route.RouteService;
+import dev.gtflow.runtime.task.TaskComponent;
+import dev.gtflow.runtime.task.TaskContext;
+import dev.gtflow.runtime.task.TaskPlugin;
+import dev.gtflow.runtime.task.TaskRouter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Connects producers to the sources of this node's tasks. */
+public final class SourcePlugin implements TaskPlugin {
+  private record Sources(Map<String, SourceReceiver> receivers) implements TaskComponent {}
+
+  private final Messenger messenger;
+  private final Metrics metrics;
+  private final SourceConfig config;
+
+  public SourcePlugin(Messenger messenger, Metrics metrics, SourceConfig config) {
+    this.messenger = messenger;
+    this.metrics = metrics;
+    this.config = config;
+  }
+
+  @Override
+  public void start(TaskRouter router) {
+    messenger.subscribe(
+        ProduceBatch.class,
+        Permission.PRODUCE,
+        (sender, message) -> routeBatch(router, sender, message));
+    messenger.serve(
+        ProducerRequest.class,
+        Permission.PRODUCE,
+        (sender, request) -> {
+          if (sender.isClient() || request.isForHttp()) {
+            checkNotRelayId(request.producerId());
+          }
+          return callRegistrar(
+              router, request.partition(), registrar -> registrar.handleRequest(request));
+        });
+    messenger.serve(
+        RetireProducerRequest.class,
+        Permission.ADMIN,
+        (sender, request) -> {
+          checkNotRelayId(request.producerId());
+          return callRegistrar(
+              router,
+              request.partition(),
+              registrar -> registrar.retireProducer(request.producerId()));
+        });
+  }
+
+  @Override
+  public void install(TaskContext context) {
+    Map<String, SourceReceiver> receivers = new LinkedHashMap<>();
+    for (JobEndpoints.Endpoint source :
+        RouteService.describeEndpoints(context.getJob()).sources()) {
+      if (source.hasGroup(context.getTaskId().groupId())) {
+        receivers.put(source.name(), new SourceReceiver(context, source.name(), config, metrics));
+      }
+    }
+    context.addComponent(new Sources(receivers));
+  }
+
+  private void routeBatch(TaskRouter router, Peer sender, ProduceBatch message) {
+    TaskId task = message.partition().task();
+    Consumer<Sources> action =
+        sources -> {
+          SourceReceiver receiver = sources.receivers().get(message.partition().sourceName());
+          if (receiver != null) {
+            receiver.handleBatch(sender, message);
+          }
+        };
+    int byteCount = message.batch().records().length();
+    boolean isAccepted =
+        (byteCount == 0 || message.isFlush())
+            ? router.execute(task, Sources.class, action)
+            : router.executeBatched(task, Sources.class, byteCount, action);
+    if (!isAccepted) {
+      messenger.send(
+          sender, ProduceStatus.createRefusal(message, 0, ProduceStatus.Code.UNAVAILABLE));
+    }
+  }
+
+  private static void checkNotRelayId(String producerId) {
+    if (producerId.startsWith(ProducerRequest.RELAY_ID_PREFIX)) {
+      throw new RequestException(
+          ProducerErrors.WRONG_PATH,
+          "producer id \"" + producerId + "\" is reserved for the HTTP relay");
+    }
+  }
+
+  private static CompletableFuture<ProducerRequest.Response> callRegistrar(
+      TaskRouter router,
+      SourcePartition partition,
+      Function<ProducerRegistrar, CompletableFuture<ProducerRequest.Response>> request) {
+    return ClientCalls.callTask(
+        router,
+        partition.task(),
+        Sources.class,
+        sources -> {
+          SourceReceiver receiver = sources.receivers().get(partition.sourceName());
+          if (receiver == null) {
+            throw new RequestException(
+                ProducerErrors.UNKNOWN_SOURCE,
+                "task " + partition.task() + " has no source \"" + partition.sourceName() + "\"");
+          }
+          return request.apply(receiver.getRegistrar());
+        });
+  }
+}

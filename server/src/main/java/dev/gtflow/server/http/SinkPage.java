@@ -1,0 +1,127 @@
+package dev.gtflow.server.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.Cursor;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The records of one HTTP read, and the cursor after them. */
+record SinkPage(List<SinkBatch> batches, Cursor cursor) {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  /** In encoded form; the JSON is several times larger. */
+  private static final int MAX_RECORD_BYTES = 1 << 20;
+
+  /** How long a page with records waits for more: from slow partitions, or after a long poll. */
+  private static final long SLOW_PARTITION_MILLIS = 2_000;
+
+  private static final long LONG_POLL_LINGER_MILLIS = 10;
+
+  /**
+   * Reads one page on the main loop. If {@code waitMillis} is 0, an empty page means that the
+   * cursor is at the sink's end.
+   */
+  static CompletableFuture<SinkPage> read(
+      ClusterConnection connection,
+      String jobName,
+      String sinkName,
+      Optional<Cursor> start,
+      long waitMillis) {
+    boolean isLongPoll = waitMillis > 0;
+    AsyncReader reader =
+        new AsyncReader(connection, jobName, sinkName, new ReaderOptions(isLongPoll, start));
+    Collector collector =
+        new Collector(
+            connection.getLoop(),
+            reader,
+            isLongPoll ? LONG_POLL_LINGER_MILLIS : SLOW_PARTITION_MILLIS);
+    if (isLongPoll) {
+      collector.finishAfter(waitMillis);
+    }
+    collector.collectBatches();
+    return collector.page;
+  }
+
+  Bytes toJson() {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator = JSON.createGenerator(output)) {
+      generator.writeStartObject();
+      generator.writeArrayFieldStart("records");
+      for (SinkBatch batch : batches) {
+        batch.writeJson(generator);
+      }
+      generator.writeEndArray();
+      generator.writeStringField("cursor", cursor.encode());
+      generator.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Bytes.wrap(output.toByteArray());
+  }
+
+  private static final class Collector {
+    final CompletableFuture<SinkPage> page = new CompletableFuture<>();
+    private final EventLoop loop;
+    private final AsyncReader reader;
+    private final long lingerMillis;
+    private final List<SinkBatch> batches = new ArrayList<>();
+    private Cancellable timer = Cancellable.NONE;
+    private long byteCount;
+
+    Collector(EventLoop loop, AsyncReader reader, long lingerMillis) {
+      this.loop = loop;
+      this.reader = reader;
+      this.lingerMillis = lingerMillis;
+      page.whenComplete(
+          (unused, failure) -> {
+            timer.cancel();
+            reader.close();
+          });
+    }
+
+    void finishAfter(long delayMillis) {
+      timer.cancel();
+      timer = loop.schedule(MILLISECONDS.toNanos(delayMillis), this::finishPage);
+    }
+
+    void collectBatches() {
+      try {
+        while (byteCount < MAX_RECORD_BYTES && !reader.isAtEnd()) {
+          Optional<SinkBatch> batch = reader.pollBatch();
+          if (batch.isEmpty()) {
+            reader.whenReadable().thenRun(this::collectBatches);
+            return;
+          }
+          if (batches.isEmpty()) {
+            finishAfter(lingerMillis);
+          }
+          batches.add(batch.get());
+          byteCount += batch.get().records().length();
+        }
+        finishPage();
+      } catch (RequestException e) {
+        page.completeExceptionally(e);
+      }
+    }
+
+    private void finishPage() {
+      page.complete(new SinkPage(batches, reader.getCursor()));
+    }
+  }
+}

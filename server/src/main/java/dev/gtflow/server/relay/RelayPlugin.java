@@ -1,0 +1,82 @@
+package dev.gtflow.server.relay;
+
+import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.route.ClientCalls;
+import dev.gtflow.runtime.route.RouteService;
+import dev.gtflow.runtime.task.TaskComponent;
+import dev.gtflow.runtime.task.TaskContext;
+import dev.gtflow.runtime.task.TaskPlugin;
+import dev.gtflow.runtime.task.TaskRouter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the relay tasks, which partition records on behalf of HTTP producers. */
+public final class RelayPlugin implements TaskPlugin {
+  private record Relay(Map<String, RelayBuffer> buffers, EventLoop mainLoop)
+      implements TaskComponent {
+    CompletableFuture<RelayRequest.Response> handleRequest(RelayRequest request) {
+      String sourceName = request.partition().sourceName();
+      RelayBuffer buffer = buffers.get(sourceName);
+      if (buffer == null) {
+        throw new RequestException(
+            ProducerErrors.UNKNOWN_SOURCE, "the job has no source \"" + sourceName + "\"");
+      }
+      return buffer.handleRequest(request);
+    }
+
+    @Override
+    public CompletableFuture<Void> finishRestore() {
+      buffers.values().forEach(RelayBuffer::finishRestore);
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void close() {
+      buffers.values().forEach(buffer -> buffer.close(mainLoop));
+    }
+  }
+
+  private final ClusterConnection connection;
+
+  /** Creates the plugin from the node's own connection to its cluster. */
+  public RelayPlugin(ClusterConnection connection) {
+    this.connection = connection;
+  }
+
+  @Override
+  public void start(TaskRouter router) {
+    connection
+        .getMessenger()
+        .serve(
+            RelayRequest.class,
+            Permission.NODE,
+            (sender, request) ->
+                ClientCalls.callTask(
+                    router,
+                    request.partition().task(),
+                    Relay.class,
+                    relay -> relay.handleRequest(request)));
+  }
+
+  @Override
+  public void install(TaskContext context) {
+    if (context.getGroup().kind() != TaskGroup.Kind.RELAY) {
+      return;
+    }
+    Map<String, RelayBuffer> buffers = new LinkedHashMap<>();
+    for (JobEndpoints.Endpoint source :
+        RouteService.describeEndpoints(context.getJob()).sources()) {
+      RelayBuffer buffer = new RelayBuffer(context, source.name(), connection);
+      context.addParticipant("relay/" + source.name(), buffer);
+      buffers.put(source.name(), buffer);
+    }
+    context.addComponent(new Relay(buffers, connection.getLoop()));
+  }
+}
