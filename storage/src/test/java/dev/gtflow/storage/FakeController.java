@@ -52,6 +52,10 @@ final class FakeController {
     replicas.put(replica.getLocalNodeId(), replica);
   }
 
+  void removeReplica(String nodeId) {
+    replicas.remove(nodeId);
+  }
+
   NodeInfo getNode(String nodeId) {
     return Objects.requireNonNull(nodes.get(nodeId));
   }

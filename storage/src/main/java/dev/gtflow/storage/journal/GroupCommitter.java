@@ -209,8 +209,9 @@ final class GroupCommitter {
   private void failWrite(PendingBatch batch, IOException cause) {
     if (writeFailure.isEmpty()) {
       LOG.warn("cannot write the journal: {}", cause.getMessage());
+      recordFailure(cause);
     }
-    recordFailure(cause);
+
     // Marks are retried at once without the shards, because they may fit into the reserve.
     mainLoop.schedule(
         batch.shards.isEmpty() ? RETRY_NANOS : 0,

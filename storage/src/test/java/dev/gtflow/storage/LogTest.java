@@ -1,0 +1,244 @@
+package dev.gtflow.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.cluster.LogChain;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.SimulatedDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogTest {
+  private static final LogId LOG_ID = new LogId(new TaskId(1, 0, 0), LogId.Kind.CHECKPOINT);
+
+  private final List<Bytes> appendedEntries = new ArrayList<>();
+  private final List<Long> fencedEpochs = new ArrayList<>();
+  private TestCluster cluster = TestCluster.startCluster(1, 3, TestCluster.SMALL_FILES);
+
+  @ParameterizedTest
+  @CsvSource({"1,0", "3,1", "5,2", "9,4", "25,12", "130,44"})
+  void survivesTwoSuccessiveLossesOfTheToleratedMachineCount(int serverCount, int lostCount) {
+    cluster = TestCluster.startCluster(1, serverCount, TestCluster.SMALL_FILES);
+    appendEntries(openLog(0), 10);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    cluster.servers.subList(0, lostCount).forEach(TestServer::wipeDisk);
+    appendEntries(openLog(lostCount), 10);
+    Storage observer = getServer(lostCount).getStorage();
+    assertThat(observer.getTolerance().configured()).isEqualTo(lostCount);
+    assertThat(observer.getTolerance().present()).isZero();
+    cluster.startServers(cluster.servers);
+    cluster.awaitRepair(getServer(lostCount));
+    cluster.servers.subList(lostCount, 2 * lostCount).forEach(TestServer::wipeDisk);
+
+    assertThat(readEntries(openLog(0))).isEqualTo(appendedEntries);
+  }
+
+  @Test
+  void takesOverWithinTwentyMilliseconds() {
+    appendEntries(openLog(0), 10);
+    getServer(0).powerOff();
+
+    assertThat(measureDuration(() -> openLog(1))).isLessThan(Duration.ofMillis(20));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,1,10", "9,1,10", "5,2,200", "9,4,200"})
+  void continuesWithoutPausedMembers(int serverCount, int pausedCount, int maxStallMillis) {
+    cluster = TestCluster.startCluster(1, serverCount, TestCluster.SMALL_FILES);
+    Log log = openLog(0);
+    appendEntries(log, 50);
+    cluster.servers.subList(1, 1 + pausedCount).forEach(server -> server.getProcess().pause());
+
+    assertThat(measureDuration(() -> appendEntries(log, 1)))
+        .isLessThan(Duration.ofMillis(maxStallMillis));
+    cluster.servers.forEach(server -> server.getProcess().resume());
+    cluster.waitUntil(
+        "all members are used again",
+        () ->
+            getChain().segments().stream()
+                .allMatch(segment -> segment.members().size() == serverCount));
+    assertThat(readEntries(log)).isEqualTo(appendedEntries);
+  }
+
+  @Test
+  void rejectsAndCountsAppendsOfASupersededOwner() {
+    Log superseded = openLog(0);
+    appendEntries(superseded, 3);
+    cluster.controller.removeReplica(getServer(0).getId());
+    openLog(1);
+
+    CompletableFuture<Void> append = superseded.append(Bytes.EMPTY);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(append).isNotDone();
+    assertThat(fencedEpochs).containsExactly(1L);
+    assertThat(getServer(2).getMetrics().getStaleEpochCounter("log").get()).isEqualTo(1);
+    assertThat(readEntries(openLog(2))).isEqualTo(appendedEntries);
+  }
+
+  @Test
+  void trimsWithoutMetadataWrites() {
+    Log log = openLog(0);
+    for (int round = 0; round < 50; round++) {
+      appendEntries(log, 10);
+      log.trim(log.getEndIndex() - 5);
+    }
+
+    assertThat(getChain().version()).isEqualTo(1);
+    assertThat(getServer(1).listJournalFiles()).hasSizeLessThanOrEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void freesTheSpaceOfATrimmedOrDeletedIdleLog(boolean isDeleted) {
+    Log log = openLog(0);
+    appendEntries(log, 300);
+    assertThat(getServer(1).listJournalFiles()).hasSizeGreaterThan(15);
+
+    if (isDeleted) {
+      cluster.controller.deleteTask(LOG_ID.task());
+    } else {
+      log.trim(300);
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    long frameCount = cluster.simulator.getNetwork().getFrameCount();
+    cluster.simulator.runFor(Duration.ofHours(1));
+
+    assertThat(getServer(1).listJournalFiles()).hasSizeLessThanOrEqualTo(4);
+    assertThat(cluster.simulator.getNetwork().getFrameCount()).isEqualTo(frameCount);
+  }
+
+  @Test
+  void namesFullDisksAndResumesWhenTheyAreFreed() {
+    Log log = openLog(0);
+    appendEntries(log, 3);
+    List<TestServer> fullServers = cluster.servers.subList(1, 3);
+    fullServers.forEach(server -> server.getDisk().setCapacityBytes(0));
+
+    CompletableFuture<Void> append = log.append(Bytes.EMPTY);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(append).isNotDone();
+    assertThat(log.findStallCause().orElseThrow()).contains("disk is full on s00");
+    assertThat(getServer(1).getStorage().findProblem().orElseThrow()).contains("disk is full");
+    assertThat(getServer(0).getDisk().getSyncCount()).isLessThan(50);
+    getServer(2).getDisk().setCapacityBytes(1 << 30);
+    assertThat(measureDuration(() -> cluster.awaitResult(append)))
+        .isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void namesASlowDiskWithoutWaitingForIt() {
+    Log log = openLog(0);
+    getServer(1).getDisk().setMaxSyncLatency(Duration.ofSeconds(10));
+
+    assertThat(measureDuration(() -> appendEntries(log, 10))).isLessThan(Duration.ofMillis(50));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(getServer(1).getStorage().findProblem().orElseThrow()).startsWith("disk is slow");
+  }
+
+  @Test
+  void changesTheIncarnationOnlyWhenDataWasLost() {
+    TestServer server = getServer(1);
+    Log log = openLog(0);
+    SimulatedDisk backup = server.getDisk().copy();
+    server.powerOff();
+    cluster.startServers(cluster.servers);
+    assertThat(server.getIncarnation()).isEqualTo(Member.FIRST_INCARNATION);
+    cluster.awaitPositionReports();
+    appendEntries(log, 5);
+
+    server.replaceDisk(backup);
+    cluster.startServers(cluster.servers);
+    cluster.simulator.runFor(Duration.ofMillis(10));
+
+    assertThat(server.getIncarnation()).isGreaterThan(Member.FIRST_INCARNATION);
+    assertThat(server.getStorage().findProblem().orElseThrow())
+        .contains("the disk is old or truncated");
+    cluster.awaitRepair(server);
+    assertThat(server.getStorage().findProblem()).isEmpty();
+  }
+
+  @Test
+  void doesNotStartWithoutAMajority() {
+    cluster.servers.forEach(TestServer::powerOff);
+    getServer(0).startProcess();
+    cluster.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(getServer(0).isServing()).isFalse();
+    assertThat(getServer(0).getStorage().findProblem().orElseThrow())
+        .contains("waiting for 1 other servers");
+  }
+
+  @Test
+  void findsAndRepairsACorruptShardThatNobodyReads() {
+    appendEntries(openLog(0), 30);
+    TestServer server = getServer(1);
+    server.getDisk().flipBit(server.listJournalFiles().get(0), 700);
+    cluster.simulator.runFor(Duration.ofHours(25));
+    getServer(0).wipeDisk();
+    Log log = openLog(1);
+    getServer(2).powerOff();
+
+    assertThat(readEntries(log)).isEqualTo(appendedEntries);
+  }
+
+  @Test
+  void mergesSegmentsAfterManyTakeovers() {
+    for (int round = 0; round < 60; round++) {
+      appendEntries(openLog(round % 3), 2);
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(getChain().segments()).hasSizeLessThanOrEqualTo(32);
+    assertThat(readEntries(openLog(0))).isEqualTo(appendedEntries);
+  }
+
+  private TestServer getServer(int index) {
+    return cluster.servers.get(index);
+  }
+
+  private LogChain getChain() {
+    return cluster.controller.getChain(LOG_ID);
+  }
+
+  private Log openLog(int serverIndex) {
+    long epoch = cluster.controller.assignTask(LOG_ID.task(), getServer(serverIndex).getId());
+    return cluster.awaitResult(
+        getServer(serverIndex).openLog(LOG_ID, epoch, () -> fencedEpochs.add(epoch)));
+  }
+
+  private void appendEntries(Log log, int count) {
+    for (int index = 0; index < count; index++) {
+      byte[] entry = new byte[1000];
+      new Random(appendedEntries.size()).nextBytes(entry);
+      appendedEntries.add(Bytes.wrap(entry));
+      cluster.awaitResult(log.append(Bytes.wrap(entry)));
+    }
+  }
+
+  private List<Bytes> readEntries(Log log) {
+    List<Bytes> entries = new ArrayList<>();
+    while (entries.size() < log.getEndIndex()) {
+      entries.addAll(cluster.awaitResult(log.read(entries.size(), 8000)));
+    }
+    return entries;
+  }
+
+  private Duration measureDuration(Runnable action) {
+    long startNanos = cluster.simulator.nowNanos();
+    action.run();
+    return Duration.ofNanos(cluster.simulator.nowNanos() - startNanos);
+  }
+}

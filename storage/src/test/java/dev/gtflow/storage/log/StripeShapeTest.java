@@ -1,0 +1,31 @@
+package dev.gtflow.storage.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.storage.StorageSettings;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StripeShapeTest {
+  @ParameterizedTest
+  @CsvSource({
+    "1,1,1,1,1",
+    "2,2,1,1,1",
+    "3,3,3,1,2",
+    "3,2,2,1,2",
+    "5,5,5,2,4",
+    "5,3,3,1,3",
+    "9,9,9,4,8",
+    "25,25,25,12,24",
+    "25,13,13,1,13",
+    "1000,1000,64,16,60"
+  })
+  void followsTheDocumentedPolicy(
+      int machineCount, int healthyCount, int memberCount, int dataShardCount, int writeQuorum) {
+    int tolerance = StripeShape.computeTolerance(machineCount, StorageSettings.MAX_TOLERANCE);
+    int width = Math.min(healthyCount, StripeShape.computeMaxMemberCount(tolerance));
+
+    assertThat(StripeShape.of(width, tolerance))
+        .isEqualTo(new StripeShape(memberCount, dataShardCount, writeQuorum));
+  }
+}
