@@ -4,7 +4,7 @@ package dev.gtflow.runtime.channel;
  * What both ends know about a channel.
  *
  * @param id identifies the channel in frames
- * @param name identifies the channel in checkpoints, metrics and stall causes
+ * @param name identifies the channel in metrics and stall causes
  */
 public record ChannelDescriptor(
     int id,

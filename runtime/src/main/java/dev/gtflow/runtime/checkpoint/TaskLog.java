@@ -18,7 +18,10 @@ public interface TaskLog {
   /** Appends an entry. Futures complete in order, when the entry is durable. */
   CompletableFuture<Void> append(Bytes entry);
 
-  /** Reads consecutive durable entries: at least one, and about {@code maxBytes} at most. */
+  /**
+   * Reads consecutive durable entries: about {@code maxBytes} at most, and at least one unless
+   * {@code fromIndex} is trimmed meanwhile.
+   */
   CompletableFuture<List<Bytes>> read(long fromIndex, int maxBytes);
 
   /** Allows the entries below {@code index} to be deleted. */

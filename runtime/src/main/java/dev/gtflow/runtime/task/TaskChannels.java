@@ -1,5 +1,7 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.api.graph.Channel;
+import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -13,6 +15,7 @@ import dev.gtflow.runtime.channel.InboundChannel;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.channel.TaskLocation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 
@@ -58,12 +61,12 @@ final class TaskChannels {
     return outboundChannels;
   }
 
-  void addParticipants(TaskContext context) {
+  void addParticipants(TaskContext context, JobGraph graph) {
     for (InboundChannel channel : inboundChannels) {
-      context.addParticipant("in/" + channel.getDescriptor().name(), channel);
+      context.addParticipant("in/" + getStableName(graph, channel.getDescriptor().id()), channel);
     }
     for (OutboundChannel channel : outboundChannels) {
-      context.addParticipant("out/" + channel.getDescriptor().name(), channel);
+      context.addParticipant("out/" + getStableName(graph, channel.getDescriptor().id()), channel);
     }
   }
 
@@ -120,6 +123,26 @@ final class TaskChannels {
       total += channel.getRetainedBytes();
     }
     return total;
+  }
+
+  /** Names a channel by its ends, because an upgrade may change its identifier. */
+  private static String getStableName(JobGraph graph, int channelId) {
+    List<String> ends =
+        graph.channels().stream().map(channel -> describeEnds(graph, channel)).toList();
+    String name = ends.get(channelId);
+    // A flow that is merged with itself gives several channels with the same ends.
+    return name + "#" + Collections.frequency(ends.subList(0, channelId), name);
+  }
+
+  private static String describeEnds(JobGraph graph, Channel channel) {
+    String output = graph.getStage(channel.fromStage()).outputs().get(channel.outputIndex()).name();
+    return channel.fromStage()
+        + "/"
+        + output
+        + ">"
+        + channel.toStage()
+        + "/"
+        + channel.inputIndex();
   }
 
   private static ChannelDescriptor describeChannel(

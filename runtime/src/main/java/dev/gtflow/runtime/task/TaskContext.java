@@ -57,7 +57,10 @@ public interface TaskContext {
   /** Sends from the main loop. The sends of one pass of the task's loop share one wake-up. */
   void send(Peer peer, Message message);
 
-  /** Runs {@code action} on the main loop, in order with {@link #send}. */
+  /**
+   * Runs {@code action} on the main loop, in order with {@link #send}, unless the task has stopped
+   * by then.
+   */
   void executeOnMainLoop(Runnable action);
 
   /** Checkpoints once the queued input is processed, because a sender is waiting for that. */

@@ -4,6 +4,8 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A task's view of its loop. It lets the task make progress after every action, hands what the
@@ -55,6 +57,14 @@ final class TaskLoop implements EventLoop {
     outbox.add(action);
   }
 
+  /** Starts an operation that never fails on the main loop; its result arrives on this loop. */
+  <R> CompletableFuture<R> callMainLoop(Supplier<CompletableFuture<R>> operation) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    executeOnMainLoop(
+        () -> operation.get().thenAccept(value -> execute(() -> result.complete(value))));
+    return result;
+  }
+
   private void runAction(Runnable action) {
     if (!isClosed) {
       action.run();
@@ -69,7 +79,13 @@ final class TaskLoop implements EventLoop {
     if (!outbox.isEmpty()) {
       List<Runnable> actions = outbox;
       outbox = new ArrayList<>();
-      mainLoop.execute(() -> actions.forEach(Runnable::run));
+      mainLoop.execute(() -> runOutbox(actions));
+    }
+  }
+
+  private void runOutbox(List<Runnable> actions) {
+    for (int index = 0; index < actions.size() && !isClosed; index++) {
+      actions.get(index).run();
     }
   }
 }

@@ -1,0 +1,88 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.RequestException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks that this node runs, by identifier. Main loop only. */
+final class LocalTasks implements TaskRouter {
+  private final Map<TaskId, TaskHandle> handles = new LinkedHashMap<>();
+
+  /** Returns every task, including fenced ones whose assignment has not changed yet. */
+  Collection<TaskHandle> getAll() {
+    return handles.values();
+  }
+
+  boolean contains(TaskId task) {
+    return handles.containsKey(task);
+  }
+
+  void add(TaskHandle handle) {
+    handles.put(handle.getSpec().id(), handle);
+  }
+
+  void remove(TaskHandle handle) {
+    handles.remove(handle.getSpec().id());
+  }
+
+  @Nullable TaskHandle findLive(TaskId task) {
+    TaskHandle handle = handles.get(task);
+    return handle == null || handle.isStopped() ? null : handle;
+  }
+
+  /** Runs {@code request} on the task's loop; see {@link TaskRouter#call}. */
+  <R> CompletableFuture<R> callTask(TaskId task, Function<Task, CompletableFuture<R>> request) {
+    TaskHandle handle = findLive(task);
+    return handle == null
+        ? CompletableFuture.failedFuture(createUnavailableError(task, "does not run on this node"))
+        : handle.call(request);
+  }
+
+  static RequestException createUnavailableError(TaskId task, String reason) {
+    return new RequestException(TASK_UNAVAILABLE, "task " + task + " " + reason);
+  }
+
+  @Override
+  public OptionalLong findLocalEpoch(TaskId task) {
+    TaskHandle handle = findLive(task);
+    return handle == null ? OptionalLong.empty() : OptionalLong.of(handle.getSpec().epoch());
+  }
+
+  @Override
+  public <C extends TaskComponent> boolean execute(TaskId task, Class<C> type, Consumer<C> action) {
+    return offerAction(task, type, action, 0, /* isBatched= */ false);
+  }
+
+  @Override
+  public <C extends TaskComponent> boolean executeBatched(
+      TaskId task, Class<C> type, int byteCount, Consumer<C> action) {
+    return offerAction(task, type, action, byteCount, /* isBatched= */ true);
+  }
+
+  @Override
+  public <C extends TaskComponent, R> CompletableFuture<R> call(
+      TaskId task, Class<C> type, Function<C, CompletableFuture<R>> request) {
+    return callTask(
+        task,
+        target ->
+            target
+                .findComponent(type)
+                .map(request)
+                .orElseThrow(() -> createUnavailableError(task, "has no " + type.getSimpleName())));
+  }
+
+  private <C extends TaskComponent> boolean offerAction(
+      TaskId task, Class<C> type, Consumer<C> action, int byteCount, boolean isBatched) {
+    TaskHandle handle = findLive(task);
+    return handle != null
+        && handle.offer(
+            target -> target.findComponent(type).ifPresent(action), byteCount, isBatched);
+  }
+}

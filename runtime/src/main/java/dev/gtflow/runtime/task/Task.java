@@ -1,0 +1,359 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.channel.ChannelContext;
+import dev.gtflow.runtime.channel.ForwardingCommitter;
+import dev.gtflow.runtime.channel.OutboundChannel;
+import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.Checkpointer;
+import dev.gtflow.runtime.checkpoint.Committer;
+import dev.gtflow.runtime.checkpoint.TaskLog;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One epoch of a task, on its own loop. It restores from the checkpoint log, then alternates
+ * between processing input and committing, until it is stopped or suspended.
+ */
+final class Task implements TaskContext, ChannelContext {
+  private static final Logger LOG = LoggerFactory.getLogger(Task.class);
+
+  private final TaskSpec spec;
+  private final NodeServices services;
+  private final TaskHandle handle;
+  private final TaskLoop loop;
+  private final TaskMonitor monitor;
+  private final ChainPorts ports = new ChainPorts();
+  private final TaskChannels channels;
+  private final Map<Class<?>, TaskComponent> components = new LinkedHashMap<>();
+  private final Map<String, CheckpointParticipant> participants = new LinkedHashMap<>();
+  private final List<CompletableFuture<Void>> pendingFlushes = new ArrayList<>();
+
+  private @Nullable TaskLog checkpointLog;
+  private @Nullable ChainDriver chain;
+  private @Nullable CommitScheduler commits;
+  private @Nullable String suspensionCause;
+
+  Task(TaskSpec spec, NodeServices services, TaskHandle handle) {
+    this.spec = spec;
+    this.services = services;
+    this.handle = handle;
+    EventLoop thread = services.environment().createLoop(spec.getLoopName());
+    loop = new TaskLoop(thread, services.getMainLoop(), this::makeProgress);
+    monitor = new TaskMonitor(spec, loop.nowNanos());
+    channels = new TaskChannels(spec, services.metrics(), this, ports::getChannelQueue);
+  }
+
+  /** Starts the restore. The log is recovered while {@code code}, if the task runs any, loads. */
+  void start(List<TaskPlugin> plugins, Optional<CompletableFuture<LoadedJob>> code) {
+    channels.addParticipants(this, spec.plan().graph());
+    plugins.forEach(plugin -> plugin.install(this));
+    CompletableFuture<Void> chainCreated = new CompletableFuture<>();
+    code.ifPresentOrElse(
+        loading ->
+            loading.whenComplete(
+                (job, failure) -> loop.execute(() -> createChain(loading, chainCreated))),
+        () -> chainCreated.complete(null));
+    restoreCommitter(chainCreated)
+        .thenCompose(committer -> finishRestore().thenRun(() -> startCommitting(committer)))
+        .whenComplete(
+            (ignored, failure) -> {
+              if (failure != null) {
+                suspendAfterFailure("restore failed", failure);
+                // A partly restored task would show readers and peers less than was committed.
+                channels.clear();
+                closeComponents();
+              }
+              executeOnMainLoop(() -> handle.getMailbox().open());
+            });
+  }
+
+  /** Called on the main loop. */
+  void stop() {
+    loop.closeAfter(this::closeComponents);
+  }
+
+  TaskMonitor getMonitor() {
+    return monitor;
+  }
+
+  TaskChannels getChannels() {
+    return channels;
+  }
+
+  <C extends TaskComponent> Optional<C> findComponent(Class<C> type) {
+    return Optional.ofNullable(components.get(type)).map(type::cast);
+  }
+
+  /** Completes when the output of all input processed so far is committed and acknowledged. */
+  CompletableFuture<Void> flush() {
+    if (commits == null || !isProcessing()) {
+      return CompletableFuture.failedFuture(createNotProcessingError());
+    }
+    CommitScheduler scheduler = commits;
+    CompletableFuture<Void> flushed =
+        (chain == null ? CompletableFuture.<Void>completedFuture(null) : chain.awaitDeferredWork())
+            .thenCompose(ignored -> scheduler.flush())
+            .thenCompose(ignored -> awaitAll(components.values(), TaskComponent::flush))
+            .thenCompose(
+                ignored -> awaitAll(channels.getOutboundChannels(), OutboundChannel::flush))
+            .thenCompose(ignored -> confirmOwnership());
+    pendingFlushes.removeIf(CompletableFuture::isDone);
+    pendingFlushes.add(flushed);
+    return flushed;
+  }
+
+  @Override
+  public TaskId getTaskId() {
+    return spec.id();
+  }
+
+  @Override
+  public long getEpoch() {
+    return spec.epoch();
+  }
+
+  @Override
+  public TaskGroup getGroup() {
+    return spec.group();
+  }
+
+  @Override
+  public JobInfo getJob() {
+    return spec.job();
+  }
+
+  @Override
+  public TaskLoop getLoop() {
+    return loop;
+  }
+
+  @Override
+  public boolean isProcessing() {
+    return getState() == TaskState.RUNNING;
+  }
+
+  @Override
+  public void addComponent(TaskComponent component) {
+    if (components.putIfAbsent(component.getClass(), component) != null) {
+      throw new IllegalStateException("the task already has a " + component.getClass().getName());
+    }
+  }
+
+  @Override
+  public void addParticipant(String sectionName, CheckpointParticipant participant) {
+    if (participants.putIfAbsent(sectionName, participant) != null) {
+      throw new IllegalStateException("section \"" + sectionName + "\" already has an owner");
+    }
+  }
+
+  @Override
+  public InputQueue getSourceQueue(String sourceName) {
+    return ports.getSourceQueue(sourceName);
+  }
+
+  @Override
+  public void setSinkWriter(String sinkName, SinkWriter writer) {
+    ports.setSinkWriter(sinkName, writer);
+  }
+
+  @Override
+  public CompletableFuture<TaskLog> openOutputLog(String sinkName) {
+    return openLog(new LogId(spec.id(), LogId.Kind.OUTPUT, sinkName));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasOutputLog(String sinkName) {
+    LogId id = new LogId(spec.id(), LogId.Kind.OUTPUT, sinkName);
+    return loop.callMainLoop(
+        () -> CompletableFuture.completedFuture(services.logService().exists(id)));
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmOwnership() {
+    return checkpointLog == null
+        ? CompletableFuture.completedFuture(null)
+        : checkpointLog.confirmOwnership();
+  }
+
+  @Override
+  public void send(Peer peer, Message message) {
+    executeOnMainLoop(() -> services.messenger().send(peer, message));
+  }
+
+  @Override
+  public void executeOnMainLoop(Runnable action) {
+    loop.executeOnMainLoop(action);
+  }
+
+  @Override
+  public void requestCheckpoint() {
+    if (commits != null) {
+      commits.requestCommit();
+    }
+  }
+
+  @Override
+  public void suspend(String cause) {
+    if (suspensionCause == null) {
+      LOG.error("task {} of job {} is suspended: {}", spec.id(), spec.job().name(), cause);
+      suspensionCause = cause;
+      List.copyOf(pendingFlushes)
+          .forEach(flush -> flush.completeExceptionally(createNotProcessingError()));
+    }
+  }
+
+  private TaskState getState() {
+    if (suspensionCause != null) {
+      return TaskState.SUSPENDED;
+    }
+    if (commits == null) {
+      return TaskState.RESTORING;
+    }
+    return chain == null && spec.isReadOnly() ? TaskState.READ_ONLY : TaskState.RUNNING;
+  }
+
+  private void createChain(CompletableFuture<LoadedJob> code, CompletableFuture<Void> created) {
+    runUserCode(
+        () -> {
+          ChainDriver driver = new ChainDriver(spec, code.join(), ports, channels, loop, services);
+          addComponent(driver);
+          addParticipant(ChainDriver.SECTION_NAME, driver.getParticipant());
+          chain = driver;
+        });
+    created.complete(null);
+  }
+
+  private CompletableFuture<Committer> restoreCommitter(CompletableFuture<Void> chainCreated) {
+    if (!spec.isCheckpointed()) {
+      return chainCreated.thenApply(
+          ignored ->
+              new ForwardingCommitter(
+                  channels.getInboundChannels(), channels.getOutboundChannels()));
+    }
+    return openLog(new LogId(spec.id(), LogId.Kind.CHECKPOINT))
+        .thenCombine(chainCreated, (log, ignored) -> log)
+        .thenCompose(
+            log -> {
+              checkpointLog = log;
+              Checkpointer checkpointer =
+                  new Checkpointer(
+                      log,
+                      participants,
+                      spec.config().checkpointLimits(),
+                      services.metrics(),
+                      "job",
+                      spec.job().name());
+              return checkpointer.restore().thenApply(ignored -> checkpointer);
+            });
+  }
+
+  private CompletableFuture<TaskLog> openLog(LogId id) {
+    return loop.callMainLoop(() -> handle.openLog(id));
+  }
+
+  private CompletableFuture<Void> finishRestore() {
+    channels.finishRestore();
+    return awaitAll(components.values(), TaskComponent::finishRestore);
+  }
+
+  private void startCommitting(Committer committer) {
+    Runnable requestTick = () -> executeOnMainLoop(() -> handle.getMailbox().scheduleTick());
+    commits = new CommitScheduler(committer, loop, requestTick, services.environment()::halt);
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNanos() - monitor.getStartNanos());
+    LOG.info("restored task {} in epoch {} in {} ms", spec.id(), spec.epoch(), elapsedMillis);
+  }
+
+  /** Runs after every action on the task's loop. */
+  private void makeProgress() {
+    if (commits != null && isProcessing()) {
+      CommitScheduler scheduler = commits;
+      runUserCode(() -> processAndCommit(scheduler));
+    }
+    monitor.publish(
+        new TaskMonitor.Progress(
+            getState(),
+            findStallCause(),
+            chain == null ? 0 : chain.getProcessedRecordCount(),
+            ports.getQueuedBytes(),
+            channels.getRetainedBytes(),
+            commits == null || !spec.isCheckpointed() ? 0 : commits.getCommitCount(),
+            commits == null ? CommitScheduler.NO_CHANGE : commits.getOldestChangeNanos()));
+  }
+
+  private void processAndCommit(CommitScheduler scheduler) {
+    if (chain != null) {
+      chain.processInput();
+    }
+    if (checkpointLog == null || channels.isCheckpointNeeded()) {
+      scheduler.requestCommit();
+    }
+    if (isProcessing()) {
+      scheduler.commitIfDue();
+    }
+  }
+
+  /** After a failure the state in memory is undefined, so it is never committed. */
+  private void runUserCode(Runnable action) {
+    monitor.enterUserCode(loop.nowNanos());
+    try {
+      action.run();
+    } catch (OutOfMemoryError e) {
+      // Any loop of this process may have been affected.
+      throw e;
+    } catch (Throwable e) {
+      suspendAfterFailure("job code failed", e);
+    }
+    monitor.leaveUserCode();
+  }
+
+  private void suspendAfterFailure(String summary, Throwable failure) {
+    LOG.error("task {}: {}", spec.id(), summary, failure);
+    suspend(summary + ": " + RequestException.from(failure).getMessage());
+  }
+
+  private Optional<String> findStallCause() {
+    Optional<String> cause = Optional.ofNullable(suspensionCause);
+    for (OutboundChannel channel : channels.getOutboundChannels()) {
+      cause = cause.or(channel::getStallCause);
+    }
+    for (TaskComponent component : components.values()) {
+      cause = cause.or(component::getStallCause);
+    }
+    return cause;
+  }
+
+  private RequestException createNotProcessingError() {
+    String reason = suspensionCause == null ? "is read-only" : "is suspended: " + suspensionCause;
+    return new RequestException(TaskHost.TASK_NOT_PROCESSING, "task " + spec.id() + " " + reason);
+  }
+
+  private void closeComponents() {
+    components.values().forEach(TaskComponent::close);
+    components.clear();
+  }
+
+  private static <T> CompletableFuture<Void> awaitAll(
+      Collection<T> targets, Function<T, CompletableFuture<Void>> operation) {
+    return CompletableFuture.allOf(
+        targets.stream().map(operation).toArray(CompletableFuture<?>[]::new));
+  }
+}

@@ -1,0 +1,211 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.api.plan.ChainPlan;
+import dev.gtflow.api.plan.ChannelPlan;
+import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.channel.TaskLocation;
+import dev.gtflow.runtime.checkpoint.TaskLog;
+import dev.gtflow.storage.Log;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The main loop's side of one epoch of a task: its mailbox, its logs and the calls it owes. */
+final class TaskHandle {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskHandle.class);
+
+  private final TaskSpec spec;
+  private final NodeServices services;
+  private final Task task;
+  private final TaskMailbox mailbox;
+  private final List<LogId> logIds = new ArrayList<>();
+  private final List<Log> openLogs = new ArrayList<>();
+  private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
+  private final Map<Integer, List<TaskLocation>> receiversByGroup = new TreeMap<>();
+  private final List<Cancellable> gauges = new ArrayList<>();
+  private long nextCallId;
+  private @Nullable String stopReason;
+
+  TaskHandle(TaskSpec spec, NodeServices services, TickSchedule ticks) {
+    this.spec = spec;
+    this.services = services;
+    task = new Task(spec, services, this);
+    mailbox =
+        new TaskMailbox(
+            services.getMainLoop(),
+            task.getLoop(),
+            ticks,
+            task::requestCheckpoint,
+            spec.config().wakeUpBytes());
+  }
+
+  TaskSpec getSpec() {
+    return spec;
+  }
+
+  TaskMailbox getMailbox() {
+    return mailbox;
+  }
+
+  boolean isStopped() {
+    return stopReason != null;
+  }
+
+  void start(JobCodeLoader codeLoader, List<TaskPlugin> plugins) {
+    LOG.info("starting task {} of job {} in epoch {}", spec.id(), spec.job().name(), spec.epoch());
+    Optional<CompletableFuture<LoadedJob>> code =
+        spec.findActiveChain().map(chain -> codeLoader.loadJob(spec.job()));
+    task.getLoop().execute(() -> task.start(plugins, code));
+    addGauge(
+        "queued_input_bytes", "Input that waits for processing.", TaskStatus::queuedInputBytes);
+    addGauge("retained_output_bytes", "Unacknowledged output.", TaskStatus::retainedOutputBytes);
+    addGauge(
+        "commit_lag_seconds",
+        "Age of the oldest uncommitted change.",
+        status -> status.lagMillis() / 1e3);
+    addGauge(
+        "stalled",
+        "1 while status names a stall cause.",
+        status -> status.stallCause().isPresent() ? 1 : 0);
+  }
+
+  void stop(String reason) {
+    if (isStopped()) {
+      return;
+    }
+    LOG.info("stopping task {} in epoch {}: {}", spec.id(), spec.epoch(), reason);
+    stopReason = reason;
+    task.stop();
+    openLogs.forEach(Log::close);
+    gauges.forEach(Cancellable::cancel);
+    RequestException failure = LocalTasks.createUnavailableError(spec.id(), "stopped: " + reason);
+    pendingCalls.values().forEach(call -> call.completeExceptionally(failure));
+    pendingCalls.clear();
+  }
+
+  /** Returns false if the mailbox is full. */
+  boolean offer(Consumer<Task> action, int byteCount, boolean isBatched) {
+    return mailbox.offer(() -> action.accept(task), byteCount, isBatched);
+  }
+
+  <R> CompletableFuture<R> call(Function<Task, CompletableFuture<R>> request) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    long callId = nextCallId++;
+    Consumer<Task> action =
+        target ->
+            CompletableFuture.completedFuture(target)
+                .thenCompose(request)
+                .whenComplete(
+                    (value, failure) ->
+                        target.executeOnMainLoop(
+                            () -> completeCall(callId, result, value, failure)));
+    if (offer(action, 0, /* isBatched= */ false)) {
+      pendingCalls.put(callId, result);
+    } else {
+      result.completeExceptionally(
+          LocalTasks.createUnavailableError(spec.id(), "has a full mailbox"));
+    }
+    return result;
+  }
+
+  CompletableFuture<TaskLog> openLog(LogId id) {
+    logIds.add(id);
+    return services
+        .logService()
+        .open(id, spec.epoch(), () -> stop("a higher epoch has sealed log " + id))
+        .thenApply(
+            log -> {
+              openLogs.add(log);
+              if (isStopped()) {
+                log.close();
+              }
+              return new LogBridge(log, task.getLoop());
+            });
+  }
+
+  /** Tells the task of each receiving group in which an owner has changed. */
+  void updateReceivers() {
+    for (ChannelPlan channel : isStopped() ? List.<ChannelPlan>of() : spec.getOutboundChannels()) {
+      int groupId = channel.toGroupId();
+      List<TaskLocation> locations = findLocations(spec.plan().getChain(groupId));
+      if (!locations.isEmpty() && !locations.equals(receiversByGroup.put(groupId, locations))) {
+        mailbox.add(
+            () -> task.getChannels().setReceivers(groupId, locations), 0, /* isBatched= */ false);
+      }
+    }
+  }
+
+  void onDisconnect(Peer peer) {
+    boolean isReceiver =
+        receiversByGroup.values().stream()
+            .flatMap(List::stream)
+            .anyMatch(location -> location.address().equals(peer));
+    if (isReceiver && !isStopped()) {
+      offer(target -> target.getChannels().onDisconnect(peer), 0, /* isBatched= */ false);
+    }
+  }
+
+  TaskStatus getStatus() {
+    Optional<String> logStallCause =
+        logIds.stream()
+            .flatMap(id -> services.logService().findStallCause(id).stream())
+            .findFirst();
+    return task.getMonitor()
+        .createStatus(services.getMainLoop().nowNanos(), stopReason, logStallCause);
+  }
+
+  private <R> void completeCall(
+      long callId, CompletableFuture<R> result, R value, @Nullable Throwable failure) {
+    pendingCalls.remove(callId);
+    if (failure == null) {
+      result.complete(value);
+    } else {
+      result.completeExceptionally(failure);
+    }
+  }
+
+  /** Returns the owner of each partition, or nothing while one of them has never had an owner. */
+  private List<TaskLocation> findLocations(ChainPlan chain) {
+    List<TaskLocation> previous = receiversByGroup.get(chain.groupId());
+    List<TaskLocation> locations = new ArrayList<>(chain.partitionCount());
+    for (int partition = 0; partition < chain.partitionCount(); partition++) {
+      TaskId receiver = new TaskId(spec.id().jobId(), chain.groupId(), partition);
+      Optional<Peer> address = services.cluster().findOwnerAddress(receiver);
+      if (address.isPresent()) {
+        long epoch = services.cluster().findAssignment(receiver).orElseThrow().epoch();
+        locations.add(new TaskLocation(address.get(), epoch));
+      } else if (previous != null) {
+        locations.add(previous.get(partition));
+      } else {
+        return List.of();
+      }
+    }
+    return locations;
+  }
+
+  private void addGauge(String name, String help, ToDoubleFunction<TaskStatus> source) {
+    gauges.add(
+        services
+            .metrics()
+            .gauge(
+                "gtflow_task_" + name,
+                help,
+                () -> source.applyAsDouble(getStatus()),
+                spec.getMetricLabels()));
+  }
+}

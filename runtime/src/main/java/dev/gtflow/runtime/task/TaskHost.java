@@ -1,0 +1,136 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.WireFormat;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Starts and stops this node's tasks as the cluster metadata assigns them, and keeps them informed
+ * of their receivers' owners. Main loop only.
+ */
+public final class TaskHost {
+  /** Error code of a flush that reached a suspended task or a stopped job. */
+  public static final String TASK_NOT_PROCESSING = "task_not_processing";
+
+  private final NodeServices services;
+  private final JobCodeLoader codeLoader;
+  private final List<TaskPlugin> plugins;
+  private final TaskConfig config;
+  private final LocalTasks tasks = new LocalTasks();
+  private final FrameDispatcher frameDispatcher;
+  private final JobFlusher flusher;
+  private final long wallClockOffsetNanos;
+  private final List<Cancellable> listeners = new ArrayList<>();
+
+  public TaskHost(
+      NodeServices services,
+      JobCodeLoader codeLoader,
+      List<TaskPlugin> plugins,
+      TaskConfig config) {
+    this.services = services;
+    this.codeLoader = codeLoader;
+    this.plugins = List.copyOf(plugins);
+    this.config = config;
+    frameDispatcher = new FrameDispatcher(services, tasks);
+    flusher = new JobFlusher(services, tasks);
+    wallClockOffsetNanos =
+        TimeUnit.MILLISECONDS.toNanos(services.environment().getWallClockMillis())
+            - services.getMainLoop().nowNanos();
+  }
+
+  public void start() {
+    frameDispatcher.start();
+    flusher.start();
+    plugins.forEach(plugin -> plugin.start(tasks));
+    listeners.add(services.cluster().addListener(this::applyAssignments));
+    listeners.add(
+        services
+            .messenger()
+            .addDisconnectListener(
+                (peer, cause, detail) -> tasks.getAll().forEach(task -> task.onDisconnect(peer))));
+    applyAssignments();
+  }
+
+  /** Stops every task. What they have not committed is replayed to their next owners. */
+  public void close() {
+    listeners.forEach(Cancellable::cancel);
+    tasks.getAll().forEach(task -> task.stop("the node is stopping"));
+  }
+
+  /** Returns the status of each local task, also of one that is blocked in user code. */
+  public List<TaskStatus> getTaskStatuses() {
+    return tasks.getAll().stream().map(TaskHandle::getStatus).toList();
+  }
+
+  /**
+   * Completes when the job, on all nodes, has processed the input acknowledged so far and committed
+   * the resulting output. Fails with a {@link RequestException} whose code is {@link
+   * RequestException#TIMEOUT} or {@link #TASK_NOT_PROCESSING}.
+   */
+  public CompletableFuture<Void> flushJob(long jobId, long timeoutNanos) {
+    Optional<JobInfo> job = services.cluster().findJob(jobId);
+    if (job.isEmpty() || job.get().state() != JobState.RUNNING) {
+      return CompletableFuture.failedFuture(
+          new RequestException(TASK_NOT_PROCESSING, "the job is not running"));
+    }
+    return flusher.flushJob(job.get(), decodePlan(job.get()), timeoutNanos);
+  }
+
+  private void applyAssignments() {
+    Map<TaskId, Long> assignedEpochs = new LinkedHashMap<>();
+    for (TaskAssignment assignment : services.cluster().getLocalAssignments()) {
+      assignedEpochs.put(assignment.task(), assignment.epoch());
+    }
+    for (TaskHandle task : List.copyOf(tasks.getAll())) {
+      if (assignedEpochs.getOrDefault(task.getSpec().id(), 0L) != task.getSpec().epoch()) {
+        tasks.remove(task);
+        task.stop("it was reassigned or deleted");
+      }
+    }
+    assignedEpochs.forEach(
+        (task, epoch) -> {
+          if (!tasks.contains(task)) {
+            startTask(task, epoch);
+          }
+        });
+    tasks.getAll().forEach(TaskHandle::updateReceivers);
+    frameDispatcher.retryEarlyFrames();
+  }
+
+  private void startTask(TaskId task, long epoch) {
+    JobInfo job = services.cluster().findJob(task.jobId()).orElseThrow();
+    TaskGroup group =
+        job.groups().stream().filter(each -> each.id() == task.groupId()).findFirst().orElseThrow();
+    if (group.kind() == TaskGroup.Kind.ARTIFACT || job.state() == JobState.DEPLOYING) {
+      return;
+    }
+    TaskSpec spec = new TaskSpec(task, epoch, job, group, decodePlan(job), config);
+    Duration interval =
+        spec.hasSource()
+            ? config.sourceCheckpointInterval()
+            : config.downstreamCheckpointInterval();
+    TickSchedule ticks = new TickSchedule(interval.toNanos(), wallClockOffsetNanos);
+    TaskHandle handle = new TaskHandle(spec, services, ticks);
+    tasks.add(handle);
+    handle.start(codeLoader, plugins);
+  }
+
+  private static ExecutionPlan decodePlan(JobInfo job) {
+    return WireFormat.of(JobDefinition.class).decode(job.definition()).plan();
+  }
+}
