@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random faults while tasks publish chains. {@code -DseedCount} runs more seeds. */
 class RandomFaultTest {
@@ -155,6 +156,13 @@ class RandomFaultTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsConfirmedChangesAndRecoversWithBareMajority(int seed) {
+    new Run(seed).executeRun();
+  }
+
+  /** In these runs the voter with the longest log ends up two terms behind the others. */
+  @ParameterizedTest
+  @ValueSource(ints = {147, 3172, 4347, 4801})
+  void electsVoterWhoseTermIsStale(int seed) {
     new Run(seed).executeRun();
   }
 
