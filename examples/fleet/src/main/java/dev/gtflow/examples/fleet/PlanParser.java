@@ -16,7 +16,6 @@ import dev.gtflow.api.text.FieldReader;
 final class PlanParser implements OneInputOperator<Text> {
   private static final int MAX_RATE_DIGITS = 5;
 
-  private final FieldReader fields = new FieldReader(',');
   private final Emitter<Plan> plans;
   private final Emitter<Reject> rejects;
 
@@ -27,15 +26,15 @@ final class PlanParser implements OneInputOperator<Text> {
 
   @Override
   public void process(Text line) {
-    fields.reset(line);
+    FieldReader fields = new FieldReader(line, ',');
     Text truckId = fields.readIdentifier(MAX_IDENTIFIER_LENGTH);
     long planId = fields.readUnsigned(MAX_NUMBER_DIGITS);
     Text customerId = fields.readIdentifier(MAX_IDENTIFIER_LENGTH);
     long rateCentsPerKm = fields.readUnsigned(MAX_RATE_DIGITS);
-    long minLat = readMicrodegrees();
-    long minLon = readMicrodegrees();
-    long maxLat = readMicrodegrees();
-    long maxLon = readMicrodegrees();
+    long minLat = readMicrodegrees(fields);
+    long minLon = readMicrodegrees(fields);
+    long maxLat = readMicrodegrees(fields);
+    long maxLon = readMicrodegrees(fields);
     if (!fields.isLineValid()
         || planId == 0
         || !isValidPosition(minLat, minLon)
@@ -48,7 +47,7 @@ final class PlanParser implements OneInputOperator<Text> {
         new Plan(truckId, planId, tariff, (int) minLat, (int) minLon, (int) maxLat, (int) maxLon));
   }
 
-  private long readMicrodegrees() {
+  private static long readMicrodegrees(FieldReader fields) {
     return fields.readDecimal(MAX_INTEGER_DIGITS, MICRODEGREE_SCALE);
   }
 }

@@ -19,7 +19,6 @@ final class TelemetryParser implements OneInputOperator<Text> {
   private static final long MAX_SPEED_TENTHS = 1200;
   private static final long MAX_TEMPERATURE_TENTHS = 80;
 
-  private final FieldReader fields = new FieldReader(',');
   private final Emitter<Event> events;
   private final Emitter<Alert> alerts;
   private final Emitter<Reject> rejects;
@@ -32,7 +31,7 @@ final class TelemetryParser implements OneInputOperator<Text> {
 
   @Override
   public void process(Text line) {
-    fields.reset(line);
+    FieldReader fields = new FieldReader(line, ',');
     Text truckId = fields.readIdentifier(MAX_IDENTIFIER_LENGTH);
     long seq = fields.readUnsigned(MAX_NUMBER_DIGITS);
     long timeMs = fields.readUnsigned(MAX_NUMBER_DIGITS);
