@@ -18,6 +18,14 @@ final class AsciiWords {
     return Long.numberOfTrailingZeros(nonDigits & (HIGH_BITS << (fromIndex * Byte.SIZE))) >>> 3;
   }
 
+  /** Returns whether {@code word} starts with a decimal point and {@code digitCount} digits. */
+  static boolean isFraction(long word, int digitCount) {
+    long offsets = word ^ (ZERO_DIGITS - '0' + '.');
+    long mismatches = (offsets + ((0x7F - 9) * LOW_BITS + 9)) | offsets;
+    return digitCount < Long.BYTES
+        && (mismatches & (HIGH_BITS >>> ((7 - digitCount) * Byte.SIZE))) == 0;
+  }
+
   /** Returns how many leading bytes are in {@code A-Z a-z 0-9 _ -}. */
   static int countIdentifierCharacters(long word) {
     long matches =

@@ -1,24 +1,34 @@
 package dev.gtflow.examples.fleet;
 
-import static dev.gtflow.examples.fleet.FieldLimits.MAX_IDENTIFIER_LENGTH;
-import static dev.gtflow.examples.fleet.FieldLimits.MAX_INTEGER_DIGITS;
-import static dev.gtflow.examples.fleet.FieldLimits.MAX_NUMBER_DIGITS;
-import static dev.gtflow.examples.fleet.FieldLimits.MICRODEGREE_SCALE;
-import static dev.gtflow.examples.fleet.FieldLimits.isValidPosition;
-
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.StageContext;
 import dev.gtflow.api.text.FieldReader;
+import dev.gtflow.api.text.LineFormat;
+import dev.gtflow.api.text.LineFormat.NumberField;
+import dev.gtflow.api.text.LineFormat.OptionalField;
+import dev.gtflow.api.text.LineFormat.TextField;
 
 /** Turns each telemetry line into an event and its alerts, or into a reject. */
 final class TelemetryParser implements OneInputOperator<Text> {
-  private static final int MAX_COUNTER_DIGITS = 12;
-  private static final int TENTHS_SCALE = 1;
+  private static final LineFormat FORMAT = new LineFormat(',');
+  private static final TextField TRUCK_ID = FORMAT.addIdentifier(32);
+  private static final NumberField SEQ = FORMAT.addUnsigned(18);
+  private static final NumberField TIME_MS = FORMAT.addUnsigned(18);
+  private static final NumberField LAT = Coordinates.addField(FORMAT);
+  private static final NumberField LON = Coordinates.addField(FORMAT);
+  private static final NumberField ODOMETER_M = FORMAT.addUnsigned(12);
+  private static final NumberField FUEL_ML = FORMAT.addUnsigned(12);
+  private static final NumberField SPEED_TENTHS = FORMAT.addDecimal(4, 1);
+  private static final NumberField IGNITION = FORMAT.addUnsigned(1);
+  private static final OptionalField TEMPERATURE_TENTHS = FORMAT.addOptionalDecimal(4, 1);
+  private static final NumberField PLAN_ID = FORMAT.addUnsigned(18);
+
   private static final long MAX_SPEED_TENTHS = 1200;
   private static final long MAX_TEMPERATURE_TENTHS = 80;
 
+  private final FieldReader fields = FORMAT.createReader();
   private final Emitter<Event> events;
   private final Emitter<Alert> alerts;
   private final Emitter<Reject> rejects;
@@ -31,33 +41,32 @@ final class TelemetryParser implements OneInputOperator<Text> {
 
   @Override
   public void process(Text line) {
-    FieldReader fields = new FieldReader(line, ',');
-    Text truckId = fields.readIdentifier(MAX_IDENTIFIER_LENGTH);
-    long seq = fields.readUnsigned(MAX_NUMBER_DIGITS);
-    long timeMs = fields.readUnsigned(MAX_NUMBER_DIGITS);
-    long lat = fields.readDecimal(MAX_INTEGER_DIGITS, MICRODEGREE_SCALE);
-    long lon = fields.readDecimal(MAX_INTEGER_DIGITS, MICRODEGREE_SCALE);
-    long odometerM = fields.readUnsigned(MAX_COUNTER_DIGITS);
-    long fuelMl = fields.readUnsigned(MAX_COUNTER_DIGITS);
-    long speed = fields.readDecimal(MAX_INTEGER_DIGITS, TENTHS_SCALE);
-    long ignition = fields.readUnsigned(1);
-    long temperature =
-        fields.skipIfEmpty()
-            ? Long.MIN_VALUE
-            : fields.readDecimal(MAX_INTEGER_DIGITS, TENTHS_SCALE);
-    long planId = fields.readUnsigned(MAX_NUMBER_DIGITS);
-    if (!fields.isLineValid() || ignition > 1 || !isValidPosition(lat, lon)) {
+    if (!fields.parseLine(line)
+        || fields.get(IGNITION) > 1
+        || !Coordinates.isValidPosition(fields.get(LAT), fields.get(LON))) {
       rejects.emit(Reject.of("telemetry", line));
       return;
     }
-    if (speed > MAX_SPEED_TENTHS) {
-      alerts.emit(new Alert(truckId, seq, "speed"));
+    if (fields.get(SPEED_TENTHS) > MAX_SPEED_TENTHS) {
+      emitAlert("speed");
     }
-    if (temperature > MAX_TEMPERATURE_TENTHS) {
-      alerts.emit(new Alert(truckId, seq, "temperature"));
+    if (fields.getOrDefault(TEMPERATURE_TENTHS, 0) > MAX_TEMPERATURE_TENTHS) {
+      emitAlert("temperature");
     }
     events.emit(
         new Event(
-            truckId, seq, timeMs, (int) lat, (int) lon, odometerM, fuelMl, ignition == 1, planId));
+            fields.get(TRUCK_ID),
+            fields.get(SEQ),
+            fields.get(TIME_MS),
+            (int) fields.get(LAT),
+            (int) fields.get(LON),
+            fields.get(ODOMETER_M),
+            fields.get(FUEL_ML),
+            fields.get(IGNITION) == 1,
+            fields.get(PLAN_ID)));
+  }
+
+  private void emitAlert(String kind) {
+    alerts.emit(new Alert(fields.get(TRUCK_ID), fields.get(SEQ), kind));
   }
 }

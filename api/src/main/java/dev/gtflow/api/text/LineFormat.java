@@ -1,0 +1,121 @@
+package dev.gtflow.api.text;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of a delimited line, declared from left to right. There is no quoting, and U+0020
+ * around a field is ignored. Keep a format and its fields in static final fields, and give each
+ * operator its own {@link FieldReader}.
+ */
+public final class LineFormat {
+  /** A field that is read as text. */
+  public record TextField(int index) {}
+
+  /** A field that is read as a long. */
+  public record NumberField(int index) {}
+
+  /** A number field that may be empty. */
+  public record OptionalField(int index) {}
+
+  private static final int MAX_DIGITS = 18;
+
+  private final char delimiter;
+  private final List<FieldSyntax> syntaxes = new ArrayList<>();
+  private @Nullable MethodHandle wordParser;
+
+  /** Creates a format whose ASCII {@code delimiter} occurs in neither identifiers nor decimals. */
+  public LineFormat(char delimiter) {
+    if (delimiter > Byte.MAX_VALUE
+        || delimiter == '.'
+        || AsciiWords.countIdentifierCharacters(delimiter) > 0) {
+      throw new IllegalArgumentException(
+          "delimiter '" + delimiter + "' must be ASCII and none of A-Z a-z 0-9 _ - .");
+    }
+    this.delimiter = delimiter;
+  }
+
+  /** Adds a field of any bytes, which may be empty. */
+  public TextField addText() {
+    return new TextField(addSyntax(new TextSyntax()));
+  }
+
+  /** Adds a field of 1 to {@code maxLength} characters of {@code A-Z a-z 0-9 _ -}. */
+  public TextField addIdentifier(int maxLength) {
+    return new TextField(addSyntax(new IdentifierSyntax(maxLength)));
+  }
+
+  /** Adds an integer of 1 to {@code maxDigits} digits, at most 18, without a sign. */
+  public NumberField addUnsigned(int maxDigits) {
+    checkDigitCounts(maxDigits, 0);
+    return new NumberField(addSyntax(new UnsignedSyntax(maxDigits)));
+  }
+
+  /**
+   * Adds a field of the form {@code -?[0-9]+(\.[0-9]+)?}, whose value is multiplied by 10 to the
+   * power of {@code scale} and truncated toward zero. The sum of the arguments is at most 18.
+   */
+  public NumberField addDecimal(int maxIntegerDigits, int scale) {
+    checkDigitCounts(maxIntegerDigits, scale);
+    return new NumberField(addSyntax(new DecimalSyntax(maxIntegerDigits, scale)));
+  }
+
+  /** Adds a decimal that may be empty. */
+  public OptionalField addOptionalDecimal(int maxIntegerDigits, int scale) {
+    checkDigitCounts(maxIntegerDigits, scale);
+    return new OptionalField(
+        addSyntax(new OptionalSyntax(new DecimalSyntax(maxIntegerDigits, scale))));
+  }
+
+  /** Returns a new reader of the fields added so far. */
+  public synchronized FieldReader createReader() {
+    if (wordParser == null) {
+      wordParser = composeWordParser();
+    }
+    return new FieldReader(delimiter, List.copyOf(syntaxes), wordParser);
+  }
+
+  private synchronized int addSyntax(FieldSyntax syntax) {
+    wordParser = null;
+    syntaxes.add(syntax);
+    return syntaxes.size() - 1;
+  }
+
+  /**
+   * Chains every field's {@link FieldSyntax#parseWords} into one method handle. The JIT compiler
+   * turns it into straight-line code in which the fields' limits are constants.
+   */
+  private MethodHandle composeWordParser() {
+    MethodType type =
+        MethodType.methodType(
+            int.class, FieldSyntax.Slot.class, int.class, byte[].class, int.class, long[].class);
+    MethodHandle parser =
+        MethodHandles.dropArguments(
+            MethodHandles.identity(int.class), 1, byte[].class, int.class, long[].class);
+    for (int index = syntaxes.size() - 1; index >= 0; index--) {
+      FieldSyntax.Slot slot = new FieldSyntax.Slot(index, delimiter, index == syntaxes.size() - 1);
+      try {
+        MethodHandle fieldParser =
+            MethodHandles.lookup().bind(syntaxes.get(index), "parseWords", type).bindTo(slot);
+        parser =
+            MethodHandles.foldArguments(
+                MethodHandles.dropArguments(parser, 1, int.class), fieldParser);
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("FieldSyntax.parseWords is inaccessible", e);
+      }
+    }
+    return parser;
+  }
+
+  private static void checkDigitCounts(int integerDigits, int scale) {
+    if (integerDigits < 1 || scale < 0 || integerDigits > MAX_DIGITS - scale) {
+      throw new IllegalArgumentException(
+          "%d integer digits and scale %d must be at least 1 and 0, and at most %d in all"
+              .formatted(integerDigits, scale, MAX_DIGITS));
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package dev.gtflow.api.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.api.codec.Text;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class FieldReaderTest {
+  private static final List<String> NOISE =
+      List.of(
+          "", " ", ",", ".", "-", "0", "9", "/", ":", "a", "Z", "_", "@", "[", "`", "{", "\t", "\r",
+          "\0", "é", "\uFEFF");
+
+  /** A field of a random format, with an independent definition of its syntax. */
+  private record Column(
+      Supplier<String> generator,
+      String pattern,
+      UnaryOperator<String> reference,
+      Function<FieldReader, Object> getter) {}
+
+  @Property(tries = 300)
+  void agreesWithRegularExpressionsOnRandomFormats(@ForAll long seed) {
+    Random random = new Random(seed);
+    LineFormat format = new LineFormat(',');
+    List<Column> columns =
+        Stream.generate(() -> addRandomColumn(format, random)).limit(random.nextInt(1, 5)).toList();
+    FieldReader reader = format.createReader();
+    for (int lineIndex = 0; lineIndex < 500; lineIndex++) {
+      String line =
+          mutateLine(
+              columns.stream()
+                  .map(column -> column.generator().get())
+                  .collect(Collectors.joining(",")),
+              random);
+      String[] fields =
+          Stream.of(line.split(",", -1))
+              .map(field -> field.replaceAll("^ +| +\\z", ""))
+              .toArray(String[]::new);
+      boolean isValid =
+          fields.length == columns.size()
+              && IntStream.range(0, fields.length)
+                  .allMatch(index -> fields[index].matches(columns.get(index).pattern()));
+
+      assertThat(reader.parseLine(embedLine(line, random)))
+          .as("'%s' of %s", line, columns)
+          .isEqualTo(isValid);
+      for (int index = 0; isValid && index < fields.length; index++) {
+        Column column = columns.get(index);
+        assertThat(column.getter().apply(reader))
+            .as("'%s'", line)
+            .hasToString(column.reference().apply(fields[index]));
+      }
+    }
+  }
+
+  @Test
+  void truncatesDecimalsTowardZero() {
+    LineFormat format = new LineFormat(';');
+    LineFormat.NumberField negative = format.addDecimal(4, 1);
+    LineFormat.NumberField integer = format.addDecimal(4, 6);
+    FieldReader reader = format.createReader();
+
+    assertThat(reader.parseLine(Text.of(" -18.29 ;0041"))).isTrue();
+    assertThat(reader.get(negative)).isEqualTo(-182);
+    assertThat(reader.get(integer)).isEqualTo(41_000_000);
+  }
+
+  @Test
+  void refusesAmbiguousDelimitersAndNumbersBeyondLong() {
+    assertThatThrownBy(() -> new LineFormat('-')).hasMessageContaining("delimiter '-'");
+    assertThatThrownBy(() -> new LineFormat(',').addDecimal(10, 9))
+        .hasMessageContaining("at most 18");
+  }
+
+  private static Column addRandomColumn(LineFormat format, Random random) {
+    int limit = random.nextInt(1, 19);
+    int scale = random.nextInt(Math.min(10, 19 - limit));
+    Supplier<String> integers =
+        () -> generateString("0123456789", random.nextInt(limit + 2), random);
+    Supplier<String> words =
+        () -> generateString("AZaz09_-", random.nextInt(2 * limit + 2), random);
+    Supplier<String> decimals =
+        () -> {
+          String fraction =
+              generateString(
+                  "0123456789", random.nextBoolean() ? scale : random.nextInt(12), random);
+          return (random.nextBoolean() ? "-" : "")
+              + integers.get()
+              + (fraction.isEmpty() ? "" : "." + fraction);
+        };
+    String decimalPattern = "-?[0-9]{1," + limit + "}(\\.[0-9]+)?";
+    UnaryOperator<String> scaled =
+        field -> new BigDecimal(field).movePointRight(scale).toBigInteger().toString();
+    switch (random.nextInt(5)) {
+      case 0 -> {
+        var field = format.addText();
+        return new Column(words, "(?s).*", text -> text, reader -> reader.get(field));
+      }
+      case 1 -> {
+        var field = format.addIdentifier(2 * limit);
+        return new Column(
+            words, "[A-Za-z0-9_-]{1," + 2 * limit + "}", text -> text, reader -> reader.get(field));
+      }
+      case 2 -> {
+        var field = format.addUnsigned(limit);
+        return new Column(
+            integers,
+            "[0-9]{1," + limit + "}",
+            text -> new BigInteger(text).toString(),
+            reader -> reader.get(field));
+      }
+      case 3 -> {
+        var field = format.addDecimal(limit, scale);
+        return new Column(decimals, decimalPattern, scaled, reader -> reader.get(field));
+      }
+      default -> {
+        var field = format.addOptionalDecimal(limit, scale);
+        return new Column(
+            () -> random.nextBoolean() ? "" : decimals.get(),
+            "|" + decimalPattern,
+            text -> text.isEmpty() ? "-7" : scaled.apply(text),
+            reader -> reader.getOrDefault(field, -7));
+      }
+    }
+  }
+
+  private static String generateString(String alphabet, int length, Random random) {
+    return random
+        .ints(length, 0, alphabet.length())
+        .mapToObj(index -> alphabet.substring(index, index + 1))
+        .collect(Collectors.joining());
+  }
+
+  private static String mutateLine(String line, Random random) {
+    int start = random.nextInt(line.length() + 1);
+    int end = Math.min(line.length(), start + random.nextInt(2));
+    return switch (random.nextInt(6)) {
+      case 0 -> line.substring(0, start);
+      case 1, 2 ->
+          mutateLine(
+              line.substring(0, start)
+                  + NOISE.get(random.nextInt(NOISE.size()))
+                  + line.substring(end),
+              random);
+      default -> line;
+    };
+  }
+
+  /** Surrounds the line with bytes that would continue its last field, as a batch may. */
+  private static Text embedLine(String line, Random random) {
+    String suffix =
+        generateString("1112,.", random.nextBoolean() ? 100 : random.nextInt(20), random);
+    return Text.wrap(("1," + line + suffix).getBytes(UTF_8), 2, line.getBytes(UTF_8).length);
+  }
+}
