@@ -1,8 +1,12 @@
 package dev.gtflow.cli;
 
 import dev.gtflow.client.ClientConfig;
+import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.admin.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -28,5 +32,15 @@ public final class ClientOptions {
           "name the cluster's client.properties with --config FILE or GTFLOW_CONFIG");
     }
     return ClientConfig.load(configFile);
+  }
+
+  /** Connects, makes one administration request and waits for its result. */
+  <T> T callAdmin(Function<AdminClient, CompletableFuture<T>> request) throws IOException {
+    ClientConfig config = loadConfig();
+    try (GtflowClient client = GtflowClient.connect(config)) {
+      return request
+          .apply(new AdminClient(client.getEnvironment(), client.getMessenger(), config.servers()))
+          .join();
+    }
   }
 }

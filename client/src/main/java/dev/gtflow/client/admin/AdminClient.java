@@ -11,6 +11,8 @@ import dev.gtflow.protocol.admin.FlushJob;
 import dev.gtflow.protocol.admin.GetStatus;
 import dev.gtflow.protocol.admin.Operation;
 import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.admin.UpgradeJob;
+import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.admin.UploadChunk;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
@@ -68,6 +70,13 @@ public final class AdminClient {
   /** Has the cluster check and start the job in {@code jar}. Completes when every task runs. */
   public CompletableFuture<Void> deployJob(String name, Bytes jar, DeployOptions options) {
     return runWithJar(jar, operationId -> new DeployJob(operationId, name, options));
+  }
+
+  /** Replaces a job's code and keeps its state. A refusal leaves the job untouched. */
+  public CompletableFuture<Void> upgradeJob(String name, Bytes jar, UpgradeOptions options) {
+    return findJob(name)
+        .thenCompose(
+            job -> runWithJar(jar, operationId -> new UpgradeJob(operationId, job, options)));
   }
 
   /** Completes when the job has committed the output of all input acknowledged so far. */

@@ -5,10 +5,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 
-/** An authorized request with its complete body. */
+/**
+ * An authorized request with its complete body.
+ *
+ * @param executor the HTTP thread, for work that must stay off the main loop
+ */
 public record HttpCall(
-    Map<String, String> pathParameters, Map<String, List<String>> queryParameters, Bytes body) {
+    Map<String, String> pathParameters,
+    Map<String, List<String>> queryParameters,
+    Bytes body,
+    Executor executor) {
 
   /** Returns the decoded path segment that the route's template calls {@code name}. */
   public String getPathParameter(String name) {

@@ -120,7 +120,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     resetRequest();
     context.channel().config().setAutoRead(false);
     request
-        .invokeHandler(content)
+        .invokeHandler(content, context.executor())
         .thenAcceptAsync(
             reply -> {
               bodyBudget.release(content.length());

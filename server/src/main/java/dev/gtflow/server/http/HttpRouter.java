@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,10 +29,11 @@ final class HttpRouter {
       Map<String, List<String>> queryParameters) {
 
     /** Runs the handler; a failure becomes an error reply. */
-    CompletableFuture<HttpReply> invokeHandler(Bytes body) {
-      return CompletableFuture.completedFuture(new HttpCall(pathParameters, queryParameters, body))
+    CompletableFuture<HttpReply> invokeHandler(Bytes body, Executor executor) {
+      return CompletableFuture.completedFuture(
+              new HttpCall(pathParameters, queryParameters, body, executor))
           .thenCompose(route.handler())
-          .exceptionally(HttpRouter::convertFailure);
+          .exceptionallyAsync(HttpRouter::convertFailure, executor);
     }
   }
 

@@ -1,21 +1,18 @@
 package dev.gtflow.server.http;
 
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -30,14 +27,14 @@ public final class HttpServer implements AutoCloseable {
   /** The largest request body. */
   public static final int MAX_BODY_BYTES = 8 << 20;
 
+  // A cursor in the query has an offset for each partition.
+  private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
   private static final int MAX_CONNECTIONS = 4096;
   private static final int IDLE_TIMEOUT_SECONDS = 120;
   private static final long BODY_BUDGET_BYTES =
       Math.max(MAX_BODY_BYTES, Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16));
 
-  private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+  private final EventLoopGroup group = Sockets.createLoop("gtflow-http");
   private final Semaphore connectionBudget = new Semaphore(MAX_CONNECTIONS);
   private final Semaphore bodyBudget = new Semaphore((int) BODY_BUDGET_BYTES);
   private final List<HttpRoute> routes;
@@ -55,21 +52,10 @@ public final class HttpServer implements AutoCloseable {
   }
 
   /** Starts listening and returns the bound port. */
-  public int bind(InetSocketAddress address) throws IOException {
-    ChannelFuture result =
-        new ServerBootstrap()
-            .group(group)
-            .channel(NioServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(new ConnectionInitializer())
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!result.isSuccess()) {
-      throw new IOException(
-          "cannot listen for HTTP on " + address + ": " + result.cause().getMessage(),
-          result.cause());
-    }
-    return ((InetSocketAddress) result.channel().localAddress()).getPort();
+  public int bind(Peer address) throws IOException {
+    ServerBootstrap bootstrap =
+        Sockets.createServerBootstrap(group).childHandler(new ConnectionInitializer());
+    return ((InetSocketAddress) Sockets.bind(bootstrap, address).localAddress()).getPort();
   }
 
   @Override
@@ -92,7 +78,8 @@ public final class HttpServer implements AutoCloseable {
           .pipeline()
           .addLast(
               new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
-              new HttpServerCodec(),
+              new HttpServerCodec(
+                  new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
               new FlowControlHandler(),
               new HttpServerKeepAliveHandler(),
               new HttpConnection(new HttpRouter(routes, authenticator), bodyBudget));

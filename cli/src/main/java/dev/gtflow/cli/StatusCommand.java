@@ -1,0 +1,84 @@
+package dev.gtflow.cli;
+
+import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.admin.JobSummary;
+import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.server.http.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Prints the cluster's status as tables or JSON. */
+@Command(
+    name = "status",
+    description = "Prints the nodes, jobs and tasks, their lag, and the cause of any stall.")
+final class StatusCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+  @Mixin private ClientOptions client;
+
+  @Option(names = "--json", description = "Prints one JSON object.")
+  private boolean isJson;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterStatus status = client.callAdmin(AdminClient::getStatus);
+    PrintWriter output = command.commandLine().getOut();
+    if (isJson) {
+      output.println(Json.encode(status).decodeUtf8());
+    } else {
+      printNodes(status, output);
+      status.jobs().forEach(job -> printJob(job, output));
+    }
+    return 0;
+  }
+
+  private static void printNodes(ClusterStatus status, PrintWriter output) {
+    output.printf(
+        "Nodes up: %d of %d. Machines that may fail now: %d of %d by design.%n",
+        status.nodes().stream().filter(node -> !node.state().equals("down")).count(),
+        status.nodes().size(),
+        Math.max(0, status.tolerance().present()),
+        status.tolerance().configured());
+    status.warnings().forEach(warning -> output.println("Warning: " + warning));
+    output.println();
+    TextTable table = new TextTable("NODE", "MACHINE", "ROLE", "STATE", "PID", "HTTP");
+    for (ClusterStatus.NodeSummary node : status.nodes()) {
+      table.addRow(
+          node.id(),
+          node.machine(),
+          node.role() + (node.controller() ? ", controller" : ""),
+          node.state(),
+          node.pid(),
+          node.httpUrl());
+    }
+    table.printRows(output);
+  }
+
+  private static void printJob(JobSummary job, PrintWriter output) {
+    output.printf("%nJob %s: %s%n", job.name(), job.state());
+    if (job.stallCause() != null) {
+      output.println("Stalled by " + TextTable.sanitizeText(job.stallCause()));
+    }
+    TextTable table =
+        new TextTable("TASK", "NODE", "EPOCH", "STATE", "RECORDS", "BACKLOG", "LAG", "STALL");
+    for (TaskSummary task : job.tasks()) {
+      table.addRow(
+          task.formatName(),
+          task.node(),
+          task.epoch(),
+          task.state(),
+          task.processedRecordCount(),
+          (task.queuedInputBytes() + task.retainedOutputBytes()) / 1024 + " KiB",
+          task.lagMillis() + " ms",
+          Objects.toString(task.stallCause(), ""));
+    }
+    table.printRows(output);
+  }
+}

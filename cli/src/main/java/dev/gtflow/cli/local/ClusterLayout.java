@@ -1,0 +1,83 @@
+package dev.gtflow.cli.local;
+
+import dev.gtflow.protocol.cluster.NodeRole;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * The shape of a local cluster. Node {@code i} listens on {@code basePort + 2 * i}, serves HTTP on
+ * the next port and has the machine label {@code i % machineCount}.
+ */
+public record ClusterLayout(int nodeCount, int machineCount, int basePort) {
+  public static final int DEFAULT_BASE_PORT = 7400;
+
+  private static final int PORTS_PER_NODE = 2;
+  private static final int MAX_NODE_COUNT = 2000;
+  // Below the range that Linux uses for outgoing connections.
+  private static final int FIRST_RANDOM_PORT = 22_000;
+  private static final int END_RANDOM_PORT = 32_768;
+  private static final int MAX_PORT_ATTEMPTS = 100;
+
+  public ClusterLayout {
+    checkRange("nodes", nodeCount, MAX_NODE_COUNT);
+    checkRange("machines", machineCount, nodeCount);
+    checkRange("base port", basePort, 65_536 - PORTS_PER_NODE * nodeCount);
+  }
+
+  /** Returns a layout on a random range of ports that are free now. */
+  public static ClusterLayout withFreePorts(int nodeCount, int machineCount) {
+    checkRange("nodes", nodeCount, MAX_NODE_COUNT);
+    int endBasePort = END_RANDOM_PORT - PORTS_PER_NODE * nodeCount;
+    return ThreadLocalRandom.current()
+        .ints(MAX_PORT_ATTEMPTS, FIRST_RANDOM_PORT, endBasePort)
+        .mapToObj(basePort -> new ClusterLayout(nodeCount, machineCount, basePort))
+        .filter(layout -> layout.findUsedPort().isEmpty())
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalStateException("no free port range for " + nodeCount + " nodes"));
+  }
+
+  /** Returns the first port of this layout that another socket has bound. */
+  public OptionalInt findUsedPort() {
+    return IntStream.range(basePort, basePort + PORTS_PER_NODE * nodeCount)
+        .filter(port -> !isPortFree(port))
+        .findFirst();
+  }
+
+  List<LocalNode> createNodes(Path directory) {
+    return IntStream.range(0, nodeCount).mapToObj(index -> createNode(directory, index)).toList();
+  }
+
+  private LocalNode createNode(Path directory, int index) {
+    String id = "node-" + index;
+    int port = basePort + PORTS_PER_NODE * index;
+    return new LocalNode(
+        id,
+        "machine-" + index % machineCount,
+        index < machineCount ? NodeRole.SERVER : NodeRole.WORKER,
+        port,
+        port + 1,
+        directory.resolve(id),
+        directory.resolve("logs").resolve(id + ".log"));
+  }
+
+  private static boolean isPortFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static void checkRange(String name, int value, int maximum) {
+    if (value < 1 || value > maximum) {
+      throw new IllegalArgumentException(name + " must be from 1 to " + maximum + ", got " + value);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.gtflow.cli.local;
+
+import dev.gtflow.protocol.cluster.NodeRole;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Chooses a node's JVM options by role and cluster size; see journal/node-footprint.md. */
+final class JvmOptions {
+  /** Above this node count, memory and compilation per process matter more than peak speed. */
+  private static final int MAX_SMALL_CLUSTER_NODES = 9;
+
+  private static final List<String> COMMON =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          "--enable-native-access=ALL-UNNAMED",
+          "-Dsun.misc.unsafe.memory.access=allow");
+  private static final List<String> FULL_SIZE = List.of("-Xms192m", "-Xmn128m", "-Xmx3g");
+  private static final List<String> LEAN_SERVER =
+      List.of("-Xms96m", "-Xmn64m", "-Xmx1g", "-XX:CICompilerCount=2");
+  private static final List<String> LEAN_WORKER =
+      List.of(
+          "-Xms24m",
+          "-Xmn12m",
+          "-Xmx192m",
+          "-XX:TieredStopAtLevel=1",
+          "-XX:CICompilerCount=1",
+          "-XX:ReservedCodeCacheSize=32m",
+          "-XX:ActiveProcessorCount=2");
+
+  private JvmOptions() {}
+
+  static boolean isLargeCluster(int nodeCount) {
+    return nodeCount > MAX_SMALL_CLUSTER_NODES;
+  }
+
+  /** Returns the defaults followed by {@code overrides}, which therefore take precedence. */
+  static List<String> selectOptions(NodeRole role, int nodeCount, List<String> overrides) {
+    List<String> options = new ArrayList<>(COMMON);
+    if (isLargeCluster(nodeCount)) {
+      options.addAll(role == NodeRole.SERVER ? LEAN_SERVER : LEAN_WORKER);
+    } else {
+      options.addAll(FULL_SIZE);
+    }
+    // The JVM refuses to start with two collectors.
+    if (overrides.stream().anyMatch(JvmOptions::selectsCollector)) {
+      options.removeIf(JvmOptions::selectsCollector);
+    }
+    options.addAll(overrides);
+    return options;
+  }
+
+  private static boolean selectsCollector(String option) {
+    return option.matches("-XX:\\+Use\\w+GC");
+  }
+}

@@ -1,0 +1,218 @@
+package dev.gtflow.cli.local;
+
+import dev.gtflow.cli.setup.ClusterFiles;
+import dev.gtflow.client.config.ConfigFile;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+
+/**
+ * A cluster of node processes on loopback. All its state is in one directory, so any later process
+ * can open it. Nodes outlive the process that started them unless it calls {@link #stop}.
+ */
+public final class LocalCluster implements AutoCloseable {
+  /** The property whose space-separated value is added to each node's JVM options. */
+  public static final String JVM_OPTIONS = "jvm.options";
+
+  private static final String LAYOUT_FILE = "cluster.properties";
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Path directory;
+  private final Path runDirectory;
+  private final ClusterLayout layout;
+  private final List<String> jvmOverrides;
+  private final List<LocalNode> nodes;
+
+  private LocalCluster(Path directory, ClusterLayout layout, String jvmOverrides)
+      throws IOException {
+    this.directory = directory.toRealPath();
+    this.runDirectory = Files.createDirectories(this.directory.resolve("run"));
+    this.layout = layout;
+    this.jvmOverrides =
+        jvmOverrides.isBlank() ? List.of() : List.of(jvmOverrides.strip().split("\\s+", -1));
+    this.nodes = layout.createNodes(this.directory);
+  }
+
+  public static boolean exists(Path directory) {
+    return Files.exists(directory.resolve(LAYOUT_FILE));
+  }
+
+  /**
+   * Writes the configuration and credentials of a new cluster, and starts nothing.
+   *
+   * @param properties node configuration shared by all nodes, and optionally {@link #JVM_OPTIONS}
+   */
+  public static LocalCluster create(
+      Path directory, ClusterLayout layout, Map<String, String> properties) throws IOException {
+    if (exists(directory)) {
+      throw new IOException(directory + " already holds a cluster");
+    }
+    OptionalInt usedPort = layout.findUsedPort();
+    if (usedPort.isPresent()) {
+      throw new IOException("port " + usedPort.getAsInt() + " is in use; choose another base port");
+    }
+    Files.createDirectories(directory);
+    LocalCluster cluster =
+        new LocalCluster(directory, layout, properties.getOrDefault(JVM_OPTIONS, ""));
+    cluster.writeConfiguration(properties);
+    return cluster;
+  }
+
+  public static LocalCluster open(Path directory) throws IOException {
+    if (!exists(directory)) {
+      throw new IOException(directory + " holds no cluster: " + LAYOUT_FILE + " is missing");
+    }
+    ConfigFile file = ConfigFile.load(directory.resolve(LAYOUT_FILE));
+    ClusterLayout layout =
+        new ClusterLayout(
+            file.getValue("nodes", Integer::valueOf),
+            file.getValue("machines", Integer::valueOf),
+            file.getValue("base.port", Integer::valueOf));
+    return new LocalCluster(
+        directory, layout, file.findValue(JVM_OPTIONS, text -> text).orElse(""));
+  }
+
+  public ClusterLayout getLayout() {
+    return layout;
+  }
+
+  public List<LocalNode> getNodes() {
+    return nodes;
+  }
+
+  public LocalNode getNode(String id) {
+    return nodes.stream()
+        .filter(node -> node.id().equals(id))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException(directory + " has no node " + id));
+  }
+
+  /** Returns the client configuration that holds the administration token. */
+  public Path getClientConfigFile() {
+    return directory.resolve(ClusterFiles.ADMIN_CLIENT_FILE);
+  }
+
+  public Optional<ProcessHandle> findProcess(LocalNode node) {
+    return createLauncher(node).findProcess();
+  }
+
+  /** Starts every node that is not running, and waits until those are ready. */
+  public void start() throws IOException, InterruptedException {
+    startNodes(nodes);
+  }
+
+  /** Starts those of {@code selection} that are not running, and waits until they are ready. */
+  public void startNodes(List<LocalNode> selection) throws IOException, InterruptedException {
+    Map<LocalNode, Process> processes = new LinkedHashMap<>();
+    for (LocalNode node : selection) {
+      if (findProcess(node).isEmpty()) {
+        processes.put(node, launchNode(node));
+      }
+    }
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    for (Map.Entry<LocalNode, Process> entry : processes.entrySet()) {
+      createLauncher(entry.getKey()).waitUntilReady(entry.getValue(), deadlineNanos);
+    }
+  }
+
+  /** Starts a node that is not running, without waiting for it. */
+  public Process launchNode(LocalNode node) throws IOException {
+    if (findProcess(node).isPresent()) {
+      throw new IllegalStateException(node.id() + " is already running");
+    }
+    List<String> options = JvmOptions.selectOptions(node.role(), nodes.size(), jvmOverrides);
+    return createLauncher(node)
+        .launchProcess(directory.resolve(ClusterFiles.NODE_CONFIG_FILE), options);
+  }
+
+  /** Sends SIGKILL and waits until the process has exited. */
+  public void killNode(LocalNode node) throws IOException {
+    killNodes(List.of(node));
+  }
+
+  /** Sends SIGKILL to all of {@code selection} at once, and waits until they have exited. */
+  public void killNodes(List<LocalNode> selection) throws IOException {
+    List<ProcessHandle> processes =
+        selection.stream().flatMap(node -> findProcess(node).stream()).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    try {
+      for (LocalNode node : selection) {
+        if (!createLauncher(node).waitUntilStopped(deadlineNanos)) {
+          throw new IOException(
+              node.id() + " still runs " + STOP_TIMEOUT.toSeconds() + " s after SIGKILL");
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted while waiting for nodes to exit", e);
+    }
+  }
+
+  public void pauseNode(LocalNode node) throws IOException, InterruptedException {
+    sendSignal(node, "STOP");
+  }
+
+  public void resumeNode(LocalNode node) throws IOException, InterruptedException {
+    sendSignal(node, "CONT");
+  }
+
+  /**
+   * Stops every node. Everything acknowledged is already on disk and no node remains to take over
+   * tasks, so SIGKILL loses nothing; it also ends paused nodes.
+   */
+  public void stop() throws IOException {
+    killNodes(nodes);
+  }
+
+  @Override
+  public void close() throws IOException {
+    stop();
+  }
+
+  private NodeLauncher createLauncher(LocalNode node) {
+    return new NodeLauncher(node, runDirectory);
+  }
+
+  private void sendSignal(LocalNode node, String signal) throws IOException, InterruptedException {
+    long pid =
+        findProcess(node).orElseThrow(() -> new IOException(node.id() + " is not running")).pid();
+    String command = "kill -" + signal + " " + pid;
+    if (new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
+      throw new IOException("\"" + command + "\" failed for " + node.id());
+    }
+  }
+
+  private void writeConfiguration(Map<String, String> properties) throws IOException {
+    List<ServerAddress> servers =
+        nodes.stream()
+            .filter(node -> node.role() == NodeRole.SERVER)
+            .map(node -> new ServerAddress(node.id(), node.getAddress()))
+            .toList();
+    Map<String, String> nodeProperties = new TreeMap<>(properties);
+    nodeProperties.remove(JVM_OPTIONS);
+    ClusterFiles.generate(directory, servers, nodeProperties);
+    ConfigFile.write(
+        directory.resolve(LAYOUT_FILE),
+        "The layout of this local cluster. Only jvm.options may be changed.",
+        Map.of(
+            "nodes",
+            Integer.toString(layout.nodeCount()),
+            "machines",
+            Integer.toString(layout.machineCount()),
+            "base.port",
+            Integer.toString(layout.basePort()),
+            JVM_OPTIONS,
+            String.join(" ", jvmOverrides)));
+  }
+}

@@ -1,0 +1,142 @@
+package dev.gtflow.server;
+
+import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.control.ControlPlane;
+import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.runtime.route.RouteService;
+import dev.gtflow.runtime.sink.SinkPlugin;
+import dev.gtflow.runtime.source.SourcePlugin;
+import dev.gtflow.runtime.task.NodeServices;
+import dev.gtflow.runtime.task.TaskHost;
+import dev.gtflow.runtime.task.TaskStatus;
+import dev.gtflow.server.admin.AdminContext;
+import dev.gtflow.server.admin.AdminService;
+import dev.gtflow.server.artifact.ArtifactClient;
+import dev.gtflow.server.artifact.ArtifactHost;
+import dev.gtflow.server.artifact.ArtifactLoader;
+import dev.gtflow.server.artifact.JobBuilder;
+import dev.gtflow.server.artifact.JobCodeCache;
+import dev.gtflow.server.relay.RelayPlugin;
+import dev.gtflow.server.status.StatusCollector;
+import dev.gtflow.server.status.StatusService;
+import dev.gtflow.storage.Storage;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Wires the components of one node. It uses nothing but its {@link Environment}, so a process and a
+ * simulation run the same assembly. Main loop only, construction included.
+ */
+public final class Node {
+  private final NodeSettings settings;
+  private final Metrics metrics = new Metrics();
+  private final ControlPlane control;
+  private final Storage storage;
+  private final NodeServices services;
+  private final ClusterConnection connection;
+  private final ArtifactHost artifactHost;
+  private final TaskHost taskHost;
+  private final StatusService statusService;
+  private final AdminService adminService;
+
+  public Node(Environment environment, NodeSettings settings, ArtifactLoader artifactLoader) {
+    this.settings = settings;
+    Messenger messenger = new Messenger(environment);
+    control = new ControlPlane(environment, messenger, metrics, settings.control());
+    ClusterView cluster = control.getClusterView();
+    FailureReporter failures = control.getFailureReporter();
+    storage =
+        new Storage(
+            environment,
+            messenger,
+            metrics,
+            cluster,
+            control.getLogCatalog(),
+            failures,
+            settings.storage());
+    services =
+        new NodeServices(
+            environment, messenger, cluster, failures, storage.getLogService(), metrics);
+    connection = new ClusterConnection(environment, messenger, List.of(messenger.getLocalPeer()));
+
+    ArtifactClient artifacts = new ArtifactClient(services);
+    JobBuilder builder = new JobBuilder(environment, artifactLoader);
+    artifactHost = new ArtifactHost(services);
+    taskHost =
+        new TaskHost(
+            services,
+            new JobCodeCache(cluster, artifacts, builder),
+            List.of(
+                new SourcePlugin(messenger, metrics, settings.source()),
+                new SinkPlugin(environment, messenger, metrics, settings.sink()),
+                new RelayPlugin(connection)),
+            settings.tasks());
+
+    StatusCollector statuses =
+        new StatusCollector(
+            services,
+            () -> new StatusCollector.NodeReport(getTaskStatuses(), storage.findProblem()));
+    statusService = new StatusService(services, control, storage, statuses);
+    adminService =
+        new AdminService(
+            new AdminContext(services, control, artifacts, builder, statuses), taskHost);
+  }
+
+  /** Joins the cluster. Completes once the node is registered and serves clients. */
+  public CompletableFuture<Void> start() {
+    CompletableFuture<Void> registration =
+        settings.control().role() == NodeRole.WORKER
+            ? control.startWorker()
+            : control
+                .openStore()
+                .thenCompose(
+                    raftPosition -> storage.startServer(settings.control().servers(), raftPosition))
+                .thenCompose(
+                    incarnation ->
+                        control.startServer(incarnation, storage.getRaftPositionWitness()));
+    return registration.thenRunAsync(
+        () -> {
+          artifactHost.start();
+          taskHost.start();
+          new RouteService(services.getMainLoop(), services.messenger(), services.cluster())
+              .start();
+          adminService.start();
+        },
+        services.getMainLoop());
+  }
+
+  public ControlPlane getControl() {
+    return control;
+  }
+
+  public Storage getStorage() {
+    return storage;
+  }
+
+  public Metrics getMetrics() {
+    return metrics;
+  }
+
+  /** Returns the connection through which this node is a client of its own cluster. */
+  public ClusterConnection getConnection() {
+    return connection;
+  }
+
+  public CompletableFuture<ClusterStatus> getClusterStatus() {
+    return statusService.getStatus();
+  }
+
+  /** Returns the statuses of this node's own tasks. */
+  public List<TaskStatus> getTaskStatuses() {
+    return Stream.concat(
+            taskHost.getTaskStatuses().stream(), artifactHost.getTaskStatuses().stream())
+        .toList();
+  }
+}

@@ -1,0 +1,142 @@
+package dev.gtflow.server.admin;
+
+import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.control.ControlPlane;
+import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.FindJob;
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.JobCatalog;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.task.NodeServices;
+import dev.gtflow.runtime.task.TaskState;
+import dev.gtflow.runtime.task.TaskStatus;
+import dev.gtflow.server.artifact.ArtifactClient;
+import dev.gtflow.server.artifact.JobBuilder;
+import dev.gtflow.server.status.StatusCollector;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** What the administration operations of a node share. Main loop only. */
+public record AdminContext(
+    NodeServices services,
+    ControlPlane control,
+    ArtifactClient artifacts,
+    JobBuilder builder,
+    StatusCollector taskStatuses) {
+
+  ClusterView getCluster() {
+    return services.cluster();
+  }
+
+  JobCatalog getJobCatalog() {
+    return control.getJobCatalog();
+  }
+
+  JobInfo getJob(String name) {
+    return getCluster()
+        .findJob(name)
+        .orElseThrow(
+            () ->
+                new RequestException(
+                    AdminErrors.UNKNOWN_JOB,
+                    "no job is named \""
+                        + name
+                        + "\"; the jobs are "
+                        + getCluster().getJobs().stream().map(JobInfo::name).toList()));
+  }
+
+  JobInfo getJob(long jobId) {
+    return getCluster()
+        .findJob(jobId)
+        .orElseThrow(() -> new RequestException(AdminErrors.UNKNOWN_JOB, "the job was deleted"));
+  }
+
+  /** Returns the job, or fails transiently if this node has not yet seen {@code minimum}. */
+  JobInfo getJob(FindJob.JobVersion minimum) {
+    JobInfo job = getJob(minimum.jobId());
+    if (job.version() < minimum.version()) {
+      throw Retries.createUnavailable(
+          "the metadata of job \"" + job.name() + "\" is not current on this node");
+    }
+    return job;
+  }
+
+  /** Stores a jar, and stops retrying if the job changes, since its group may then be gone. */
+  CompletableFuture<Void> storeJar(
+      JobInfo job, JobDefinition.Artifact artifact, Bytes jar, BooleanSupplier isActive) {
+    BooleanSupplier mayRetry =
+        () ->
+            isActive.getAsBoolean()
+                && getCluster()
+                    .findJob(job.id())
+                    .filter(current -> current.version() == job.version())
+                    .isPresent();
+    return artifacts.storeJar(job.id(), artifact, jar, mayRetry);
+  }
+
+  /** Returns whether no multi-step change of the job is in progress. */
+  static boolean isSettled(JobInfo job) {
+    return job.state() == JobState.RUNNING || job.state() == JobState.STOPPED;
+  }
+
+  static RequestException createConcurrentChangeError(JobInfo job) {
+    return new RequestException(
+        AdminErrors.CONCURRENT_CHANGE,
+        "another request is changing job \"" + job.name() + "\"; check its status and try again");
+  }
+
+  /** Repeats a read-modify-write {@code step} on a job until its compare-and-set succeeds. */
+  CompletableFuture<JobInfo> retryConflicts(
+      BooleanSupplier isActive, Supplier<CompletableFuture<JobInfo>> step) {
+    Function<Throwable, JobInfo> makeConflictTransient =
+        cause -> {
+          RequestException failure = RequestException.from(cause);
+          throw failure.getCode().equals(JobCatalog.JOB_CONFLICT)
+              ? Retries.createUnavailable(failure.getMessage())
+              : failure;
+        };
+    return Retries.retryWhile(
+        services.getMainLoop(), isActive, () -> step.get().exceptionally(makeConflictTransient));
+  }
+
+  /** Completes when every task of the job has started in its present epoch or a later one. */
+  CompletableFuture<Void> waitUntilStarted(long jobId, BooleanSupplier isActive) {
+    Set<TaskId> pendingTasks = new TreeSet<>(getJob(jobId).listTasks());
+    return Retries.retryWhile(
+        services.getMainLoop(),
+        isActive,
+        () -> {
+          pendingTasks.retainAll(new TreeSet<>(getJob(jobId).listTasks()));
+          return taskStatuses
+              .collectStatuses(pendingTasks)
+              .thenAccept(statuses -> removeStartedTasks(pendingTasks, statuses));
+        });
+  }
+
+  private static void removeStartedTasks(
+      Set<TaskId> pendingTasks, Map<TaskId, TaskStatus> statuses) {
+    for (TaskStatus status : statuses.values()) {
+      if (status.state() == TaskState.SUSPENDED) {
+        throw new RequestException(
+            AdminErrors.TASK_SUSPENDED,
+            "a task of the job is suspended: " + status.stallCause().orElse("see the node's log"));
+      }
+      if (status.state() == TaskState.RUNNING || status.state() == TaskState.READ_ONLY) {
+        pendingTasks.remove(status.task());
+      }
+    }
+    if (!pendingTasks.isEmpty()) {
+      throw Retries.createUnavailable(pendingTasks.size() + " tasks are still starting");
+    }
+  }
+}

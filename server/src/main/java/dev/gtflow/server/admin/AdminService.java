@@ -1,0 +1,157 @@
+package dev.gtflow.server.admin;
+
+import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.admin.DeployJob;
+import dev.gtflow.protocol.admin.FindJob;
+import dev.gtflow.protocol.admin.FindJob.JobVersion;
+import dev.gtflow.protocol.admin.FlushJob;
+import dev.gtflow.protocol.admin.Operation;
+import dev.gtflow.protocol.admin.Operation.Progress;
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.admin.UpgradeJob;
+import dev.gtflow.protocol.admin.UploadChunk;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.NodeCatalog;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.task.TaskHost;
+import dev.gtflow.server.artifact.JobDefinitions;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** Serves the requests of the administration client. Main loop only. */
+public final class AdminService {
+  private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Begins an operation. It should stop retrying once {@code isActive} is false. */
+  private interface Starter<O> {
+    CompletableFuture<?> startOperation(O request, BooleanSupplier isActive);
+  }
+
+  private final AdminContext context;
+  private final TaskHost taskHost;
+  private final Messenger messenger;
+  private final EventLoop loop;
+  private final UploadTable uploads;
+  private final ExpiringTable<CompletableFuture<?>> operations;
+
+  public AdminService(AdminContext context, TaskHost taskHost) {
+    this.context = context;
+    this.taskHost = taskHost;
+    messenger = context.services().messenger();
+    loop = context.services().getMainLoop();
+    uploads = new UploadTable(loop);
+    operations = new ExpiringTable<>(loop);
+  }
+
+  public void start() {
+    messenger.serve(
+        UploadChunk.class,
+        Permission.ADMIN,
+        (peer, chunk) -> CompletableFuture.completedFuture(uploads.addChunk(chunk)));
+    messenger.serve(
+        FindJob.class,
+        Permission.ADMIN,
+        (peer, request) -> CompletableFuture.completedFuture(findJob(request)));
+    serveOperation(
+        DeployJob.class,
+        Permission.ADMIN,
+        (request, isActive) ->
+            new Deployment(context, request, uploads.getJar(request.operationId()), isActive)
+                .start());
+    serveOperation(
+        UpgradeJob.class,
+        Permission.ADMIN,
+        (request, isActive) ->
+            new Upgrade(context, request, uploads.getJar(request.operationId()), isActive).start());
+    serveOperation(ChangeJob.class, Permission.ADMIN, new JobLifecycle(context)::changeJob);
+    serveOperation(ChangeNode.class, Permission.ADMIN, (request, isActive) -> changeNode(request));
+    serveOperation(FlushJob.class, Permission.ANY, this::flushJob);
+  }
+
+  private <O extends Operation> void serveOperation(
+      Class<O> type, Permission required, Starter<O> starter) {
+    messenger.serve(
+        type,
+        required,
+        (peer, request) -> {
+          requireController();
+          long id = request.operationId();
+          return awaitProgress(
+              id,
+              operations.getOrCreate(
+                  id,
+                  () ->
+                      starter.startOperation(request, () -> operations.findValue(id).isPresent())));
+        });
+  }
+
+  private CompletableFuture<Progress> awaitProgress(
+      long operationId, CompletableFuture<?> outcome) {
+    CompletableFuture<Progress> progress = new CompletableFuture<>();
+    Cancellable timer =
+        loop.schedule(POLL_TIMEOUT_NANOS, () -> progress.complete(new Progress(false)));
+    outcome.whenCompleteAsync(
+        (value, cause) -> {
+          timer.cancel();
+          // Operations are idempotent, so a repeat after a lost response simply runs again.
+          operations.removeValue(operationId);
+          uploads.removeJar(operationId);
+          if (cause == null) {
+            progress.complete(new Progress(true));
+          } else {
+            progress.completeExceptionally(cause);
+          }
+        },
+        loop);
+    return progress;
+  }
+
+  /** Sends the client to another node if this one's metadata may be stale. */
+  private void requireController() {
+    if (!context.control().isConnected()) {
+      throw Retries.createUnavailable(
+          context.getCluster().getLocalNodeId()
+              + " has no contact with a controller; is a majority of machines up?");
+    }
+  }
+
+  private JobVersion findJob(FindJob request) {
+    requireController();
+    JobInfo job = context.getJob(request.name());
+    return new JobVersion(
+        job.id(), job.version(), JobDefinitions.decodeDefinition(job).deploymentId());
+  }
+
+  private CompletableFuture<Void> changeNode(ChangeNode request) {
+    NodeCatalog nodes = context.control().getNodeCatalog();
+    return switch (request.action()) {
+      case DRAIN -> nodes.drainNode(request.nodeId());
+      case REMOVE -> nodes.removeNode(request.nodeId());
+    };
+  }
+
+  private CompletableFuture<Void> flushJob(FlushJob request, BooleanSupplier isActive) {
+    return Retries.retryWhile(
+        loop,
+        isActive,
+        () -> {
+          JobInfo job = context.getJob(request.name());
+          return switch (job.state()) {
+            case RUNNING -> taskHost.flushJob(job.id(), TimeUnit.MINUTES.toNanos(5));
+            case STOPPED ->
+                throw new RequestException(
+                    AdminErrors.INVALID_REQUEST,
+                    "job \"" + job.name() + "\" is stopped; resume it first");
+            default ->
+                throw Retries.createUnavailable("job \"" + job.name() + "\" is not running yet");
+          };
+        });
+  }
+}

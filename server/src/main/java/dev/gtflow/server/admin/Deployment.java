@@ -1,0 +1,159 @@
+package dev.gtflow.server.admin;
+
+import dev.gtflow.api.graph.JobGraph;
+import dev.gtflow.api.plan.ChainPlan;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.plan.PlanOptions;
+import dev.gtflow.api.plan.Planner;
+import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.DeployJob;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.Names;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.server.artifact.JobDefinitions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Deploys one job: type check, reserve the name, store the jar, create the tasks. Each step is
+ * chosen from the metadata and made by compare-and-set, so any node can continue after this one
+ * fails.
+ */
+final class Deployment {
+  private static final int MAX_DEFAULT_PARTITIONS = 64;
+  private static final int MAX_RELAY_PARTITIONS = 8;
+
+  private final AdminContext context;
+  private final DeployJob request;
+  private final Bytes jar;
+  private final BooleanSupplier isActive;
+
+  Deployment(AdminContext context, DeployJob request, Bytes jar, BooleanSupplier isActive) {
+    this.context = context;
+    this.request = request;
+    this.jar = jar;
+    this.isActive = isActive;
+  }
+
+  CompletableFuture<Void> start() {
+    int defaultPartitionCount =
+        Math.min(MAX_DEFAULT_PARTITIONS, context.getCluster().getNodes().size());
+    return context
+        .builder()
+        .buildJob(
+            jar,
+            request.options().parameters(),
+            job -> createPlan(job.graph(), defaultPartitionCount))
+        .thenCompose(plan -> context.retryConflicts(isActive, () -> reserveName(plan)))
+        .thenCompose(
+            job -> context.retryConflicts(isActive, () -> createTasks(context.getJob(job.id()))))
+        .thenCompose(job -> context.waitUntilStarted(job.id(), isActive));
+  }
+
+  /** Requires that each retention names a sink and is positive. */
+  static void checkRetention(ExecutionPlan plan, Map<String, Long> retentionMillis) {
+    retentionMillis.forEach(
+        (sink, millis) -> {
+          if (plan.findSink(sink).isEmpty() || millis <= 0) {
+            throw new IllegalArgumentException(
+                "retention "
+                    + sink
+                    + "="
+                    + millis
+                    + " ms must name a sink of the job and be positive");
+          }
+        });
+  }
+
+  /** Returns a group for a jar. The highest id is always in use, so none is ever reused. */
+  static TaskGroup createArtifactGroup(List<TaskGroup> existingGroups) {
+    int highestId =
+        existingGroups.stream()
+            .mapToInt(TaskGroup::id)
+            .reduce(JobDefinition.RELAY_GROUP_ID, Math::max);
+    return new TaskGroup(highestId + 1, TaskGroup.Kind.ARTIFACT, 1);
+  }
+
+  private ExecutionPlan createPlan(JobGraph graph, int defaultPartitionCount) {
+    Names.checkName(request.name());
+    DeployOptions options = request.options();
+    ExecutionPlan plan =
+        Planner.createPlan(
+            graph,
+            new PlanOptions(
+                options.partitionCount().orElse(defaultPartitionCount),
+                options.stagePartitionCounts(),
+                options.isFusionEnabled(),
+                0));
+    checkRetention(plan, options.retentionMillis());
+    return plan;
+  }
+
+  /** Creates the job with only its artifact task, or takes over one whose deploy was abandoned. */
+  private CompletableFuture<JobInfo> reserveName(ExecutionPlan plan) {
+    JobInfo job = context.getCluster().findJob(request.name()).orElse(null);
+    if (job != null && (job.state() != JobState.DEPLOYING || isOwnJob(job))) {
+      return CompletableFuture.completedFuture(job);
+    }
+    TaskGroup group = createArtifactGroup(job == null ? List.of() : job.groups());
+    Bytes definition =
+        JobDefinitions.encodeDefinition(
+            new JobDefinition(
+                JobDefinition.FORMAT_VERSION,
+                request.operationId(),
+                plan,
+                request.options().parameters(),
+                request.options().retentionMillis(),
+                new JobDefinition.Artifact(group.id(), jar.length()),
+                List.of()));
+    return job == null
+        ? context
+            .getJobCatalog()
+            .createJob(request.name(), JobState.DEPLOYING, List.of(group), definition)
+        : context
+            .getJobCatalog()
+            .updateJob(
+                new JobInfo(
+                    job.id(), job.name(), job.version(), job.state(), List.of(group), definition),
+                false);
+  }
+
+  private CompletableFuture<JobInfo> createTasks(JobInfo job) {
+    if (!isOwnJob(job)) {
+      throw new RequestException(
+          AdminErrors.JOB_EXISTS,
+          "job \""
+              + job.name()
+              + "\" already exists; upgrade it, delete it or choose another name");
+    }
+    if (job.state() != JobState.DEPLOYING) {
+      return CompletableFuture.completedFuture(job);
+    }
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    List<TaskGroup> groups = new ArrayList<>();
+    for (ChainPlan chain : definition.plan().chains()) {
+      groups.add(new TaskGroup(chain.groupId(), TaskGroup.Kind.CHAIN, chain.partitionCount()));
+    }
+    int relayCount = Math.min(MAX_RELAY_PARTITIONS, context.getCluster().getServers().size());
+    groups.add(new TaskGroup(JobDefinition.RELAY_GROUP_ID, TaskGroup.Kind.RELAY, relayCount));
+    groups.addAll(job.groups());
+    JobInfo runningJob =
+        new JobInfo(
+            job.id(), job.name(), job.version(), JobState.RUNNING, groups, job.definition());
+    return context
+        .storeJar(job, definition.artifact(), jar, isActive)
+        .thenCompose(stored -> context.getJobCatalog().updateJob(runningJob, false));
+  }
+
+  private boolean isOwnJob(JobInfo job) {
+    return JobDefinitions.decodeDefinition(job).deploymentId() == request.operationId();
+  }
+}

@@ -1,0 +1,63 @@
+package dev.gtflow.server.admin;
+
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.FindJob;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.runtime.task.TaskState;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Stops, resumes and deletes jobs. */
+final class JobLifecycle {
+  private final AdminContext context;
+
+  JobLifecycle(AdminContext context) {
+    this.context = context;
+  }
+
+  CompletableFuture<Void> changeJob(ChangeJob request, BooleanSupplier isActive) {
+    long jobId = request.job().jobId();
+    if (request.action() == ChangeJob.Action.DELETE) {
+      return context.getJobCatalog().deleteJob(jobId);
+    }
+    JobState state =
+        request.action() == ChangeJob.Action.STOP ? JobState.STOPPED : JobState.RUNNING;
+    return context
+        .retryConflicts(isActive, () -> setState(request.job(), state))
+        .thenCompose(changed -> context.waitUntilStarted(jobId, isActive));
+  }
+
+  private CompletableFuture<JobInfo> setState(FindJob.JobVersion expected, JobState state) {
+    JobInfo job = context.getJob(expected);
+    if (job.state() == state) {
+      return restartStalledTasks(job).thenApply(restarted -> job);
+    }
+    if (job.version() != expected.version() || !AdminContext.isSettled(job)) {
+      throw AdminContext.createConcurrentChangeError(job);
+    }
+    return context
+        .getJobCatalog()
+        .updateJob(
+            new JobInfo(job.id(), job.name(), job.version(), state, job.groups(), job.definition()),
+            true);
+  }
+
+  private CompletableFuture<Void> restartStalledTasks(JobInfo job) {
+    return context
+        .taskStatuses()
+        .collectStatuses(job.listTasks())
+        .thenCompose(
+            statuses ->
+                CompletableFuture.allOf(
+                    statuses.values().stream()
+                        .filter(
+                            status ->
+                                status.stallCause().isPresent()
+                                    && status.state() != TaskState.RESTORING)
+                        .map(
+                            status ->
+                                context.getJobCatalog().restartTask(status.task(), status.epoch()))
+                        .toArray(CompletableFuture<?>[]::new)));
+  }
+}

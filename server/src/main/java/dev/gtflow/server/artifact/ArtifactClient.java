@@ -1,0 +1,76 @@
+package dev.gtflow.server.artifact;
+
+import dev.gtflow.api.plan.JobDefinition.Artifact;
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.task.NodeServices;
+import dev.gtflow.server.artifact.ArtifactHost.Chunk;
+import dev.gtflow.server.artifact.ArtifactHost.FetchChunk;
+import dev.gtflow.server.artifact.ArtifactHost.StoreChunk;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** Transfers jars to and from the owners of artifact tasks, through changes of owner. */
+public final class ArtifactClient {
+  private static final int CHUNK_BYTES = 512 << 10;
+  private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final NodeServices services;
+
+  public ArtifactClient(NodeServices services) {
+    this.services = services;
+  }
+
+  /** Makes a jar durable, retrying while {@code mayRetry} is true. */
+  public CompletableFuture<Void> storeJar(
+      long jobId, Artifact artifact, Bytes jar, BooleanSupplier mayRetry) {
+    TaskId task = new TaskId(jobId, artifact.groupId(), 0);
+    CompletableFuture<Void> progress = CompletableFuture.completedFuture(null);
+    for (int offset = 0; offset < jar.length(); offset += CHUNK_BYTES) {
+      Bytes content = jar.slice(offset, Math.min(CHUNK_BYTES, jar.length() - offset));
+      StoreChunk request = new StoreChunk(task, offset / CHUNK_BYTES, content);
+      progress =
+          progress
+              .thenCompose(previous -> callOwner(task, request, mayRetry))
+              .thenAccept(stored -> {});
+    }
+    return progress;
+  }
+
+  /** Reads a jar, retrying while {@code mayRetry} is true. */
+  public CompletableFuture<Bytes> fetchJar(
+      long jobId, Artifact artifact, BooleanSupplier mayRetry) {
+    TaskId task = new TaskId(jobId, artifact.groupId(), 0);
+    ByteBuffer jar = ByteBuffer.allocate(artifact.sizeBytes());
+    CompletableFuture<Void> progress = CompletableFuture.completedFuture(null);
+    for (int offset = 0; offset < artifact.sizeBytes(); offset += CHUNK_BYTES) {
+      FetchChunk request = new FetchChunk(task, offset / CHUNK_BYTES);
+      progress =
+          progress
+              .thenCompose(previous -> callOwner(task, request, mayRetry))
+              .thenAccept(chunk -> jar.put(chunk.content().asByteBuffer()));
+    }
+    return progress.thenApply(fetched -> Bytes.wrap(jar.array()));
+  }
+
+  private CompletableFuture<Chunk> callOwner(
+      TaskId task, Message request, BooleanSupplier mayRetry) {
+    return Retries.retryWhile(
+        services.getMainLoop(),
+        mayRetry,
+        () -> {
+          Peer owner =
+              services
+                  .cluster()
+                  .findOwnerAddress(task)
+                  .orElseThrow(
+                      () -> Retries.createUnavailable("the jar " + task + " has no owner"));
+          return services.messenger().call(owner, request, Chunk.class, CALL_TIMEOUT_NANOS);
+        });
+  }
+}

@@ -1,0 +1,103 @@
+package dev.gtflow.server.artifact;
+
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.task.NodeServices;
+import dev.gtflow.runtime.task.TaskState;
+import dev.gtflow.runtime.task.TaskStatus;
+import dev.gtflow.storage.Log;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** One epoch of an artifact task. Keeping the log open is what keeps it repaired. */
+final class ArtifactLog {
+  /** All nodes fetch a new jar at once, so a chunk that was read is kept for this long. */
+  private static final long CACHE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final NodeServices services;
+  private final TaskAssignment assignment;
+  private final LogId logId;
+  private final CompletableFuture<Log> opening;
+  private final Map<Integer, CompletableFuture<Bytes>> cachedChunks = new HashMap<>();
+  private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
+  private boolean isFenced;
+
+  ArtifactLog(NodeServices services, TaskAssignment assignment) {
+    this.services = services;
+    this.assignment = assignment;
+    logId = new LogId(assignment.task(), LogId.Kind.CHECKPOINT);
+    opening = services.logService().open(logId, assignment.epoch(), () -> isFenced = true);
+  }
+
+  TaskAssignment getAssignment() {
+    return assignment;
+  }
+
+  CompletableFuture<Void> storeChunk(int index, Bytes content) {
+    return useLog(
+        log -> {
+          if (index > log.getEndIndex()) {
+            throw createMissingChunkError(index - 1);
+          }
+          if (index == log.getEndIndex()) {
+            lastAppend = log.append(content);
+          }
+          return lastAppend;
+        });
+  }
+
+  CompletableFuture<Bytes> readChunk(int index) {
+    return useLog(
+        log -> {
+          if (index >= log.getEndIndex() || !lastAppend.isDone()) {
+            throw createMissingChunkError(index);
+          }
+          return cachedChunks.computeIfAbsent(
+              index,
+              key -> {
+                services
+                    .getMainLoop()
+                    .schedule(CACHE_TIMEOUT_NANOS, () -> cachedChunks.remove(key));
+                return log.read(index, 1).thenApply(entries -> entries.get(0));
+              });
+        });
+  }
+
+  TaskStatus getStatus() {
+    TaskState openState = opening.isDone() ? TaskState.RUNNING : TaskState.RESTORING;
+    return new TaskStatus(
+        assignment.task(),
+        assignment.epoch(),
+        isFenced ? TaskState.FENCED : openState,
+        services.logService().findStallCause(logId),
+        0,
+        0,
+        0,
+        0,
+        0);
+  }
+
+  void close() {
+    isFenced = true;
+    opening.thenAccept(Log::close);
+  }
+
+  private <T> CompletableFuture<T> useLog(Function<Log, CompletableFuture<T>> action) {
+    if (isFenced || !opening.isDone()) {
+      throw Retries.createUnavailable("the log of jar " + assignment.task() + " is not open");
+    }
+    return action.apply(opening.join());
+  }
+
+  /** Transient, because only a superseded owner can lack a chunk that was acknowledged. */
+  private RequestException createMissingChunkError(int index) {
+    return Retries.createUnavailable(
+        "epoch " + assignment.epoch() + " of jar " + assignment.task() + " has no chunk " + index);
+  }
+}

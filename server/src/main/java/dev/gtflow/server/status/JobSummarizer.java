@@ -1,0 +1,147 @@
+package dev.gtflow.server.status;
+
+import dev.gtflow.api.graph.Channel;
+import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.plan.ChainPlan;
+import dev.gtflow.api.plan.ChannelPlan;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.PlanReport;
+import dev.gtflow.protocol.admin.JobSummary;
+import dev.gtflow.protocol.admin.JobSummary.ChannelSummary;
+import dev.gtflow.protocol.admin.JobSummary.StageSummary;
+import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.runtime.task.TaskStatus;
+import dev.gtflow.server.artifact.JobDefinitions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Combines a job's plan, assignments and task statuses, and finds the root cause of a stall. */
+final class JobSummarizer {
+  /** The state of a task whose owner reported nothing about it. */
+  private static final String UNKNOWN = "unknown";
+
+  /** Task states, from the least to the most likely to be a cause rather than an effect. */
+  private static final List<String> CAUSE_RANKING = List.of("restoring", UNKNOWN, "suspended");
+
+  private final ClusterView cluster;
+  private final JobInfo job;
+  private final ExecutionPlan plan;
+  private final Map<TaskId, TaskStatus> statuses;
+
+  JobSummarizer(ClusterView cluster, JobInfo job, Map<TaskId, TaskStatus> statuses) {
+    this.cluster = cluster;
+    this.job = job;
+    this.plan = JobDefinitions.decodeDefinition(job).plan();
+    this.statuses = statuses;
+  }
+
+  JobSummary summarizeJob() {
+    List<TaskSummary> tasks = new ArrayList<>();
+    List<TaskSummary> systemTasks = new ArrayList<>();
+    for (TaskGroup group : job.groups()) {
+      Optional<ChainPlan> chain = plan.findChain(group.id());
+      List<String> stages =
+          chain.map(ChainPlan::getStageNames).orElse(List.of(describeSystemGroup(group)));
+      for (int partition = 0; partition < group.partitionCount(); partition++) {
+        (chain.isPresent() ? tasks : systemTasks)
+            .add(summarizeTask(new TaskId(job.id(), group.id(), partition), stages));
+      }
+    }
+    return new JobSummary(
+        job.name(),
+        StatusService.formatConstant(job.state()),
+        findRootCause(tasks).or(() -> findRootCause(systemTasks)).orElse(null),
+        plan.chains().stream()
+            .flatMap(chain -> chain.stages().stream().map(stage -> summarizeStage(chain, stage)))
+            .toList(),
+        plan.graph().channels().stream().map(this::summarizeChannel).toList(),
+        tasks,
+        systemTasks);
+  }
+
+  /** Backpressure travels upstream, so among equally ranked tasks the last group is the cause. */
+  static Optional<String> findRootCause(List<TaskSummary> tasks) {
+    return tasks.stream()
+        .filter(task -> task.stallCause() != null)
+        .max(
+            Comparator.<TaskSummary>comparingInt(task -> CAUSE_RANKING.indexOf(task.state()))
+                .thenComparingInt(TaskSummary::group))
+        .map(task -> task.formatName() + " on " + task.node() + ": " + task.stallCause());
+  }
+
+  private static String describeSystemGroup(TaskGroup group) {
+    return switch (group.kind()) {
+      case CHAIN -> "(retired)";
+      case RELAY -> "(http-relay)";
+      case ARTIFACT -> "(jar)";
+    };
+  }
+
+  private static StageSummary summarizeStage(ChainPlan chain, Stage stage) {
+    return new StageSummary(
+        stage.name(),
+        StatusService.formatConstant(stage.kind()),
+        chain.groupId(),
+        chain.partitionCount());
+  }
+
+  private ChannelSummary summarizeChannel(Channel channel) {
+    Optional<ChannelPlan> transport =
+        plan.getChainOf(channel.fromStage()).outboundChannels().stream()
+            .filter(outbound -> outbound.channel().equals(channel))
+            .findFirst();
+    return new ChannelSummary(
+        channel.name(),
+        channel.fromStage(),
+        channel.toStage(),
+        channel.type().element().name(),
+        channel.type().ordering().toString(),
+        channel.type().delivery().toString(),
+        transport.isEmpty(),
+        transport
+            .map(
+                outbound ->
+                    "sender: "
+                        + PlanReport.describeSenderCost(plan, outbound)
+                        + "; receiver: "
+                        + PlanReport.describeReceiverCost(outbound))
+            .orElse("a method call"));
+  }
+
+  private TaskSummary summarizeTask(TaskId task, List<String> stages) {
+    Optional<TaskAssignment> assignment = cluster.findAssignment(task);
+    String nodeId = assignment.map(TaskAssignment::nodeId).orElse("");
+    TaskStatus status = statuses.get(task);
+    if (status == null) {
+      boolean isNodeUp = cluster.findNode(nodeId).filter(NodeInfo::isRunning).isPresent();
+      String cause =
+          isNodeUp
+              ? "its node does not answer, or has not started it yet"
+              : "it waits for a running node";
+      long epoch = assignment.map(TaskAssignment::epoch).orElse(0L);
+      return new TaskSummary(
+          stages, task.groupId(), task.partition(), nodeId, epoch, UNKNOWN, cause, 0, 0, 0, 0);
+    }
+    return new TaskSummary(
+        stages,
+        task.groupId(),
+        task.partition(),
+        nodeId,
+        status.epoch(),
+        StatusService.formatConstant(status.state()),
+        status.stallCause().orElse(null),
+        status.processedRecordCount(),
+        status.queuedInputBytes(),
+        status.retainedOutputBytes(),
+        status.lagMillis());
+  }
+}

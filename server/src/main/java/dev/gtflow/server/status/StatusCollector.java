@@ -1,0 +1,102 @@
+package dev.gtflow.server.status;
+
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.MessageType;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.task.NodeServices;
+import dev.gtflow.runtime.task.TaskStatus;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Gathers what only each node knows, with one request per node. Main loop only. */
+public final class StatusCollector {
+  private static final long CALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  @MessageType(id = 530, urgent = true)
+  record GetNodeReport() implements Message {}
+
+  /** A node's tasks, and the problem with its storage if it has one. */
+  public record NodeReport(List<TaskStatus> tasks, Optional<String> problem) {}
+
+  private final ClusterView cluster;
+  private final Messenger messenger;
+
+  /** Also serves {@code localReport} to other nodes. */
+  public StatusCollector(NodeServices services, Supplier<NodeReport> localReport) {
+    cluster = services.cluster();
+    messenger = services.messenger();
+    messenger.serve(
+        GetNodeReport.class,
+        Permission.NODE,
+        (peer, request) -> CompletableFuture.completedFuture(localReport.get()));
+  }
+
+  /** Returns the statuses of those {@code tasks} whose owners answer in time. Never fails. */
+  public CompletableFuture<Map<TaskId, TaskStatus>> collectStatuses(Collection<TaskId> tasks) {
+    Set<TaskId> selection = new HashSet<>(tasks);
+    List<NodeInfo> owners =
+        tasks.stream()
+            .flatMap(task -> cluster.findAssignment(task).stream())
+            .map(TaskAssignment::nodeId)
+            .distinct()
+            .flatMap(nodeId -> cluster.findNode(nodeId).stream())
+            .toList();
+    return collectReports(owners)
+        .thenApply(
+            reports -> {
+              Map<TaskId, TaskStatus> statuses = mergeStatuses(reports.values());
+              statuses.keySet().retainAll(selection);
+              return statuses;
+            });
+  }
+
+  /** Returns a report for each running node of {@code nodes}; silence is reported as a problem. */
+  CompletableFuture<Map<String, NodeReport>> collectReports(Collection<NodeInfo> nodes) {
+    Map<String, NodeReport> reports = new TreeMap<>();
+    return CompletableFuture.allOf(
+            nodes.stream()
+                .filter(NodeInfo::isRunning)
+                .map(
+                    node ->
+                        requestReport(node).thenAccept(report -> reports.put(node.id(), report)))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(done -> reports);
+  }
+
+  /** Omits statuses of superseded epochs. */
+  Map<TaskId, TaskStatus> mergeStatuses(Collection<NodeReport> reports) {
+    Map<TaskId, TaskStatus> statuses = new TreeMap<>();
+    reports.stream()
+        .flatMap(report -> report.tasks().stream())
+        .filter(
+            status ->
+                cluster
+                    .findAssignment(status.task())
+                    .filter(assignment -> assignment.epoch() == status.epoch())
+                    .isPresent())
+        .forEach(status -> statuses.put(status.task(), status));
+    return statuses;
+  }
+
+  private CompletableFuture<NodeReport> requestReport(NodeInfo node) {
+    return messenger
+        .call(node.address(), new GetNodeReport(), NodeReport.class, CALL_TIMEOUT_NANOS)
+        .exceptionally(
+            cause ->
+                new NodeReport(List.of(), Optional.of(RequestException.from(cause).getMessage())));
+  }
+}

@@ -1,0 +1,141 @@
+package dev.gtflow.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HttpServerTest {
+  private static final Map<String, Permission> TOKENS =
+      Map.of("producer", Permission.PRODUCE, "reader", Permission.READ);
+  private static final String AUTHORIZED_POST =
+      "POST /echo/a HTTP/1.1\r\nAuthorization: Bearer producer\r\n";
+  private static final String FINAL_REQUEST = "GET /public HTTP/1.1\r\nConnection: close\r\n\r\n";
+
+  private static HttpServer server;
+  private static int port;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    List<HttpRoute> routes =
+        List.of(
+            new HttpRoute(
+                "GET",
+                "/public",
+                null,
+                call -> CompletableFuture.completedFuture(HttpReply.createJson(200, "public"))),
+            new HttpRoute(
+                "GET",
+                "/starting",
+                null,
+                call -> CompletableFuture.failedFuture(Retries.createUnavailable("starting"))),
+            new HttpRoute(
+                "POST", "/echo/{name}", Permission.PRODUCE, HttpServerTest::echoAfterDelay));
+    server = new HttpServer(routes, token -> Optional.ofNullable(TOKENS.get(token)), null);
+    port = server.bind(new Peer("127.0.0.1", 0));
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void decodesPathQueryAndChunkedBody() throws IOException {
+    String head =
+        AUTHORIZED_POST.replace("/a", "/a%2Fb+c?q=x%26y") + "Transfer-Encoding: chunked\r\n\r\n";
+
+    assertThat(exchangeText(head + "2\r\nab\r\n3\r\ncde\r\n0\r\n\r\n" + FINAL_REQUEST))
+        .contains("[\"a/b+c\",\"x&y\",\"abcde\"]");
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws IOException {
+    String slowRequest = AUTHORIZED_POST + "Content-Length: 5\r\n\r\nfirst";
+    String refusedRequest = "POST /echo/a HTTP/1.1\r\nContent-Length: 6\r\n\r\nsecond";
+
+    assertThat(exchangeText(slowRequest + refusedRequest + FINAL_REQUEST))
+        .containsSubsequence("\"first\"", "401", "\"public\"")
+        .doesNotContain("second");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "POST /echo/a, '', 401, unauthenticated",
+    "POST /echo/a, Bearer unknown, 401, unauthenticated",
+    "POST /echo/a, bearer reader, 403, forbidden",
+    "POST /echo/%zz, Bearer producer, 400, bad_request",
+    "GET /echo/a, Bearer producer, 405, method_not_allowed",
+    "GET /missing, Bearer producer, 404, not_found",
+    "GET /starting, '', 503, unavailable"
+  })
+  void refusalHasStatusAndStableCode(String target, String authorization, int status, String code)
+      throws IOException {
+    String response =
+        exchangeText(
+            target + " HTTP/1.1\r\nAuthorization: " + authorization + "\r\n\r\n" + FINAL_REQUEST);
+
+    assertThat(response).startsWith("HTTP/1.1 " + status).contains("{\"code\":\"" + code + "\"");
+  }
+
+  @Test
+  void refusesOversizedBodyBeforeItIsSent() throws IOException {
+    String head =
+        AUTHORIZED_POST
+            + "Expect: 100-continue\r\nContent-Length: "
+            + (HttpServer.MAX_BODY_BYTES + 1)
+            + "\r\n\r\n";
+
+    assertThat(exchangeText(head)).startsWith("HTTP/1.1 413").contains("body_too_large");
+  }
+
+  @Test
+  void closesConnectionAfterMalformedRequest() throws IOException {
+    assertThat(exchangeText("not http at all\r\n\r\n")).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void metricLabelsAreEscaped() {
+    Metrics metrics = new Metrics();
+    metrics.countStaleEpochRejection("a\"b\nc");
+    metrics.gauge("gtflow_lag", "Lag.", () -> 1.5);
+
+    assertThat(PrometheusExporter.renderSamples(metrics.collectSamples()).body().decodeUtf8())
+        .contains(
+            "gtflow_stale_epoch_rejections_total{component=\"a\\\"b\\nc\"} 1", "gtflow_lag 1.5");
+  }
+
+  private static CompletableFuture<HttpReply> echoAfterDelay(HttpCall call) {
+    List<String> echo =
+        List.of(
+            call.getPathParameter("name"),
+            call.findQueryParameter("q").orElse(""),
+            call.body().decodeUtf8());
+    return new CompletableFuture<HttpReply>()
+        .completeOnTimeout(HttpReply.createJson(200, echo), 50, TimeUnit.MILLISECONDS);
+  }
+
+  /** Sends raw requests, and returns everything received until the server closes. */
+  private static String exchangeText(String requests) throws IOException {
+    try (Socket socket = new Socket("127.0.0.1", port)) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}
