@@ -35,8 +35,7 @@ import picocli.CommandLine.Option;
       ReadCommand.class,
       StatusCommand.class,
       TrimCommand.class,
-      RetireProducerCommand.class,
-      CommandLine.HelpCommand.class
+      RetireProducerCommand.class
     },
     footer = {
       "",
