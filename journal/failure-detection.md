@@ -1,0 +1,45 @@
+# Failure detection and placement
+
+A false suspicion costs only a stall, but a loop of them under overload stops the job, and with 1,000 nodes the reports
+alone can saturate the leader. Figures are simulated time from `FailoverTest`: the fault until live nodes know that they
+own every task, over 10 seeds with 3 or 5 servers.
+
+| Victim | Kill | Pause |
+|---|---|---|
+| Leader | 40-50 ms | 1.7-2.1 s |
+| Other server | 10-20 ms | 1.6-2.0 s |
+| Idle worker | 10-20 ms | 1.1-2.0 s |
+
+## Who reports
+
+| Option | Assessment |
+|---|---|
+| Every node reports what it notices, and the leader counts accusers | Rejected by calculation: 450 failures seen by 64 peers each are 29,000 frames, or 4 s of the leader's core. An idle node has only one possible accuser |
+| **One watcher per node; the leader has up to three other servers probe** | A bounded number of frames per failure, and it works when idle |
+
+The probes start after 60% of the timeout and end with it, so corroboration adds no delay. A probe is four timers in
+sequence rather than a deadline: a prober that was itself paused loses one of them, and needs no detection of its own
+pause. A new leader counts the silence that caused its election, or a paused leader would cost two timeouts.
+
+A worker's long poll for metadata is also its heartbeat: one wake-up and two frames a second. The timeout counts from
+the last message, so an idle worker can be failed over after a pause of little more than 1 s. Halving the interval would
+double the idle cost of 400 processes, and a busy worker's data frames already count as heartbeats.
+
+## Partial partitions
+
+A node that any probing server reaches stays up. If it cannot reach the leader, it follows the metadata and submits
+changes through another server. That leaves two live nodes whose tasks cannot reach each other. Such links are reported
+after two timeouts, and the leader keeps tasks off a greedy vertex cover of them while the reports continue.
+
+## Back-off
+
+Doubling the timeout after every failover would also slow the detection of real, repeated failures. It is doubled only
+when the same process returns within one timeout of being declared down. Twelve pauses of 2.5 s in a row then cause one
+failover. Separately, tasks move back to a returned node after 3 s, doubling to 48 s while it keeps failing.
+
+## Placement on the leader
+
+Placing tasks inside the state machine would make a failure and its reassignment atomic, but every node would run the
+algorithm, and it would be part of the log format. The leader instead keeps one entry in flight, applies the queued
+commands to a copy of the metadata, and appends the resulting assignments to the same entry. It is as atomic, and
+repeated commands never reach the log.
