@@ -23,6 +23,7 @@
     <module>examples/word-count</module>
     <module>examples/fleet</module>
     <module>examples/miswired</module>
+    <module>examples/clickstream</module>
     <module>simulation</module>
     <module>bench</module>
     <module>distribution</module>

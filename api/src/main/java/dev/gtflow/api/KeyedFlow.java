@@ -1,12 +1,17 @@
 package dev.gtflow.api;
 
+import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.graph.ChannelType;
 import dev.gtflow.api.graph.Delivery;
 import dev.gtflow.api.graph.Ordering;
 import dev.gtflow.api.graph.StageKind;
 import dev.gtflow.api.library.DeduplicateOperator;
+import dev.gtflow.api.library.LookupJoinOperator;
 import dev.gtflow.api.library.ReduceOperator;
 import dev.gtflow.api.library.ReorderOperator;
+import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.api.library.WindowOperator;
+import dev.gtflow.api.library.Windows;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
@@ -14,6 +19,7 @@ import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.operator.TwoInputOperator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -91,9 +97,8 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
    * between runs.
    */
   public KeyedFlow<K, T, KeyOrdered, D> commitArrivalOrder(String name) {
-    ChannelType required = getType().withOrdering(getType().ordering().partitionBy(key.name()));
     return addStrengtheningStage(
-        createKeyedStage(name, StageKind.COMMIT_ORDER, required),
+        createKeyedStage(name, StageKind.COMMIT_ORDER, getPartitionedType()),
         (context, emitter) -> (OneInputOperator<T>) emitter::emit);
   }
 
@@ -121,6 +126,35 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
         (context, emitter) -> new ReduceOperator<>(context, emitter, getCodec(), reducer, true));
   }
 
+  /**
+   * Emits a result for each window of each key. The flow must be ordered by this key, exactly-once.
+   */
+  public <A, R> Flow<R, O, D> aggregateWindows(
+      String name, Windows<T> windows, WindowAggregate<K, T, A, R> aggregate) {
+    return createKeyedStage(
+            name, StageKind.PROCESS, toRequiredType(Guarantee.orderedBy(key).exactlyOnce()))
+        .<K, R, O, D>buildSingleOutput(
+            aggregate.resultCodec(),
+            (context, emitter) -> new WindowOperator<>(context, emitter, windows, aggregate));
+  }
+
+  /**
+   * Joins each record with the latest record of {@code table} that has arrived for its key. The
+   * result depends on how the two flows interleave, but never changes once it is committed.
+   */
+  public <U, R> Flow<R, O, D> lookupJoin(
+      String name,
+      KeyedFlow<K, U, KeyOrdered, ExactlyOnce> table,
+      Codec<R> resultCodec,
+      BiFunction<? super T, Optional<U>, ? extends R> joiner) {
+    return createKeyedStage(name, StageKind.PROCESS, getPartitionedType())
+        .addKeyedInput(table, table.toRequiredType(Guarantee.orderedBy(key).exactlyOnce()))
+        .buildSingleOutput(
+            resultCodec,
+            (context, emitter) ->
+                new LookupJoinOperator<>(context, emitter, table.getCodec(), joiner));
+  }
+
   Key<K> getKey() {
     return key;
   }
@@ -140,6 +174,10 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
 
   private ChannelType toRequiredType(Guarantee<?, ?> guarantee) {
     return guarantee.toChannelType(getCodec().getSchema());
+  }
+
+  private ChannelType getPartitionedType() {
+    return getType().withOrdering(getType().ordering().partitionBy(key.name()));
   }
 
   /** Requires no order, but keeps an existing order by this key, because that permits fusion. */

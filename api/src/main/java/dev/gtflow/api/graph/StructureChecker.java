@@ -78,6 +78,12 @@ final class StructureChecker {
     if (stage.kind() == StageKind.SOURCE && graph.getChannelsFrom(stage.name()).isEmpty()) {
       violations.add(subject + " is a source without a consumer; connect or remove it");
     }
+    int deadLetterIndex = stage.findDeadLetterIndex();
+    if (deadLetterIndex >= 0
+        && graph.getChannelsFrom(stage.name()).stream()
+            .noneMatch(channel -> channel.outputIndex() == deadLetterIndex)) {
+      violations.add(subject + " would discard its dead letters; write them to a sink");
+    }
     List<Integer> connectedInputs =
         graph.getChannelsInto(stage.name()).stream().map(Channel::inputIndex).toList();
     for (int inputIndex = 0; inputIndex < stage.inputs().size(); inputIndex++) {

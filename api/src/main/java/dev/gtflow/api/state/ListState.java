@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A first-in, first-out list for each key. Checkpoints hold its changes, not the whole list, and a
  * long list spills to disk.
  */
-public interface ListState<T> {
+public interface ListState<T> extends KeyedState {
   boolean isEmpty();
 
   long size();
@@ -22,6 +22,4 @@ public interface ListState<T> {
 
   /** Visits the elements from oldest to newest. {@code action} must not modify the list. */
   void forEach(Consumer<? super T> action);
-
-  void clear();
 }

@@ -4,7 +4,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A map of immutable values for each key. Map keys are equal if their encodings are. */
-public interface MapState<M, V> {
+public interface MapState<M, V> extends KeyedState {
   boolean isEmpty();
 
   @Nullable V get(M mapKey);
@@ -15,6 +15,4 @@ public interface MapState<M, V> {
 
   /** Visits the entries in unspecified order. {@code action} must not modify the map. */
   void forEach(BiConsumer<? super M, ? super V> action);
-
-  void clear();
 }

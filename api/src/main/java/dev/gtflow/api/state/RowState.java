@@ -4,7 +4,7 @@ package dev.gtflow.api.state;
  * A fixed set of {@code long} fields for each key, named by an enum and initially 0. It is the
  * fastest kind of state: the fields are stored beside the key, and updates allocate nothing.
  */
-public interface RowState<F extends Enum<F>> {
+public interface RowState<F extends Enum<F>> extends KeyedState {
   long get(F field);
 
   void set(F field, long value);
@@ -15,7 +15,4 @@ public interface RowState<F extends Enum<F>> {
     set(field, sum);
     return sum;
   }
-
-  /** Sets every field to 0. */
-  void clear();
 }

@@ -3,7 +3,7 @@ package dev.gtflow.api.state;
 import org.jspecify.annotations.Nullable;
 
 /** One immutable value for each key. */
-public interface ValueState<T> {
+public interface ValueState<T> extends KeyedState {
   @Nullable T get();
 
   default T getOrDefault(T defaultValue) {
@@ -12,6 +12,4 @@ public interface ValueState<T> {
   }
 
   void set(T value);
-
-  void clear();
 }

@@ -1,0 +1,76 @@
+package dev.gtflow.api.library;
+
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Operator;
+import dev.gtflow.api.operator.TwoInputOperator;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Clears all of a key's state in a stage once the key has had no record for a wall-clock duration.
+ * A key with a pending timer or resumption does not expire.
+ */
+public final class StateExpiry {
+  private final long timeToLiveMillis;
+
+  public StateExpiry(Duration timeToLive) {
+    this.timeToLiveMillis = Windows.toPositiveMillis(timeToLive);
+  }
+
+  /** Wraps a factory for {@code process}. */
+  public <K, T> Function<KeyedContext<K>, OneInputOperator<T>> wrapOneInput(
+      Function<KeyedContext<K>, OneInputOperator<T>> factory) {
+    return stageContext -> {
+      ExpiringContext<K> context = new ExpiringContext<>(stageContext, timeToLiveMillis);
+      OneInputOperator<T> operator = factory.apply(context);
+      return new ExpiringOperator<T, T>(context, operator, operator::process, operator::process);
+    };
+  }
+
+  /** Wraps a factory for {@code coProcess}. */
+  public <K, A, B> Function<KeyedContext<K>, TwoInputOperator<A, B>> wrapTwoInput(
+      Function<KeyedContext<K>, TwoInputOperator<A, B>> factory) {
+    return stageContext -> {
+      ExpiringContext<K> context = new ExpiringContext<>(stageContext, timeToLiveMillis);
+      TwoInputOperator<A, B> operator = factory.apply(context);
+      return new ExpiringOperator<A, B>(
+          context, operator, operator::processFirst, operator::processSecond);
+    };
+  }
+
+  private record ExpiringOperator<A, B>(
+      ExpiringContext<?> context,
+      Operator operator,
+      Consumer<A> firstInput,
+      Consumer<B> secondInput)
+      implements OneInputOperator<A>, TwoInputOperator<A, B> {
+    @Override
+    public void process(A record) {
+      processFirst(record);
+    }
+
+    @Override
+    public void processFirst(A record) {
+      firstInput.accept(record);
+      context.extendLifetime();
+    }
+
+    @Override
+    public void processSecond(B record) {
+      secondInput.accept(record);
+      context.extendLifetime();
+    }
+
+    @Override
+    public void onTimer(long timeMillis) {
+      context.handleTimer(operator, timeMillis);
+    }
+
+    @Override
+    public void onResume() {
+      context.handleResume(operator);
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package dev.gtflow.api.library;
+
+/**
+ * The event-time range of a window result, from {@code startMillis} to just before {@code
+ * endMillis}. Every record is in exactly one result, but a range may have several results.
+ */
+public record Window(long startMillis, long endMillis, Trigger trigger) {
+  /** Why the result was emitted. */
+  public enum Trigger {
+    /** A record of the same key had a time at or after the window's end. */
+    LATER_RECORD,
+    /** The key had no record for the idle timeout. */
+    IDLE_TIMEOUT,
+    /** The result holds one record that was too old for the key's open window. */
+    LATE_RECORD
+  }
+}
