@@ -52,14 +52,13 @@ function createWarning(text) {
 }
 
 function renderTasks(job) {
-  const isOperator = (name) =>
-    job.stages.some((stage) => stage.name === name && !["source", "sink"].includes(stage.kind));
+  
   const stalledFirst = [...job.tasks].sort((a, b) => Number(!a.stallCause) - Number(!b.stallCause));
   const rows = stalledFirst.slice(0, MAX_TASK_ROWS).map((task) => [
     createElement(
       "span",
       { title: task.stages.join(", ") },
-      `${task.stages.find(isOperator) ?? task.stages[0]}[${task.partition}]`,
+      task.name,
     ),
     task.node,
     task.epoch,

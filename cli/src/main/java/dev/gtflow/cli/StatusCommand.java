@@ -70,7 +70,7 @@ final class StatusCommand implements Callable<Integer> {
         new TextTable("TASK", "NODE", "EPOCH", "STATE", "RECORDS", "BACKLOG", "LAG", "STALL");
     for (TaskSummary task : job.tasks()) {
       table.addRow(
-          task.formatName(),
+          task.name(),
           task.node(),
           task.epoch(),
           task.state(),

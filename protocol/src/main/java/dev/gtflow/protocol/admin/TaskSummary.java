@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The status of one task. Its counts restart with each epoch.
  *
+ * @param name the first and last processing stage and the partition, as in {@code parse..window[2]}
  * @param lagMillis the age of its oldest change that is not yet durable
  */
 public record TaskSummary(
+    String name,
     List<String> stages,
     int group,
     int partition,
@@ -19,10 +21,4 @@ public record TaskSummary(
     long processedRecordCount,
     long queuedInputBytes,
     long retainedOutputBytes,
-    long lagMillis) {
-
-  /** Returns a name such as {@code parse+join[2]}. */
-  public String formatName() {
-    return String.join("+", stages) + "[" + partition + "]";
-  }
-}
+    long lagMillis) {}

@@ -3,12 +3,12 @@ package dev.gtflow.server.admin;
 import dev.gtflow.api.graph.Channel;
 import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.graph.JobRejectedException;
-import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.PlanOptions;
 import dev.gtflow.api.plan.Planner;
+import dev.gtflow.api.plan.UpgradeChecker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,13 +35,7 @@ final class UpgradePlanner {
                 stageCounts,
                 options.fusion(),
                 options.firstGroupId()));
-    if (!oldPlan.graph().equals(graph)) {
-      throw new JobRejectedException(
-          List.of(
-              "an upgrade must keep the stages "
-                  + oldPlan.graph().stages().stream().map(Stage::name).toList()
-                  + " and their types"));
-    }
+    UpgradeChecker.checkUpgrade(oldPlan, graph);
 
     Set<String> oldLayout = describeLayout(oldPlan, graph);
     Set<String> newLayout = describeLayout(newPlan, oldPlan.graph());

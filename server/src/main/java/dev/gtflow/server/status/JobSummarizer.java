@@ -2,6 +2,7 @@ package dev.gtflow.server.status;
 
 import dev.gtflow.api.graph.Channel;
 import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.graph.StageKind;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
@@ -51,9 +52,10 @@ final class JobSummarizer {
       Optional<ChainPlan> chain = plan.findChain(group.id());
       List<String> stages =
           chain.map(ChainPlan::getStageNames).orElse(List.of(describeSystemGroup(group)));
+      String groupName = chain.map(JobSummarizer::describeChain).orElse(describeSystemGroup(group));
       for (int partition = 0; partition < group.partitionCount(); partition++) {
         (chain.isPresent() ? tasks : systemTasks)
-            .add(summarizeTask(new TaskId(job.id(), group.id(), partition), stages));
+            .add(summarizeTask(new TaskId(job.id(), group.id(), partition), groupName, stages));
       }
     }
     return new JobSummary(
@@ -75,7 +77,17 @@ final class JobSummarizer {
         .max(
             Comparator.<TaskSummary>comparingInt(task -> CAUSE_RANKING.indexOf(task.state()))
                 .thenComparingInt(TaskSummary::group))
-        .map(task -> task.formatName() + " on " + task.node() + ": " + task.stallCause());
+        .map(task -> task.name() + " on " + task.node() + ": " + task.stallCause());
+  }
+
+  private static String describeChain(ChainPlan chain) {
+    List<Stage> operators =
+        chain.stages().stream()
+            .filter(stage -> stage.kind() != StageKind.SOURCE && stage.kind() != StageKind.SINK)
+            .toList();
+    List<Stage> stages = operators.isEmpty() ? chain.stages() : operators;
+    return stages.get(0).name()
+        + (stages.size() > 1 ? ".." + stages.get(stages.size() - 1).name() : "");
   }
 
   private static String describeSystemGroup(TaskGroup group) {
@@ -117,7 +129,8 @@ final class JobSummarizer {
             .orElse("a method call"));
   }
 
-  private TaskSummary summarizeTask(TaskId task, List<String> stages) {
+  private TaskSummary summarizeTask(TaskId task, String groupName, List<String> stages) {
+    String name = groupName + "[" + task.partition() + "]";
     Optional<TaskAssignment> assignment = cluster.findAssignment(task);
     String nodeId = assignment.map(TaskAssignment::nodeId).orElse("");
     TaskStatus status = statuses.get(task);
@@ -129,9 +142,21 @@ final class JobSummarizer {
               : "it waits for a running node";
       long epoch = assignment.map(TaskAssignment::epoch).orElse(0L);
       return new TaskSummary(
-          stages, task.groupId(), task.partition(), nodeId, epoch, UNKNOWN, cause, 0, 0, 0, 0);
+          name,
+          stages,
+          task.groupId(),
+          task.partition(),
+          nodeId,
+          epoch,
+          UNKNOWN,
+          cause,
+          0,
+          0,
+          0,
+          0);
     }
     return new TaskSummary(
+        name,
         stages,
         task.groupId(),
         task.partition(),
