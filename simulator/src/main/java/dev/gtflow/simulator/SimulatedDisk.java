@@ -109,6 +109,11 @@ public final class SimulatedDisk implements Disk {
     failsNextSync = true;
   }
 
+  public void cancelSyncFaults() {
+    losesPowerAtNextSync = false;
+    failsNextSync = false;
+  }
+
   public void flipBit(String path, int position) {
     Objects.requireNonNull(files.get(path), path).flipBit(position, random.nextInt(Byte.SIZE));
   }
@@ -126,7 +131,7 @@ public final class SimulatedDisk implements Disk {
 
   void setPowerSwitch(Runnable powerSwitch) {
     this.powerSwitch = powerSwitch;
-    losesPowerAtNextSync = false;
+    cancelSyncFaults();
   }
 
   // Code that catches every Throwable must still not write after its process has ended.

@@ -1,0 +1,212 @@
+package dev.gtflow.runtime.chain;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.graph.Channel;
+import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.graph.StageKind;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.plan.ChainPlan;
+import dev.gtflow.api.plan.ChannelPlan;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.plan.StageCode;
+import dev.gtflow.runtime.state.KeyedStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The fused stages of one task, wired as direct calls. It has no network and no log, and is used by
+ * one thread. A {@link StageFailure} from any method leaves it unusable.
+ */
+public final class OperatorChain {
+  private static final int MAX_CALLBACKS_PER_RUN = 64;
+
+  private final ExecutionPlan plan;
+  private final ChainPlan chain;
+  private final int partition;
+  private final LoadedJob job;
+  private final ChainEnvironment environment;
+  private final Invocation invocation;
+  private final Map<String, StageRunner> runnersByStage = new LinkedHashMap<>();
+  private final Map<String, Set<ChainOutput>> reachableOutputsByStage = new HashMap<>();
+  private final Map<String, ChainOutput> sinkOutputs = new HashMap<>();
+  private final Map<String, ChainInput> sourceInputs = new HashMap<>();
+  private final Map<Integer, ChainInput> channelInputs = new HashMap<>();
+
+  /** Creates the operators and their states in {@code store}, which can then be restored. */
+  public OperatorChain(
+      ExecutionPlan plan,
+      int groupId,
+      int partition,
+      LoadedJob job,
+      ChainEnvironment environment,
+      KeyedStore store) {
+    this.plan = plan;
+    this.partition = partition;
+    this.job = job;
+    this.environment = environment;
+    chain = plan.findChain(groupId).orElseThrow();
+    invocation = new Invocation(store, partition, chain.partitionCount());
+    // Downstream first, because an operator receives its emitters when it is created.
+    for (int index = chain.stages().size() - 1; index >= 0; index--) {
+      addStage(chain.stages().get(index));
+    }
+    for (ChannelPlan inbound : chain.inboundChannels()) {
+      Channel channel = inbound.channel();
+      Codec<Object> codec = job.getCode(channel.toStage()).inputCodecs().get(channel.inputIndex());
+      channelInputs.put(
+          inbound.id(), createInput(channel.toStage(), codec, createReceiver(channel)));
+    }
+    store.open();
+  }
+
+  public ChainInput getSourceInput(String sourceName) {
+    return Objects.requireNonNull(sourceInputs.get(sourceName), sourceName);
+  }
+
+  public ChainInput getChannelInput(int channelId) {
+    return Objects.requireNonNull(channelInputs.get(channelId));
+  }
+
+  public long getProcessedRecordCount() {
+    return invocation.processedRecordCount;
+  }
+
+  /** Returns the earliest timer of the stages that are not paused, or {@link Long#MAX_VALUE}. */
+  public long getNextTimerMillis() {
+    long earliest = Long.MAX_VALUE;
+    for (Map.Entry<String, StageRunner> stage : runnersByStage.entrySet()) {
+      long timeMillis = stage.getValue().getNextTimerMillis();
+      if (timeMillis < earliest && hasOutputCapacity(stage.getKey())) {
+        earliest = timeMillis;
+      }
+    }
+    return earliest;
+  }
+
+  public boolean hasResumptions() {
+    return runnersByStage.values().stream().anyMatch(StageRunner::hasResumptions);
+  }
+
+  /** Runs a bounded number of due timers, and returns whether it ran any. */
+  public boolean runTimers() {
+    long nowMillis = environment.getCurrentTimeMillis();
+    return runCallbacks(
+        runner -> runner.getNextTimerMillis() <= nowMillis, StageRunner::runNextTimer);
+  }
+
+  /** Continues a bounded number of yielded invocations, and returns whether it continued any. */
+  public boolean runResumptions() {
+    return runCallbacks(StageRunner::hasResumptions, StageRunner::runNextResumption);
+  }
+
+  private boolean runCallbacks(Predicate<StageRunner> isDue, Consumer<StageRunner> callback) {
+    int count = 0;
+    for (Map.Entry<String, StageRunner> stage : runnersByStage.entrySet()) {
+      for (;
+          count < MAX_CALLBACKS_PER_RUN
+              && isDue.test(stage.getValue())
+              && hasOutputCapacity(stage.getKey());
+          count++) {
+        callback.accept(stage.getValue());
+      }
+    }
+    return count > 0;
+  }
+
+  private boolean hasOutputCapacity(String stageName) {
+    for (ChainOutput output : getReachableOutputs(stageName)) {
+      if (!output.hasCapacity()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Set<ChainOutput> getReachableOutputs(String stageName) {
+    return reachableOutputsByStage.computeIfAbsent(stageName, name -> new LinkedHashSet<>());
+  }
+
+  private void addStage(Stage stage) {
+    String name = stage.name();
+    StageCode code = job.getCode(name);
+    List<Emitter<Object>> outputs =
+        IntStream.range(0, stage.outputs().size())
+            .mapToObj(index -> createOutput(name, index))
+            .toList();
+    if (stage.kind() == StageKind.SOURCE) {
+      sourceInputs.put(name, createInput(name, code.outputCodecs().get(0), outputs.get(0)));
+    } else if (stage.kind() == StageKind.SINK) {
+      getReachableOutputs(name).add(sinkOutputs.computeIfAbsent(name, environment::getSinkOutput));
+    } else {
+      runnersByStage.put(name, new StageRunner(stage, code, invocation, environment, outputs));
+    }
+  }
+
+  private ChainInput createInput(String stageName, Codec<Object> codec, Emitter<Object> target) {
+    return new ChainInput(stageName, invocation, codec, target, () -> hasOutputCapacity(stageName));
+  }
+
+  /** Returns an emitter that reaches every consumer of one output. */
+  private Emitter<Object> createOutput(String stageName, int outputIndex) {
+    Predicate<Channel> isConsumer =
+        channel -> channel.fromStage().equals(stageName) && channel.outputIndex() == outputIndex;
+    List<Emitter<Object>> consumers = new ArrayList<>();
+    for (Channel channel : chain.fusedChannels()) {
+      if (isConsumer.test(channel)) {
+        consumers.add(createReceiver(channel));
+        getReachableOutputs(stageName).addAll(getReachableOutputs(channel.toStage()));
+      }
+    }
+    for (ChannelPlan outbound : chain.outboundChannels()) {
+      if (isConsumer.test(outbound.channel())) {
+        ChainOutput output = environment.getChannelOutput(outbound);
+        consumers.add(
+            new RecordWriter(
+                job.getCode(stageName).outputCodecs().get(outputIndex),
+                output,
+                createRouter(outbound)));
+        getReachableOutputs(stageName).add(output);
+      }
+    }
+    return consumers.stream().reduce(OperatorChain::combineEmitters).orElse(record -> {});
+  }
+
+  private static Emitter<Object> combineEmitters(Emitter<Object> first, Emitter<Object> second) {
+    return record -> {
+      first.emit(record);
+      second.emit(record);
+    };
+  }
+
+  private Emitter<Object> createReceiver(Channel channel) {
+    ChainOutput sink = sinkOutputs.get(channel.toStage());
+    return sink == null
+        ? Objects.requireNonNull(runnersByStage.get(channel.toStage()))
+            .createInput(channel.inputIndex())
+        : new RecordWriter(
+            job.getCode(channel.toStage()).inputCodecs().get(0), sink, record -> partition);
+  }
+
+  private ToIntFunction<Object> createRouter(ChannelPlan outbound) {
+    Channel channel = outbound.channel();
+    int receiverCount = plan.findChain(outbound.toGroupId()).orElseThrow().partitionCount();
+    return switch (outbound.routing()) {
+      case HASH ->
+          RecordWriter.createKeyRouter(
+              job.getCode(channel.toStage()), channel.inputIndex(), receiverCount);
+      case FORWARD -> record -> partition % receiverCount;
+      case ANY -> record -> ChainOutput.ANY_PARTITION;
+    };
+  }
+}

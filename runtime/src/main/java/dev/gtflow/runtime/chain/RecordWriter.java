@@ -1,0 +1,54 @@
+package dev.gtflow.runtime.chain;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.plan.StageCode;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+
+/** Encodes the records that leave a chain, and chooses their partition. */
+final class RecordWriter implements Emitter<Object> {
+  private static final int MAX_RECORD_BYTES = 1 << 20;
+
+  private final Codec<Object> codec;
+  private final ChainOutput output;
+  private final ToIntFunction<Object> router;
+  private final Encoder encoder = new Encoder();
+
+  RecordWriter(Codec<Object> codec, ChainOutput output, ToIntFunction<Object> router) {
+    this.codec = codec;
+    this.output = output;
+    this.router = router;
+  }
+
+  /** Returns a router to the partition of the receiving input's key. */
+  static ToIntFunction<Object> createKeyRouter(
+      StageCode receiver, int inputIndex, int partitionCount) {
+    Codec<Object> keyCodec = Objects.requireNonNull(receiver.keyCodec());
+    Function<Object, Object> keySelector = receiver.keySelectors().get(inputIndex);
+    Encoder keyEncoder = new Encoder();
+    return record -> {
+      keyEncoder.reset();
+      keyCodec.writeRecord(keyEncoder, keySelector.apply(record));
+      return Partitioner.computePartition(
+          keyEncoder.getArray(), 0, keyEncoder.getLength(), partitionCount);
+    };
+  }
+
+  @Override
+  public void emit(Object record) {
+    encoder.reset();
+    codec.writeRecord(encoder, record);
+    if (encoder.getLength() > MAX_RECORD_BYTES) {
+      throw new IllegalArgumentException(
+          "an emitted record has "
+              + encoder.getLength()
+              + " bytes; the limit is "
+              + MAX_RECORD_BYTES);
+    }
+    output.write(router.applyAsInt(record), encoder.getArray(), 0, encoder.getLength());
+  }
+}

@@ -1,0 +1,180 @@
+package dev.gtflow.runtime.chain;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Operator;
+import dev.gtflow.api.operator.Output;
+import dev.gtflow.api.operator.TwoInputOperator;
+import dev.gtflow.api.plan.StageCode;
+import dev.gtflow.api.state.ListState;
+import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.RowState;
+import dev.gtflow.api.state.ValueState;
+import dev.gtflow.runtime.state.TimerColumn;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One stage in one task: its operator, the context that the operator sees, and its timers. */
+final class StageRunner implements KeyedContext<Object> {
+  private final Stage stage;
+  private final StageCode code;
+  private final Invocation invocation;
+  private final ChainEnvironment environment;
+  private final List<Emitter<Object>> outputs;
+  private final @Nullable DeadLetterGuard guard;
+  private final @Nullable TimerColumn timers;
+  private final @Nullable TimerColumn resumptions;
+  private final Operator operator;
+  private long resumptionCount;
+
+  StageRunner(
+      Stage stage,
+      StageCode code,
+      Invocation invocation,
+      ChainEnvironment environment,
+      List<Emitter<Object>> outputs) {
+    this.stage = stage;
+    this.code = code;
+    this.invocation = invocation;
+    this.environment = environment;
+    this.outputs = outputs;
+    int deadLetterIndex = stage.findDeadLetterIndex();
+    guard =
+        deadLetterIndex < 0
+            ? null
+            : new DeadLetterGuard(stage, invocation.store, outputs.get(deadLetterIndex));
+    timers = stage.key().isEmpty() ? null : invocation.store.createTimers(stage.name() + "#timer");
+    resumptions =
+        stage.key().isEmpty() ? null : invocation.store.createTimers(stage.name() + "#resume");
+    try {
+      operator = Objects.requireNonNull(code.operatorFactory()).apply(this);
+    } catch (RuntimeException | Error e) {
+      throw invocation.recordFailure(stage.name(), "(none, in its factory)", e);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The type checker has matched the element types.
+  Emitter<Object> createInput(int inputIndex) {
+    OneInputOperator<Object> input;
+    if (stage.inputs().size() == 1) {
+      input = (OneInputOperator<Object>) operator;
+    } else {
+      TwoInputOperator<Object, Object> twoInputs = (TwoInputOperator<Object, Object>) operator;
+      input = inputIndex == 0 ? twoInputs::processFirst : twoInputs::processSecond;
+    }
+    return new StageInput(stage.name(), invocation, applyGuard(input), code, inputIndex);
+  }
+
+  long getNextTimerMillis() {
+    return timers == null ? Long.MAX_VALUE : timers.getNextDeadline();
+  }
+
+  boolean hasResumptions() {
+    return resumptions != null && resumptions.getNextDeadline() != Long.MAX_VALUE;
+  }
+
+  void runNextTimer() {
+    long timeMillis = getNextTimerMillis();
+    runNextCallback(Objects.requireNonNull(timers), key -> operator.onTimer(timeMillis));
+  }
+
+  void runNextResumption() {
+    runNextCallback(Objects.requireNonNull(resumptions), key -> operator.onResume());
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The output's codec was declared with the stage.
+  public <T> Emitter<T> getEmitter(Output<T> output) {
+    int index = stage.findOutputIndex(output.name());
+    if (index < 0) {
+      throw new IllegalArgumentException(
+          "stage \"" + stage.name() + "\" does not declare output \"" + output.name() + "\"");
+    }
+    return (Emitter<T>)
+        (guard == null ? outputs.get(index) : guard.wrapEmitter(outputs.get(index)));
+  }
+
+  @Override
+  public MetricCounter getCounter(String name) {
+    return environment.getCounter(stage.name(), name);
+  }
+
+  @Override
+  public <T> ValueState<T> getValueState(String name, Codec<T> codec) {
+    return invocation.store.createValueState(qualifyName(name), codec);
+  }
+
+  @Override
+  public <T> ListState<T> getListState(String name, Codec<T> elementCodec) {
+    return invocation.store.createListState(qualifyName(name), elementCodec);
+  }
+
+  @Override
+  public <M, V> MapState<M, V> getMapState(String name, Codec<M> keyCodec, Codec<V> valueCodec) {
+    return invocation.store.createMapState(qualifyName(name), keyCodec, valueCodec);
+  }
+
+  @Override
+  public <F extends Enum<F>> RowState<F> getRowState(String name, Class<F> fields) {
+    return invocation.store.createRowState(qualifyName(name), fields);
+  }
+
+  @Override
+  public Object getKey() {
+    return Objects.requireNonNull(invocation.activeKey, "there is no key outside an invocation");
+  }
+
+  @Override
+  public long getCurrentTimeMillis() {
+    return environment.getCurrentTimeMillis();
+  }
+
+  @Override
+  public void setTimer(long timeMillis) {
+    Objects.requireNonNull(timers).set(timeMillis);
+  }
+
+  @Override
+  public void cancelTimer() {
+    Objects.requireNonNull(timers).cancel();
+  }
+
+  @Override
+  public boolean shouldYield() {
+    return invocation.shouldYield();
+  }
+
+  @Override
+  public void resumeLater() {
+    // A counter as the deadline serves the keys in turn.
+    Objects.requireNonNull(resumptions).set(resumptionCount++);
+  }
+
+  private void runNextCallback(TimerColumn queue, OneInputOperator<Object> callback) {
+    queue.selectNextKey();
+    byte[] encodedKey = invocation.store.copyCurrentKey();
+    Object key = Objects.requireNonNull(code.keyCodec()).decode(encodedKey, 0, encodedKey.length);
+    invocation.activeKey = key;
+    try {
+      applyGuard(callback).process(key);
+    } catch (RuntimeException | Error e) {
+      throw invocation.recordFailure(stage.name(), "(none, in a callback for key " + key + ")", e);
+    }
+    invocation.activeKey = null;
+    invocation.throwIfFailed();
+  }
+
+  private OneInputOperator<Object> applyGuard(OneInputOperator<Object> input) {
+    DeadLetterGuard presentGuard = guard;
+    return presentGuard == null ? input : record -> presentGuard.invoke(input, record);
+  }
+
+  private String qualifyName(String stateName) {
+    return stage.name() + "/" + stateName;
+  }
+}

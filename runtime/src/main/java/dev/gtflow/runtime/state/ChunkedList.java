@@ -1,0 +1,152 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Text;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One key's queue of encoded elements. An element keeps its index for life, so a checkpoint can
+ * name any range, and a restore can join ranges in any adjacent order.
+ */
+final class ChunkedList {
+  // Small, because every one of tens of thousands of keys may keep a last chunk in memory.
+  private static final int CHUNK_BYTES = 2048;
+  private static final int MAX_RESIDENT_CHUNKS = 8;
+
+  private final KeyedStore store;
+  private final TreeMap<Long, ListChunk> chunks = new TreeMap<>();
+  private long headIndex;
+  private long endIndex;
+
+  /** Positioned after {@link #headElement} if that is known, and otherwise at the head. */
+  private @Nullable Decoder headDecoder;
+
+  private @Nullable Text headElement;
+
+  ChunkedList(KeyedStore store) {
+    this.store = store;
+  }
+
+  long getHeadIndex() {
+    return headIndex;
+  }
+
+  long getEndIndex() {
+    return endIndex;
+  }
+
+  long getSize() {
+    return endIndex - headIndex;
+  }
+
+  void append(Text element) {
+    Map.Entry<Long, ListChunk> last = chunks.lastEntry();
+    addElement(last == null ? null : last.getValue(), endIndex++, element);
+  }
+
+  /** Adds {@code count} elements before the head, which must be the start of a chunk. */
+  void prepend(long count, Decoder elements) {
+    ListChunk chunk = null;
+    for (long index = headIndex - count; index < headIndex; index++) {
+      chunk = addElement(chunk, index, Codecs.TEXT.read(elements));
+    }
+    moveHead(headIndex - count);
+  }
+
+  Text getFirst() {
+    if (headElement == null) {
+      if (headDecoder == null || headDecoder.getRemaining() == 0) {
+        headDecoder = getChunk(headIndex).readFrom(headIndex);
+      }
+      headElement = Codecs.TEXT.read(headDecoder);
+    }
+    return headElement;
+  }
+
+  void removeFirst() {
+    getFirst();
+    headElement = null;
+    headIndex++;
+  }
+
+  /** Moves the head. Passed chunks are kept until {@link #releaseChunks}, so it can move back. */
+  void moveHead(long index) {
+    headIndex = index;
+    headDecoder = null;
+    headElement = null;
+  }
+
+  /** Empties the list, and makes {@code index} that of the next element. */
+  void reset(long index) {
+    chunks.values().forEach(ListChunk::release);
+    chunks.clear();
+    endIndex = index;
+    moveHead(index);
+  }
+
+  /** Returns to an earlier head and end. */
+  void rollBack(long previousHeadIndex, long previousEndIndex) {
+    Map<Long, ListChunk> addedChunks = chunks.tailMap(previousEndIndex);
+    addedChunks.values().forEach(ListChunk::release);
+    addedChunks.clear();
+    if (!chunks.isEmpty() && endIndex > previousEndIndex) {
+      getChunk(previousEndIndex).truncate(previousEndIndex);
+    }
+    endIndex = previousEndIndex;
+    moveHead(previousHeadIndex);
+  }
+
+  void releaseChunks() {
+    while (!chunks.isEmpty() && chunks.firstEntry().getValue().getEndIndex() <= headIndex) {
+      chunks.pollFirstEntry().getValue().release();
+    }
+  }
+
+  void visitRange(long fromIndex, long toIndex, Consumer<Text> visitor) {
+    long index = fromIndex;
+    while (index < toIndex) {
+      for (Decoder decoder = getChunk(index).readFrom(index);
+          decoder.getRemaining() > 0 && index < toIndex;
+          index++) {
+        visitor.accept(Codecs.TEXT.read(decoder));
+      }
+    }
+  }
+
+  /** Returns the start of a range that ends at {@code toIndex} and has about {@code byteCount}. */
+  long findRangeStart(long toIndex, long byteCount) {
+    long index = toIndex;
+    for (long remaining = byteCount; remaining > 0 && index > headIndex; ) {
+      ListChunk chunk = getChunk(index - 1);
+      remaining -= chunk.getLength();
+      index = chunk.firstIndex;
+    }
+    return Math.max(index, headIndex);
+  }
+
+  private ListChunk getChunk(long index) {
+    return Objects.requireNonNull(chunks.floorEntry(index)).getValue();
+  }
+
+  /** Adds to {@code chunk}, or to a new one after it, and returns the one used. */
+  private ListChunk addElement(@Nullable ListChunk chunk, long index, Text element) {
+    ListChunk target = chunk;
+    if (target == null
+        || target.isSpilled()
+        || target.getLength() + element.getLength() + 2 > CHUNK_BYTES) {
+      if (target != null
+          && (chunks.size() > MAX_RESIDENT_CHUNKS || store.account.isNodeUnderPressure())) {
+        target.spill();
+      }
+      target = new ListChunk(store, index);
+      chunks.put(index, target);
+    }
+    target.append(element);
+    return target;
+  }
+}

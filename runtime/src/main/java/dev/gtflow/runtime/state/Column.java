@@ -1,0 +1,25 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Encoder;
+
+/**
+ * One declared state, for all keys.
+ *
+ * <p>Every update that a column writes is absolute, such as "field 3 is 7". Replay from any entry
+ * therefore yields a subset of the true state, and a snapshot is just an update of everything.
+ */
+interface Column {
+  boolean isEmpty(int slot);
+
+  boolean hasChanges(int slot);
+
+  /** Writes the slot's changes and, if {@code isFull}, its unchanged content too. */
+  void writeUpdate(int slot, boolean isFull, Encoder encoder);
+
+  /** Applies an update, without counting it as a change. */
+  void readUpdate(int slot, Decoder decoder);
+
+  /** Drops the slot's content, without counting that as a change. */
+  void discard(int slot);
+}

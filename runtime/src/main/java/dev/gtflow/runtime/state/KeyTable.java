@@ -1,0 +1,199 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Words;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps keys to slots. Each slot is a row of longs in one array: two words of key, and then the
+ * caller's words, so that a lookup and an update share cache lines. A key of up to 15 bytes is
+ * stored in the row; a longer one is represented there by its hash.
+ */
+final class KeyTable {
+  static final int KEY_WORD_COUNT = 2;
+
+  private static final int MAX_INLINE_LENGTH = 15;
+  private static final int TAG_SHIFT = 56;
+  private static final long LONG_KEY_TAG = 0xFFL << TAG_SHIFT;
+  private static final int INITIAL_CAPACITY = 16;
+  private static final int SLOT_OVERHEAD_BYTES = 32;
+
+  /** Replaced when the table grows. The second word of a free slot is 0. */
+  long[] rows;
+
+  private final int rowLength;
+  private final MemoryAccount memory;
+  private final long firstSeed;
+  private final long secondSeed;
+  private final SlotArray<byte[]> longKeys = new SlotArray<>();
+  private final byte[] inlineKey = new byte[2 * Long.BYTES];
+
+  /** Open addressing with linear probing. An entry is a slot plus 1, or 0. */
+  private int[] index = new int[INITIAL_CAPACITY * 4];
+
+  private int slotLimit;
+  private int keyCount;
+  private int firstFreeSlot = -1;
+
+  KeyTable(int rowLength, MemoryAccount memory, long seed) {
+    this.rowLength = rowLength;
+    this.memory = memory;
+    SplittableRandom random = new SplittableRandom(seed);
+    firstSeed = random.nextLong();
+    secondSeed = random.nextLong();
+    rows = new long[INITIAL_CAPACITY * rowLength];
+  }
+
+  int getKeyCount() {
+    return keyCount;
+  }
+
+  /** Returns a bound on the slots in use. */
+  int getSlotLimit() {
+    return slotLimit;
+  }
+
+  int getRowOffset(int slot) {
+    return slot * rowLength;
+  }
+
+  boolean isOccupied(int slot) {
+    return rows[getRowOffset(slot) + 1] != 0;
+  }
+
+  /** Returns the key's slot. A new key gets a zeroed row, and the complement of its slot. */
+  int findOrInsert(byte[] key, int offset, int length) {
+    long first;
+    long second = (length + 1L) << TAG_SHIFT;
+    if (length < Long.BYTES) {
+      first = Words.getPartialWord(key, offset, length);
+    } else if (length <= MAX_INLINE_LENGTH) {
+      first = Words.getWord(key, offset);
+      second |= Words.getPartialWord(key, offset + Long.BYTES, length - Long.BYTES);
+    } else {
+      first = hashLongKey(key, offset, length);
+      second = LONG_KEY_TAG;
+    }
+    int mask = index.length - 1;
+    for (int position = (int) hashWords(first, second) & mask;
+        index[position] != 0;
+        position = (position + 1) & mask) {
+      int slot = index[position] - 1;
+      int row = getRowOffset(slot);
+      if (rows[row] == first
+          && rows[row + 1] == second
+          && (second != LONG_KEY_TAG || matchesLongKey(slot, key, offset, length))) {
+        return slot;
+      }
+    }
+    return ~insert(
+        first,
+        second,
+        second == LONG_KEY_TAG ? Arrays.copyOfRange(key, offset, offset + length) : null);
+  }
+
+  void remove(int slot) {
+    int mask = index.length - 1;
+    int gap = getHomePosition(slot);
+    while (index[gap] != slot + 1) {
+      gap = (gap + 1) & mask;
+    }
+    // Shift back every entry whose probe sequence passes through the gap.
+    for (int next = (gap + 1) & mask; index[next] != 0; next = (next + 1) & mask) {
+      if (((next - getHomePosition(index[next] - 1)) & mask) >= ((next - gap) & mask)) {
+        index[gap] = index[next];
+        gap = next;
+      }
+    }
+    index[gap] = 0;
+    memory.addBytes(-estimateBytes(longKeys.get(slot)));
+    longKeys.set(slot, null);
+    int row = getRowOffset(slot);
+    Arrays.fill(rows, row, row + rowLength, 0);
+    rows[row] = firstFreeSlot;
+    firstFreeSlot = slot;
+    keyCount--;
+  }
+
+  /** Returns a view of the key that is valid until the next call. */
+  Text getKey(int slot) {
+    int row = getRowOffset(slot);
+    if (rows[row + 1] == LONG_KEY_TAG) {
+      byte[] key = Objects.requireNonNull(longKeys.get(slot));
+      return Text.wrap(key, 0, key.length);
+    }
+    Words.setWord(inlineKey, 0, rows[row]);
+    Words.setWord(inlineKey, Long.BYTES, rows[row + 1]);
+    return Text.wrap(inlineKey, 0, (int) (rows[row + 1] >>> TAG_SHIFT) - 1);
+  }
+
+  private boolean matchesLongKey(int slot, byte[] key, int offset, int length) {
+    return getKey(slot).equals(Text.wrap(key, offset, length));
+  }
+
+  private int insert(long first, long second, byte @Nullable [] longKey) {
+    int slot = firstFreeSlot;
+    if (slot >= 0) {
+      firstFreeSlot = (int) rows[getRowOffset(slot)];
+    } else {
+      if (getRowOffset(slotLimit) == rows.length) {
+        grow();
+      }
+      slot = slotLimit++;
+    }
+    rows[getRowOffset(slot)] = first;
+    rows[getRowOffset(slot) + 1] = second;
+    longKeys.set(slot, longKey);
+    addToIndex(slot);
+    keyCount++;
+    memory.addBytes(estimateBytes(longKey));
+    return slot;
+  }
+
+  private void grow() {
+    rows = Arrays.copyOf(rows, Math.multiplyExact(rows.length, 2));
+    index = new int[Math.multiplyExact(index.length, 2)];
+    for (int slot = 0; slot < slotLimit; slot++) {
+      addToIndex(slot);
+    }
+  }
+
+  private void addToIndex(int slot) {
+    int position = getHomePosition(slot);
+    while (index[position] != 0) {
+      position = (position + 1) & (index.length - 1);
+    }
+    index[position] = slot + 1;
+  }
+
+  // Twice the row, because the array may be half empty.
+  private long estimateBytes(byte @Nullable [] longKey) {
+    return 2L * Long.BYTES * rowLength + SLOT_OVERHEAD_BYTES + SlotArray.estimateBytes(longKey);
+  }
+
+  private int getHomePosition(int slot) {
+    int row = getRowOffset(slot);
+    return (int) hashWords(rows[row], rows[row + 1]) & (index.length - 1);
+  }
+
+  private long hashLongKey(byte[] key, int offset, int length) {
+    long hash = length;
+    int lastWord = offset + length - Long.BYTES;
+    for (int position = offset; position < lastWord; position += Long.BYTES) {
+      hash = hashWords(Words.getWord(key, position), hash);
+    }
+    return hashWords(Words.getWord(key, lastWord), hash);
+  }
+
+  // The seeds are secret, so a producer cannot choose keys that collide.
+  private long hashWords(long first, long second) {
+    return foldProduct(foldProduct(first ^ firstSeed, second ^ secondSeed), 0x9E3779B97F4A7C15L);
+  }
+
+  private static long foldProduct(long left, long right) {
+    return (left * right) ^ Math.multiplyHigh(left, right);
+  }
+}

@@ -1,0 +1,235 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.state.ListState;
+import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.RowState;
+import dev.gtflow.api.state.ValueState;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The keyed state of all stages of one task. They share one key table, so a record pays for one
+ * lookup. States are created first; after {@link #open}, each refers to the selected key.
+ */
+public final class KeyedStore implements CheckpointParticipant {
+  private static final int DEFAULT_SLICE_BYTES = 512 << 10;
+
+  final MemoryAccount account;
+  final SpillFile spillFile;
+
+  /** The table's rows and the selected key's position in them, which columns read directly. */
+  long[] rows = new long[0];
+
+  int currentRow;
+  int currentSlot = -1;
+
+  private final StateMemory memory;
+  private final long hashSeed;
+  private final int snapshotSliceBytes;
+  private final Map<String, Column> columnsByName = new LinkedHashMap<>();
+  private final Encoder valueEncoder = new Encoder();
+  private final ArrayDeque<Runnable> undoActions = new ArrayDeque<>();
+  private int rowLength = StateSections.FLAGS_INDEX + 1;
+  private KeyTable table;
+  private StateSections sections;
+
+  public KeyedStore(StateMemory memory, SpillFile spillFile, long hashSeed) {
+    this(memory, spillFile, hashSeed, DEFAULT_SLICE_BYTES);
+  }
+
+  /** Creates a store that adds about {@code snapshotSliceBytes} to each section during a pass. */
+  public KeyedStore(
+      StateMemory memory, SpillFile spillFile, long hashSeed, int snapshotSliceBytes) {
+    this.memory = memory;
+    this.spillFile = spillFile;
+    this.hashSeed = hashSeed;
+    this.snapshotSliceBytes = snapshotSliceBytes;
+    account = new MemoryAccount(memory);
+    createTable();
+  }
+
+  public <F extends Enum<F>> RowState<F> createRowState(String name, Class<F> fields) {
+    int fieldCount = fields.getEnumConstants().length;
+    RowColumn<F> column = addColumn(name, new RowColumn<F>(this, rowLength, fieldCount));
+    rowLength += 1 + fieldCount;
+    return column;
+  }
+
+  public <T> ValueState<T> createValueState(String name, Codec<T> codec) {
+    return addColumn(name, new ValueColumn<>(this, codec));
+  }
+
+  public <T> ListState<T> createListState(String name, Codec<T> codec) {
+    return addColumn(name, new ListColumn<>(this, codec));
+  }
+
+  public <M, V> MapState<M, V> createMapState(String name, Codec<M> keyCodec, Codec<V> valueCodec) {
+    return addColumn(name, new MapColumn<>(this, keyCodec, valueCodec));
+  }
+
+  public TimerColumn createTimers(String name) {
+    return addColumn(name, new TimerColumn(this));
+  }
+
+  /** Fixes the row layout, after all states have been created. */
+  public void open() {
+    createTable();
+    rows = table.rows;
+  }
+
+  /** Selects an encoded key, and returns whether it had no state. */
+  public boolean selectKey(byte[] key, int offset, int length) {
+    int slot = table.findOrInsert(key, offset, length);
+    if (slot < 0) {
+      rows = table.rows;
+    }
+    selectSlot(slot < 0 ? ~slot : slot);
+    return slot < 0;
+  }
+
+  public byte[] copyCurrentKey() {
+    return table.getKey(currentSlot).toByteArray();
+  }
+
+  /** Starts recording the changes to the selected key, so that they can be rolled back. */
+  public void beginTransaction() {
+    int start = currentRow + StateSections.FLAGS_INDEX + 1;
+    long[] savedFields = Arrays.copyOfRange(rows, start, currentRow + rowLength);
+    undoActions.push(() -> System.arraycopy(savedFields, 0, rows, start, savedFields.length));
+  }
+
+  public void commitTransaction() {
+    undoActions.clear();
+  }
+
+  public void rollBackTransaction() {
+    undoActions.forEach(Runnable::run);
+    undoActions.clear();
+  }
+
+  public StateMemory getNodeMemory() {
+    return memory;
+  }
+
+  public long getUsedBytes() {
+    return account.getUsedBytes();
+  }
+
+  public int getKeyCount() {
+    return table.getKeyCount();
+  }
+
+  /** Returns the element count of each list state, over all keys. */
+  public Map<String, Long> getListSizes() {
+    Map<String, Long> sizes = new LinkedHashMap<>();
+    columnsByName.forEach(
+        (name, column) -> {
+          if (column instanceof ListColumn<?> list) {
+            sizes.put(name, list.getTotalSize());
+          }
+        });
+    return sizes;
+  }
+
+  @Override
+  public boolean hasChanges() {
+    return sections.hasChanges();
+  }
+
+  @Override
+  public CheckpointSection writeSection() {
+    return new CheckpointSection(sections.writeSection(snapshotSliceBytes));
+  }
+
+  @Override
+  public void restoreSection(Bytes section) {
+    importSection(section, 0, 1);
+  }
+
+  /** Applies a section of another task, keeping only the keys that belong to {@code partition}. */
+  public void importSection(Bytes section, int partition, int partitionCount) {
+    sections.readSection(
+        section,
+        key ->
+            Partitioner.computePartition(
+                    key.getArray(), key.getOffset(), key.getLength(), partitionCount)
+                == partition);
+  }
+
+  @Override
+  public void beginSnapshot() {
+    sections.beginSnapshot();
+  }
+
+  @Override
+  public boolean isSnapshotComplete() {
+    return sections.isSnapshotComplete();
+  }
+
+  /** Returns the memory to the node, and deletes the spill file. */
+  public void close() {
+    account.addBytes(-account.getUsedBytes());
+    spillFile.delete();
+  }
+
+  void selectSlot(int slot) {
+    currentSlot = slot;
+    currentRow = getRowOffset(slot);
+    if (rows[currentRow + StateSections.FLAGS_INDEX] == 0) {
+      sections.addFlags(slot, StateSections.TOUCHED);
+    }
+  }
+
+  int getRowOffset(int slot) {
+    return slot * rowLength;
+  }
+
+  void markCellChanged(int slot) {
+    sections.addFlags(slot, StateSections.CELL_CHANGED);
+  }
+
+  int getSnapshotSliceBytes() {
+    return snapshotSliceBytes;
+  }
+
+  void continueSnapshotWith(Runnable continuation) {
+    sections.continueSnapshotWith(continuation);
+  }
+
+  boolean isInTransaction() {
+    return !undoActions.isEmpty();
+  }
+
+  void addUndoAction(Runnable action) {
+    undoActions.push(action);
+  }
+
+  /** Returns a view of the encoded value that is valid until the next call. */
+  <T> Text encode(Codec<T> codec, T value) {
+    valueEncoder.reset();
+    codec.writeRecord(valueEncoder, value);
+    return Text.wrap(valueEncoder.getArray(), 0, valueEncoder.getLength());
+  }
+
+  private void createTable() {
+    table = new KeyTable(rowLength, account, hashSeed);
+    sections = new StateSections(table, columnsByName, () -> rows = table.rows);
+  }
+
+  private <C extends Column> C addColumn(String name, C column) {
+    if (rows.length > 0 || columnsByName.putIfAbsent(name, column) != null) {
+      throw new IllegalStateException(
+          "state \"" + name + "\" must be requested once, in the operator's factory");
+    }
+    return column;
+  }
+}

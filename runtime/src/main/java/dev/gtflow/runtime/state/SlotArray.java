@@ -1,0 +1,30 @@
+package dev.gtflow.runtime.state;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** An optional object for each slot of a {@link KeyTable}. It is empty until one is set. */
+final class SlotArray<T> {
+  private static final int ARRAY_OVERHEAD_BYTES = 24;
+
+  private @Nullable Object[] elements = new Object[0];
+
+  static long estimateBytes(byte @Nullable [] array) {
+    return array == null ? 0 : ARRAY_OVERHEAD_BYTES + array.length;
+  }
+
+  @SuppressWarnings("unchecked") // Only set() stores elements.
+  @Nullable T get(int slot) {
+    return slot < elements.length ? (T) elements[slot] : null;
+  }
+
+  void set(int slot, @Nullable T element) {
+    if (slot >= elements.length) {
+      if (element == null) {
+        return;
+      }
+      elements = Arrays.copyOf(elements, Math.max(slot + 1, elements.length * 2));
+    }
+    elements[slot] = element;
+  }
+}

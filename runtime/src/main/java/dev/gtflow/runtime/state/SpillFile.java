@@ -1,0 +1,124 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.protocol.env.DiskFile;
+import dev.gtflow.protocol.wire.Bytes;
+import java.io.IOError;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Scratch space for one task's long lists, created on first use. It is never synced or recovered:
+ * the checkpoint log holds the same data. Blocks have power-of-two sizes, and freed ones are
+ * reused.
+ */
+public final class SpillFile {
+  private static final Logger LOG = LoggerFactory.getLogger(SpillFile.class);
+
+  /** Left for the journal, without which nothing commits. */
+  private static final long RESERVED_DISK_BYTES = 256 << 20;
+
+  private static final long GROWTH_STEP_BYTES = 4 << 20;
+
+  private final Disk disk;
+  private final String path;
+  private final Map<Integer, ArrayDeque<Long>> freePositionsBySize = new HashMap<>();
+  private @Nullable DiskFile file;
+  private long endPosition;
+  private long permittedSize;
+  private long blockCount;
+
+  public SpillFile(Disk disk, String path) {
+    this.disk = disk;
+    this.path = path;
+  }
+
+  /** Returns the position of a new block, or -1 if the disk cannot take it. */
+  long writeBlock(Bytes content) {
+    try {
+      long position = allocateBlock(content.length());
+      if (position >= 0) {
+        if (file == null) {
+          file = disk.open(path);
+        }
+        file.write(position, content.asByteBuffer());
+        blockCount++;
+      }
+      return position;
+    } catch (IOException e) {
+      LOG.debug("cannot spill to {}; the block stays in memory", path, e);
+      return -1;
+    }
+  }
+
+  byte[] readBlock(long position, int length, int checksum) {
+    byte[] content = new byte[length];
+    try {
+      Objects.requireNonNull(file).read(position, ByteBuffer.wrap(content));
+      if (Bytes.wrap(content).computeChecksum() != checksum) {
+        throw new IOException("checksum mismatch at position " + position);
+      }
+    } catch (IOException e) {
+      // An Error, so that a dead-letter channel cannot blame the record for it.
+      throw new IOError(
+          new IOException(
+              "cannot read spilled state from "
+                  + path
+                  + "; resuming the job restores it from the log",
+              e));
+    }
+    return content;
+  }
+
+  void freeBlock(long position, int length) {
+    getFreePositions(length).add(position);
+    if (--blockCount == 0 && endPosition > GROWTH_STEP_BYTES) {
+      delete();
+    }
+  }
+
+  void delete() {
+    try {
+      if (file != null) {
+        file.close();
+        disk.delete(path);
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot delete {}", path, e);
+    }
+    file = null;
+    freePositionsBySize.clear();
+    endPosition = 0;
+    permittedSize = 0;
+  }
+
+  private long allocateBlock(int length) throws IOException {
+    Long freePosition = getFreePositions(length).pollLast();
+    if (freePosition != null) {
+      return freePosition;
+    }
+    if (endPosition >= permittedSize) {
+      if (disk.getFreeBytes() < RESERVED_DISK_BYTES) {
+        return -1;
+      }
+      permittedSize = endPosition + GROWTH_STEP_BYTES;
+    }
+    endPosition += getBlockSize(length);
+    return endPosition - getBlockSize(length);
+  }
+
+  private ArrayDeque<Long> getFreePositions(int length) {
+    return freePositionsBySize.computeIfAbsent(getBlockSize(length), size -> new ArrayDeque<>());
+  }
+
+  private static int getBlockSize(int length) {
+    return Integer.highestOneBit(2 * length - 1);
+  }
+}
