@@ -39,6 +39,9 @@ final class CheckpointReplay {
     log.read(index, READ_BYTES)
         .thenAccept(
             entries -> {
+              if (entries.isEmpty()) {
+                throw new IllegalStateException("a later epoch has trimmed entry " + index);
+              }
               entries.forEach(entry -> applyFragment(CheckpointFragment.decode(entry)));
               readFrom(index + entries.size());
             })

@@ -1,34 +1,202 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
-import java.util.Objects;
+import dev.gtflow.protocol.metrics.Counter;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.chain.ChainInput;
+import dev.gtflow.runtime.chain.OperatorChain;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.SpillFile;
+import dev.gtflow.runtime.state.StateMemory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Connects a task's queues, channels and sinks to its operator chain. */
+/**
+ * Runs a task's operator chain: its inputs in turn, its timers and its deferred work. It yields the
+ * loop regularly, so acknowledgments and checkpoints are not held up by a backlog.
+ */
 final class ChainDriver implements TaskComponent {
   static final String SECTION_NAME = "chain";
+
+  private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Also ends a time slice where time stands still, as in a simulation. */
+  private static final int MAX_ROUNDS_PER_SLICE = 4096;
+
+  private static final long STATE_MEMORY_POLL_MILLIS = 100;
+
+  /** The wall clock may jump, so a distant timer is looked at again after this long. */
+  private static final long MAX_SLEEP_MILLIS = 10_000;
+
+  private static final long MIN_SLEEP_MILLIS = 20;
+  private static final long NO_TIMER = Long.MAX_VALUE;
+
+  private record Input(BatchQueue queue, ChainInput port) {}
+
+  private final EventLoop loop;
+  private final Environment environment;
+  private final StateMemory memory;
+  private final KeyedStore store;
+  private final OperatorChain chain;
+  private final boolean areTimersEnabled;
+  private final Counter recordCounter;
+  private final List<Input> inputs = new ArrayList<>();
+
+  private @Nullable CompletableFuture<Void> deferredWorkDone;
+  private boolean isContinuationScheduled;
+  private long wakeUpMillis = NO_TIMER;
+  private Cancellable wakeUp = Cancellable.NONE;
 
   ChainDriver(
       TaskSpec spec,
       LoadedJob code,
       ChainPorts ports,
-      TaskChannels channels,
+      StateMemory memory,
       EventLoop loop,
-      NodeServices services) {}
-
-  CheckpointParticipant getParticipant() {
-    return Objects.requireNonNull(null, "the operator chain is not connected yet");
+      NodeServices services) {
+    this.loop = loop;
+    this.memory = memory;
+    environment = services.environment();
+    SpillFile spillFile = new SpillFile(environment.getDisk(), spec.getSpillPath());
+    store = new KeyedStore(memory, spillFile, environment.createRandom().nextLong());
+    chain =
+        new OperatorChain(
+            spec.plan(), spec.group().id(), spec.id().partition(), code, ports, store);
+    areTimersEnabled = spec.job().state() == JobState.RUNNING;
+    recordCounter =
+        services
+            .metrics()
+            .counter(
+                "gtflow_task_records_total", "Input records processed.", spec.getMetricLabels());
+    for (Stage source : spec.plan().getChain(spec.group().id()).getSources()) {
+      inputs.add(
+          new Input(ports.getSourceQueue(source.name()), chain.getSourceInput(source.name())));
+    }
+    for (ChannelPlan channel : spec.getInboundChannels()) {
+      inputs.add(new Input(ports.getChannelQueue(channel), chain.getChannelInput(channel.id())));
+    }
   }
 
-  void processInput() {}
+  KeyedStore getStore() {
+    return store;
+  }
 
   long getProcessedRecordCount() {
-    return 0;
+    return chain.getProcessedRecordCount();
   }
 
+  /** Works until nothing is ready or the time slice ends, and arranges to be called again. */
+  void processInput() {
+    long deadlineNanos = loop.nowNanos() + TIME_SLICE_NANOS;
+    for (int round = 1; runRound(); round++) {
+      if (round == MAX_ROUNDS_PER_SLICE || loop.nowNanos() >= deadlineNanos) {
+        scheduleContinuation();
+        return;
+      }
+    }
+    scheduleWakeUp();
+  }
+
+  /** Completes when no operator has work left over from the input processed so far. */
   CompletableFuture<Void> awaitDeferredWork() {
-    return CompletableFuture.completedFuture(null);
+    if (deferredWorkDone == null) {
+      deferredWorkDone = new CompletableFuture<>();
+    }
+    return deferredWorkDone;
+  }
+
+  @Override
+  public Optional<String> getStallCause() {
+    return isBlockedByState() ? Optional.of(memory.describeLimit()) : Optional.empty();
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  /** Gives each kind of work one turn, and returns whether any made progress. */
+  private boolean runRound() {
+    boolean hasProgress = chain.runResumptions();
+    if (deferredWorkDone != null && !chain.hasResumptions()) {
+      CompletableFuture<Void> done = deferredWorkDone;
+      deferredWorkDone = null;
+      done.complete(null);
+    }
+    hasProgress |= areTimersEnabled && chain.runTimers();
+    for (int remaining = inputs.size(), index = 0; remaining > 0; remaining--) {
+      if (processBatch(inputs.get(index))) {
+        // Inputs that share a full output must take turns at the capacity that returns.
+        inputs.add(inputs.remove(index));
+        hasProgress = true;
+      } else {
+        index++;
+      }
+    }
+    return hasProgress;
+  }
+
+  private boolean processBatch(Input input) {
+    if (input.queue().isEmpty() || !input.port().isReady()) {
+      return false;
+    }
+    Bytes records = input.queue().peekRecords();
+    long previousCount = chain.getProcessedRecordCount();
+    int byteCount =
+        input.port().processRecords(records.array(), records.offset(), records.length());
+    if (byteCount > 0) {
+      int recordCount = (int) (chain.getProcessedRecordCount() - previousCount);
+      recordCounter.add(recordCount);
+      input.queue().consume(byteCount, recordCount);
+    }
+    return byteCount > 0;
+  }
+
+  private boolean isBlockedByState() {
+    for (Input input : inputs) {
+      if (!input.queue().isEmpty() && input.port().isBlockedByState()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void scheduleContinuation() {
+    if (!isContinuationScheduled) {
+      isContinuationScheduled = true;
+      loop.execute(() -> isContinuationScheduled = false);
+    }
+  }
+
+  /** Any action on the loop is followed by {@link #processInput}, so the wake-up does nothing. */
+  private void scheduleWakeUp() {
+    long nowMillis = environment.getWallClockMillis();
+    long timerMillis = areTimersEnabled ? chain.getNextTimerMillis() : NO_TIMER;
+    // Other tasks free state memory without notifying this one.
+    long targetMillis =
+        isBlockedByState()
+            ? Math.min(timerMillis, nowMillis + STATE_MEMORY_POLL_MILLIS)
+            : timerMillis;
+    if (targetMillis < wakeUpMillis) {
+      wakeUpMillis = targetMillis;
+      // A timer that is already due is waiting for output capacity.
+      long delayMillis =
+          targetMillis <= nowMillis
+              ? MIN_SLEEP_MILLIS
+              : Math.min(MAX_SLEEP_MILLIS, targetMillis - nowMillis);
+      wakeUp.cancel();
+      wakeUp =
+          loop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), () -> wakeUpMillis = NO_TIMER);
+    }
   }
 }

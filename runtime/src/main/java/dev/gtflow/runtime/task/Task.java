@@ -16,6 +16,7 @@ import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.Checkpointer;
 import dev.gtflow.runtime.checkpoint.Committer;
 import dev.gtflow.runtime.checkpoint.TaskLog;
+import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -38,10 +39,11 @@ final class Task implements TaskContext, ChannelContext {
 
   private final TaskSpec spec;
   private final NodeServices services;
+  private final StateMemory stateMemory;
   private final TaskHandle handle;
   private final TaskLoop loop;
   private final TaskMonitor monitor;
-  private final ChainPorts ports = new ChainPorts();
+  private final ChainPorts ports;
   private final TaskChannels channels;
   private final Map<Class<?>, TaskComponent> components = new LinkedHashMap<>();
   private final Map<String, CheckpointParticipant> participants = new LinkedHashMap<>();
@@ -52,14 +54,16 @@ final class Task implements TaskContext, ChannelContext {
   private @Nullable CommitScheduler commits;
   private @Nullable String suspensionCause;
 
-  Task(TaskSpec spec, NodeServices services, TaskHandle handle) {
+  Task(TaskSpec spec, NodeServices services, StateMemory stateMemory, TaskHandle handle) {
     this.spec = spec;
     this.services = services;
+    this.stateMemory = stateMemory;
     this.handle = handle;
     EventLoop thread = services.environment().createLoop(spec.getLoopName());
     loop = new TaskLoop(thread, services.getMainLoop(), this::makeProgress);
     monitor = new TaskMonitor(spec, loop.nowNanos());
-    channels = new TaskChannels(spec, services.metrics(), this, ports::getChannelQueue);
+    ports = new ChainPorts(spec, services, this);
+    channels = ports.getChannels();
   }
 
   /** Starts the restore. The log is recovered while {@code code}, if the task runs any, loads. */
@@ -234,9 +238,10 @@ final class Task implements TaskContext, ChannelContext {
   private void createChain(CompletableFuture<LoadedJob> code, CompletableFuture<Void> created) {
     runUserCode(
         () -> {
-          ChainDriver driver = new ChainDriver(spec, code.join(), ports, channels, loop, services);
+          ChainDriver driver =
+              new ChainDriver(spec, code.join(), ports, stateMemory, loop, services);
           addComponent(driver);
-          addParticipant(ChainDriver.SECTION_NAME, driver.getParticipant());
+          addParticipant(ChainDriver.SECTION_NAME, driver.getStore());
           chain = driver;
         });
     created.complete(null);

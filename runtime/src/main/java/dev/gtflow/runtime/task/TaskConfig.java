@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param reservedCreditBytes input that needs no grant, per channel, divided equally among the
  *     senders; the same on all nodes
  * @param wakeUpBytes batched input is held on the main loop until the tick or until this size
+ * @param stateMemoryBytes keyed state of all tasks of the node together
  */
 public record TaskConfig(
     Duration sourceCheckpointInterval,
@@ -22,7 +23,8 @@ public record TaskConfig(
     long creditBudgetBytes,
     int reservedCreditBytes,
     int wakeUpBytes,
-    CheckpointLimits checkpointLimits) {
+    CheckpointLimits checkpointLimits,
+    long stateMemoryBytes) {
 
   public static final TaskConfig DEFAULT =
       new TaskConfig(
@@ -32,9 +34,10 @@ public record TaskConfig(
           8 << 20,
           2 << 20,
           1 << 20,
-          CheckpointLimits.DEFAULT);
+          CheckpointLimits.DEFAULT,
+          1L << 30);
 
-  /** Returns this configuration with the buffers reduced to fit a small heap. */
+  /** Returns this configuration with 40% of the heap for state, and buffers that fit the rest. */
   public TaskConfig limitToHeap(long heapBytes) {
     return new TaskConfig(
         sourceCheckpointInterval,
@@ -43,7 +46,8 @@ public record TaskConfig(
         Math.min(creditBudgetBytes, heapBytes / 32),
         reservedCreditBytes,
         wakeUpBytes,
-        checkpointLimits);
+        checkpointLimits,
+        heapBytes / 5 * 2);
   }
 
   /** Returns this configuration with another source interval, and a tenth of it downstream. */
@@ -55,6 +59,7 @@ public record TaskConfig(
         creditBudgetBytes,
         reservedCreditBytes,
         wakeUpBytes,
-        checkpointLimits);
+        checkpointLimits,
+        stateMemoryBytes);
   }
 }

@@ -10,6 +10,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.channel.TaskLocation;
 import dev.gtflow.runtime.checkpoint.TaskLog;
+import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.storage.Log;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -41,10 +42,10 @@ final class TaskHandle {
   private long nextCallId;
   private @Nullable String stopReason;
 
-  TaskHandle(TaskSpec spec, NodeServices services, TickSchedule ticks) {
+  TaskHandle(TaskSpec spec, NodeServices services, StateMemory stateMemory, TickSchedule ticks) {
     this.spec = spec;
     this.services = services;
-    task = new Task(spec, services, this);
+    task = new Task(spec, services, stateMemory, this);
     mailbox =
         new TaskMailbox(
             services.getMainLoop(),

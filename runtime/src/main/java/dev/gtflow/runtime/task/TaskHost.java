@@ -8,8 +8,12 @@ import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.runtime.state.StateMemory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,6 +35,7 @@ public final class TaskHost {
   private final JobCodeLoader codeLoader;
   private final List<TaskPlugin> plugins;
   private final TaskConfig config;
+  private final StateMemory stateMemory;
   private final LocalTasks tasks = new LocalTasks();
   private final FrameDispatcher frameDispatcher;
   private final JobFlusher flusher;
@@ -46,6 +51,7 @@ public final class TaskHost {
     this.codeLoader = codeLoader;
     this.plugins = List.copyOf(plugins);
     this.config = config;
+    stateMemory = new StateMemory(config.stateMemoryBytes());
     frameDispatcher = new FrameDispatcher(services, tasks);
     flusher = new JobFlusher(services, tasks);
     wallClockOffsetNanos =
@@ -54,6 +60,7 @@ public final class TaskHost {
   }
 
   public void start() {
+    deleteSpillFiles();
     frameDispatcher.start();
     flusher.start();
     plugins.forEach(plugin -> plugin.start(tasks));
@@ -91,6 +98,18 @@ public final class TaskHost {
     return flusher.flushJob(job.get(), decodePlan(job.get()), timeoutNanos);
   }
 
+  /** Spill files only cache what the checkpoint logs hold, so an earlier run's are useless. */
+  private void deleteSpillFiles() {
+    Disk disk = services.environment().getDisk();
+    try {
+      for (String name : disk.list(TaskSpec.SPILL_DIRECTORY)) {
+        disk.delete(TaskSpec.SPILL_DIRECTORY + "/" + name);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void applyAssignments() {
     Map<TaskId, Long> assignedEpochs = new LinkedHashMap<>();
     for (TaskAssignment assignment : services.cluster().getLocalAssignments()) {
@@ -125,7 +144,7 @@ public final class TaskHost {
             ? config.sourceCheckpointInterval()
             : config.downstreamCheckpointInterval();
     TickSchedule ticks = new TickSchedule(interval.toNanos(), wallClockOffsetNanos);
-    TaskHandle handle = new TaskHandle(spec, services, ticks);
+    TaskHandle handle = new TaskHandle(spec, services, stateMemory, ticks);
     tasks.add(handle);
     handle.start(codeLoader, plugins);
   }

@@ -17,9 +17,15 @@ import java.util.Optional;
  */
 record TaskSpec(
     TaskId id, long epoch, JobInfo job, TaskGroup group, ExecutionPlan plan, TaskConfig config) {
+  static final String SPILL_DIRECTORY = "spill";
+
   /** Returns the chain to run, which a relay or a read-only task does not have. */
   Optional<ChainPlan> findActiveChain() {
     return job.state() == JobState.RUNNING ? plan.findChain(group.id()) : Optional.empty();
+  }
+
+  String getSpillPath() {
+    return SPILL_DIRECTORY + "/" + id.toString().replace('/', '-') + "-" + epoch;
   }
 
   String getLoopName() {

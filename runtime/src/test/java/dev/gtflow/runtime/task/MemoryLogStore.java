@@ -67,6 +67,7 @@ public final class MemoryLogStore {
     private final Content content;
     private final long epoch;
     private final Runnable onFenced;
+    private long firstIndex;
     private long endIndex;
 
     OpenLog(EventLoop loop, Content content, long epoch, Runnable onFenced) {
@@ -74,12 +75,13 @@ public final class MemoryLogStore {
       this.content = content;
       this.epoch = epoch;
       this.onFenced = onFenced;
+      firstIndex = content.firstIndex;
       endIndex = content.endIndex;
     }
 
     @Override
     public long getFirstIndex() {
-      return content.firstIndex;
+      return firstIndex;
     }
 
     @Override
@@ -106,6 +108,7 @@ public final class MemoryLogStore {
 
     @Override
     public void trim(long index) {
+      firstIndex = index;
       if (content.epoch == epoch) {
         content.firstIndex = index;
         content.entries.headMap(index).clear();

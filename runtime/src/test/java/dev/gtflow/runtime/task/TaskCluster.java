@@ -1,0 +1,181 @@
+package dev.gtflow.runtime.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.api.Job;
+import dev.gtflow.api.Jobs;
+import dev.gtflow.api.graph.JobRejectedException;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.plan.PlanOptions;
+import dev.gtflow.api.plan.Planner;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.runtime.checkpoint.CheckpointLimits;
+import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.simulator.Simulator;
+import dev.gtflow.storage.LogService;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** An unfused job on simulated nodes with one task each. The test acts as the controller. */
+final class TaskCluster {
+  /** Buffers so small that a few hundred lines exercise credits, backpressure and snapshots. */
+  static final TaskConfig SMALL_BUFFERS =
+      new TaskConfig(
+          Duration.ofMillis(100),
+          Duration.ofMillis(10),
+          16_000,
+          4_000,
+          600,
+          1_000,
+          new CheckpointLimits(1_500, 20_000),
+          1 << 20);
+
+  private static final long JOB_ID = 1;
+  private static final long MAX_METADATA_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  record Node(SimulatedProcess process, MemoryClusterView view, TaskHost host) {}
+
+  final Simulator simulator;
+  final MemoryLogStore logs = new MemoryLogStore();
+  final GeneratedWorkload workload = new GeneratedWorkload();
+
+  private final Metrics metrics = new Metrics();
+  private final RandomGenerator random;
+  private final TaskConfig config;
+  private final LoadedJob code;
+  private final ExecutionPlan plan;
+  private final JobInfo job;
+  private final Map<String, NodeInfo> nodeInfos = new TreeMap<>();
+  private final Map<TaskId, TaskAssignment> assignments = new TreeMap<>();
+  private final Map<TaskId, Node> owners = new TreeMap<>();
+
+  TaskCluster(long seed, Job definition, Map<String, Integer> partitionCounts, TaskConfig config)
+      throws JobRejectedException {
+    this.config = config;
+    simulator = new Simulator(seed);
+    random = simulator.createRandom();
+    code = Jobs.build(definition, Map.of());
+    plan = Planner.createPlan(code.graph(), new PlanOptions(1, partitionCounts, false, 0));
+    List<TaskGroup> groups =
+        plan.chains().stream()
+            .map(
+                chain ->
+                    new TaskGroup(chain.groupId(), TaskGroup.Kind.CHAIN, chain.partitionCount()))
+            .toList();
+    Bytes encoded = WireFormat.of(JobDefinition.class).encode(JobDefinition.of(plan));
+    job = new JobInfo(JOB_ID, "job", 1, JobState.RUNNING, groups, encoded);
+    job.listTasks().forEach(this::assignToNewNode);
+    publishAssignments();
+    simulator.runFor(Duration.ofMillis(100));
+  }
+
+  List<TaskId> listTasks() {
+    return job.listTasks();
+  }
+
+  TaskId getTask(String stageName, int partition) {
+    return new TaskId(JOB_ID, plan.getChainOf(stageName).groupId(), partition);
+  }
+
+  Node getOwner(TaskId task) {
+    return Objects.requireNonNull(owners.get(task));
+  }
+
+  TaskStatus getStatus(TaskId task) {
+    return getOwner(task).host().getTaskStatuses().get(0);
+  }
+
+  /** Moves a task to a new node. Its previous owner, which is returned, is not told. */
+  Node replaceOwner(TaskId task) {
+    Node previous = getOwner(task);
+    assignToNewNode(task);
+    publishAssignments();
+    return previous;
+  }
+
+  void flushJob() {
+    Duration timeout = Duration.ofSeconds(30);
+    TaskHost host = getOwner(listTasks().get(0)).host();
+    simulator.await(host.flushJob(JOB_ID, timeout.toNanos()), timeout.plusSeconds(1));
+  }
+
+  long sumMetric(String name) {
+    return (long)
+        metrics.collectSamples().stream()
+            .filter(sample -> sample.name().equals(name))
+            .mapToDouble(Metrics.Sample::value)
+            .sum();
+  }
+
+  /** Asserts that the sink holds all input, with only the disorder and repeats that are allowed. */
+  void verifyOutput(boolean isOrdered, boolean isExactlyOnce) {
+    Map<String, List<Long>> output = workload.getOutputByKey();
+    int keysPerPartition = GeneratedWorkload.KEYS_PER_PARTITION;
+    assertThat(output).hasSize(plan.getChainOf("in").partitionCount() * keysPerPartition);
+    List<Long> expected =
+        LongStream.range(0, workload.getLinesPerPartition() / keysPerPartition).boxed().toList();
+    output.forEach(
+        (key, numbers) -> {
+          Stream<Long> actual = isExactlyOnce ? numbers.stream() : numbers.stream().distinct();
+          assertThat((isOrdered ? actual : actual.sorted()).toList()).as(key).isEqualTo(expected);
+        });
+  }
+
+  private void assignToNewNode(TaskId task) {
+    String nodeId = "node" + nodeInfos.size();
+    Peer address = new Peer(nodeId, 1);
+    nodeInfos.put(
+        nodeId,
+        new NodeInfo(nodeId, nodeId, NodeRole.WORKER, address, 1, 1, NodeState.UP, 0, "", ""));
+    TaskAssignment previous = assignments.get(task);
+    assignments.put(
+        task, new TaskAssignment(task, nodeId, 1, previous == null ? 1 : previous.epoch() + 1));
+    SimulatedProcess process = simulator.startNode(address, simulator.createDisk());
+    MemoryClusterView view = new MemoryClusterView(nodeId, job, nodeInfos);
+    LogService logService = logs.createService(process.getMainLoop());
+    NodeServices services =
+        new NodeServices(process, new Messenger(process), view, view, logService, metrics);
+    TaskHost host =
+        new TaskHost(
+            services,
+            ignored -> CompletableFuture.completedFuture(code),
+            List.of(workload),
+            config);
+    host.start();
+    owners.put(task, new Node(process, view, host));
+  }
+
+  private void publishAssignments() {
+    Map<TaskId, TaskAssignment> snapshot = new TreeMap<>(assignments);
+    long version = nodeInfos.size();
+    for (Node node : owners.values()) {
+      node.process()
+          .getMainLoop()
+          .schedule(
+              random.nextLong(MAX_METADATA_DELAY_NANOS),
+              () -> node.view().applyAssignments(version, job, snapshot));
+    }
+  }
+}
