@@ -55,6 +55,7 @@ final class ChunkedList {
     for (long index = headIndex - count; index < headIndex; index++) {
       chunk = addElement(chunk, index, Codecs.TEXT.read(elements));
     }
+    sealChunk(chunk);
     moveHead(headIndex - count);
   }
 
@@ -139,14 +140,18 @@ final class ChunkedList {
     if (target == null
         || target.isSpilled()
         || target.getLength() + element.getLength() + 2 > CHUNK_BYTES) {
-      if (target != null
-          && (chunks.size() > MAX_RESIDENT_CHUNKS || store.account.isNodeUnderPressure())) {
-        target.spill();
-      }
+      sealChunk(target);
       target = new ListChunk(store, index);
       chunks.put(index, target);
     }
     target.append(element);
     return target;
+  }
+
+  private void sealChunk(@Nullable ListChunk chunk) {
+    if (chunk != null
+        && (chunks.size() > MAX_RESIDENT_CHUNKS || store.account.isNodeUnderPressure())) {
+      chunk.spill();
+    }
   }
 }

@@ -1,0 +1,223 @@
+package dev.gtflow.runtime.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.state.ListState;
+import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.RowState;
+import dev.gtflow.api.state.ValueState;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.SimulatedDisk;
+import dev.gtflow.simulator.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** Compares the store with plain collections, across snapshots, trimming and restores. */
+class KeyedStoreTest {
+  private enum Field {
+    FIRST,
+    SECOND
+  }
+
+  /** One key's expected state. */
+  private record Model(long[] row, List<String> value, List<String> list, Map<Long, String> map) {
+    Model() {
+      this(new long[2], new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
+    }
+
+    Model copy() {
+      return new Model(
+          row.clone(), new ArrayList<>(value), new ArrayList<>(list), new TreeMap<>(map));
+    }
+  }
+
+  private static final class States {
+    final StateMemory memory;
+    final SimulatedDisk disk = new Simulator(0).createDisk();
+    final KeyedStore store;
+    final RowState<Field> row;
+    final ValueState<String> value;
+    final ListState<String> list;
+    final MapState<Long, String> map;
+
+    States(long seed) {
+      memory = new StateMemory(seed % 2 == 0 ? 1 : 1 << 30);
+      store = new KeyedStore(memory, new SpillFile(disk, "spill"), seed, 300);
+      value = store.createValueState("value", Codecs.STRING);
+      row = store.createRowState("row", Field.class);
+      list = store.createListState("list", Codecs.STRING);
+      map = store.createMapState("map", Codecs.LONG, Codecs.STRING);
+      store.open();
+    }
+
+    void selectKey(String key) {
+      byte[] encoded = Codecs.STRING.encode(key);
+      store.selectKey(encoded, 0, encoded.length);
+    }
+
+    Bytes writeSection() {
+      return Bytes.wrap(store.writeSection().data().toArray());
+    }
+  }
+
+  @Property(tries = 150)
+  void aRestoreFromTheLastCompletePassMatchesTheModel(@ForAll long seed) {
+    Random random = new Random(seed);
+    int keyCount = random.nextBoolean() ? 3 : 60;
+    Map<String, Model> models = new TreeMap<>();
+    List<Bytes> log = new ArrayList<>();
+    States states = new States(seed);
+    int passStart = -1;
+    for (int checkpoint = 0; checkpoint < 60; checkpoint++) {
+      for (int remaining = random.nextInt(10); remaining > 0; remaining--) {
+        invokeRandomly(states, models, "k".repeat(random.nextInt(keyCount)), random);
+      }
+      if (passStart < 0 && random.nextInt(4) == 0) {
+        passStart = log.size();
+        states.store.beginSnapshot();
+      }
+      log.add(states.writeSection());
+      if (passStart >= 0 && states.store.isSnapshotComplete()) {
+        log.subList(0, passStart).clear();
+        passStart = -1;
+      }
+      if (random.nextInt(15) == 0 || checkpoint == 59) {
+        assertMatches(states, models);
+        states = new States(random.nextLong());
+        log.forEach(states.store::restoreSection);
+        passStart = -1;
+        assertMatches(states, models);
+      }
+    }
+    assertClearingFreesEverything(states, models.keySet());
+  }
+
+  @Test
+  void aLongListStaysOnDiskAndIsSnapshottedInSlices() {
+    States states = new States(1);
+    states.selectKey("key");
+    IntStream.range(0, 50_000).forEach(index -> states.list.add("x".repeat(100) + index));
+    states.writeSection();
+    assertThat(states.disk.getUsedBytes()).isGreaterThan(5_000_000);
+    assertThat(states.store.getUsedBytes()).isLessThan(500_000);
+
+    States restored = new States(3);
+    states.store.beginSnapshot();
+    while (!states.store.isSnapshotComplete()) {
+      Bytes section = states.writeSection();
+      assertThat(section.length()).isLessThan(5_000);
+      restored.store.restoreSection(section);
+    }
+    assertThat(restored.store.getUsedBytes()).isLessThan(500_000);
+    assertThat(restored.store.getListSizes()).containsEntry("list", 50_000L);
+  }
+
+  @Test
+  void anImportDividesTheKeysAmongPartitions() {
+    States source = new States(1);
+    for (int index = 0; index < 100; index++) {
+      source.selectKey("key-" + index);
+      source.row.set(Field.FIRST, 1);
+      source.list.add("element");
+    }
+    Bytes section = source.writeSection();
+    List<Integer> keyCounts = new ArrayList<>();
+    for (int partition = 0; partition < 3; partition++) {
+      KeyedStore target = new States(1).store;
+      target.importSection(section, partition, 3);
+      keyCounts.add(target.getKeyCount());
+      assertThat(target.getListSizes()).containsEntry("list", (long) target.getKeyCount());
+    }
+    assertThat(keyCounts).doesNotContain(0);
+    assertThat(keyCounts.stream().mapToInt(count -> count).sum()).isEqualTo(100);
+  }
+
+  private static void invokeRandomly(
+      States states, Map<String, Model> models, String key, Random random) {
+    Model model = models.computeIfAbsent(key, unused -> new Model());
+    boolean rollsBack = random.nextInt(5) == 0;
+    states.selectKey(key);
+    if (rollsBack) {
+      model = model.copy();
+      states.store.beginTransaction();
+    }
+    for (int remaining = random.nextInt(12); remaining > 0; remaining--) {
+      changeRandomly(states, model, random);
+    }
+    if (rollsBack) {
+      states.store.rollBackTransaction();
+    }
+  }
+
+  private static void changeRandomly(States states, Model model, Random random) {
+    String text =
+        random.nextInt() + "x".repeat(random.nextInt(random.nextInt(20) == 0 ? 3000 : 300));
+    long number = random.nextInt(4);
+    int choice = random.nextInt(200);
+    if (choice < 30) {
+      int field = random.nextInt(2);
+      states.row.set(Field.values()[field], number);
+      model.row()[field] = number;
+    } else if (choice < 50) {
+      model.value().clear();
+      states.value.clear();
+      if (random.nextBoolean()) {
+        states.value.set(text);
+        model.value().add(text);
+      }
+    } else if (choice < 70) {
+      states.map.put(number, text);
+      model.map().put(number, text);
+    } else if (choice < 90) {
+      states.map.remove(number);
+      model.map().remove(number);
+    } else if (choice < 91) {
+      states.list.clear();
+      model.list().clear();
+    } else if (choice < 130 && !model.list().isEmpty()) {
+      assertThat(states.list.peekFirst()).isEqualTo(model.list().remove(0));
+      states.list.removeFirst();
+    } else {
+      states.list.add(text);
+      model.list().add(text);
+    }
+  }
+
+  private static void assertMatches(States states, Map<String, Model> models) {
+    models.forEach(
+        (key, expected) -> {
+          states.selectKey(key);
+          Model actual = new Model();
+          states.list.forEach(actual.list()::add);
+          states.map.forEach(actual.map()::put);
+          assertThat(expected.row())
+              .containsExactly(states.row.get(Field.FIRST), states.row.get(Field.SECOND));
+          assertThat(Stream.ofNullable(states.value.get()).toList()).isEqualTo(expected.value());
+          assertThat(actual.list()).isEqualTo(expected.list());
+          assertThat(actual.map()).isEqualTo(expected.map());
+        });
+  }
+
+  private static void assertClearingFreesEverything(States states, Set<String> keys) {
+    for (String key : keys) {
+      states.selectKey(key);
+      states.row.clear();
+      states.value.clear();
+      states.list.clear();
+      states.map.clear();
+    }
+    states.writeSection();
+    assertThat(states.store.getKeyCount()).isZero();
+    assertThat(states.memory.getUsedBytes()).isZero();
+  }
+}
