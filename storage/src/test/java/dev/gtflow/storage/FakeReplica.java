@@ -32,6 +32,8 @@ final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
   private FakeController.Snapshot snapshot =
       new FakeController.Snapshot(0, Map.of(), Map.of(), Map.of(), Set.of());
 
+  private long staleUntilNanos;
+
   FakeReplica(Simulator simulator, FakeController controller, EventLoop loop, String nodeId) {
     this.simulator = simulator;
     this.controller = controller;
@@ -39,11 +41,16 @@ final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
     this.nodeId = nodeId;
   }
 
+  /** Withholds new metadata, so that superseded owners do not learn of their successors. */
+  void withholdMetadata(long durationNanos) {
+    staleUntilNanos = simulator.nowNanos() + durationNanos;
+  }
+
   /** After a delay, applies the controller's present metadata and runs {@code action}. */
   void deliverSnapshot(Runnable action) {
     FakeController.Snapshot committed = controller.getSnapshot();
     loop.schedule(
-        controller.drawDelayNanos(),
+        Math.max(controller.drawDelayNanos(), staleUntilNanos - simulator.nowNanos()),
         () -> {
           if (committed.version() > snapshot.version()) {
             snapshot = committed;

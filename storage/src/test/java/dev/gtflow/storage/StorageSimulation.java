@@ -113,11 +113,12 @@ public final class StorageSimulation {
                 drawWeight(12),
                 server -> network.blockLink(server.getPeer(), drawElement(servers).getPeer())),
             new Action(drawWeight(3), server -> network.isolate(server.getPeer())),
+            new Action(drawWeight(8), this::cutOffServer),
             new Action(drawWeight(5), this::crashServer),
             new Action(drawWeight(2), server -> restartAllServers()),
             new Action(drawWeight(4), this::pauseServer),
             new Action(drawWeight(4), this::impairDisk),
-            new Action(drawWeight(3), this::wipeDisk),
+            new Action(drawWeight(8), this::wipeDisk),
             new Action(drawWeight(3), this::damageDisk));
     List<Action> weightedActions =
         actions.stream()
@@ -212,6 +213,18 @@ public final class StorageSimulation {
 
   private void reportState(TestServer server) {
     cluster.controller.setState(server.getId(), server.isServing() ? NodeState.UP : NodeState.DOWN);
+  }
+
+  /** Cuts a server off from the metadata, and from all peers but one. */
+  private void cutOffServer(TestServer server) {
+    server.getReplica().withholdMetadata(drawDurationNanos());
+    TestServer reachable = drawElement(servers);
+    network.partition(
+        List.of(server.getPeer()),
+        servers.stream()
+            .filter(peer -> peer != server && peer != reachable)
+            .map(TestServer::getPeer)
+            .toList());
   }
 
   private void crashServer(TestServer server) {

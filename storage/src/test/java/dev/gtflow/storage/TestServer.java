@@ -54,6 +54,10 @@ final class TestServer {
     return getRun().process();
   }
 
+  FakeReplica getReplica() {
+    return getRun().replica();
+  }
+
   Storage getStorage() {
     return getRun().storage();
   }
