@@ -38,7 +38,7 @@ final class ChainDriver implements TaskComponent {
   /** The wall clock may jump, so a distant timer is looked at again after this long. */
   private static final long MAX_SLEEP_MILLIS = 10_000;
 
-  private static final long MIN_SLEEP_MILLIS = 20;
+  
   private static final long NO_TIMER = Long.MAX_VALUE;
 
   private record Input(BatchQueue queue, ChainInput port) {}
@@ -68,7 +68,7 @@ final class ChainDriver implements TaskComponent {
     this.memory = memory;
     environment = services.environment();
     SpillFile spillFile = new SpillFile(environment.getDisk(), spec.getSpillPath());
-    store = new KeyedStore(memory, spillFile, environment.createRandom().nextLong());
+    int snapshotSliceBytes = spec.config().checkpointLimits().maxEntryBytes() / 4; store = new KeyedStore(memory, spillFile, environment.createRandom().nextLong(), snapshotSliceBytes);
     chain =
         new OperatorChain(
             spec.plan(), spec.group().id(), spec.id().partition(), code, ports, store);
@@ -189,11 +189,8 @@ final class ChainDriver implements TaskComponent {
             : timerMillis;
     if (targetMillis < wakeUpMillis) {
       wakeUpMillis = targetMillis;
-      // A timer that is already due is waiting for output capacity.
       long delayMillis =
-          targetMillis <= nowMillis
-              ? MIN_SLEEP_MILLIS
-              : Math.min(MAX_SLEEP_MILLIS, targetMillis - nowMillis);
+          Math.min(MAX_SLEEP_MILLIS, Math.max(targetMillis, nowMillis + 1) - nowMillis);
       wakeUp.cancel();
       wakeUp =
           loop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), () -> wakeUpMillis = NO_TIMER);
