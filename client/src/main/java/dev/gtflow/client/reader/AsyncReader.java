@@ -122,8 +122,8 @@ public final class AsyncReader {
 
   /** Returns the position after the batches returned so far. */
   public Cursor getCursor() {
-    return new Cursor(
-        options.cursor().map(Cursor::jobId).orElse(routes.getJobId()), sinkName, offsets);
+    Cursor current = new Cursor(routes.getJobId(), sinkName, offsets);
+    return sink == null ? options.cursor().orElse(current) : current;
   }
 
   public void close() {

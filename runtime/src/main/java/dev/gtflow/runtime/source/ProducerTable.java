@@ -29,9 +29,9 @@ final class ProducerTable implements CheckpointParticipant {
 
   private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
 
-  private record Row(String id, Registration registration, StreamPosition position) {}
+  record Row(String id, Registration registration, StreamPosition position) {}
 
-  private record Section(List<Row> rows) {}
+  record Section(List<Row> rows) {}
 
   private final int maxActiveCount;
   private final Consumer<ProducerEntry> durabilityListener;

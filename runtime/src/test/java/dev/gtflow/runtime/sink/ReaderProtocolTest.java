@@ -1,0 +1,167 @@
+package dev.gtflow.runtime.sink;
+
+import static dev.gtflow.runtime.route.CopyJobCluster.createLines;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.client.Cursor;
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.client.route.TaskCall;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.ReadRequest;
+import dev.gtflow.protocol.read.TrimRequest;
+import dev.gtflow.runtime.route.CopyJobCluster;
+import dev.gtflow.simulator.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ReaderProtocolTest {
+  private static final String SINK = "keyed-out";
+
+  private final CopyJobCluster cluster = new CopyJobCluster(1, 1);
+  private final AsyncProducer producer = cluster.openProducer(ProducerOptions.DEFAULT);
+  private final CopyJobCluster.Client client = cluster.startClient();
+
+  @Test
+  void readsFromAnyOffsetAfterFailover() {
+    cluster.sendLines(producer, createLines(0, 2_000));
+
+    for (int offset : new int[] {1_234, 0, 1_999, 2_000, 1}) {
+      cluster.restartNode(cluster.getOwner(0));
+      assertThat(cluster.readToEnd(createReaderAt(offset))).isEqualTo(createLines(offset, 2_000));
+    }
+  }
+
+  @Test
+  void blocksWithoutCheckpointAreNeverVisible() {
+    cluster.sendLines(producer, createLines(0, 100));
+    CopyJobCluster.Client killed = cluster.startClient();
+    AsyncProducer uncommitted = killed.createProducer("keyed", ProducerOptions.DEFAULT);
+    cluster.await(uncommitted.whenOpen());
+    // Sealing only the checkpoint log lets the owner go on writing blocks.
+    SimulatedProcess owner = cluster.getOwner(0);
+    cluster
+        .logs
+        .createService(owner.getMainLoop())
+        .open(new LogId(cluster.getTask(0), LogId.Kind.CHECKPOINT), 2, () -> {});
+    long blockCount = countBlocks();
+    CopyJobCluster.appendLines(uncommitted, createLines(5_000, 5_200));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(countBlocks()).isGreaterThan(blockCount);
+
+    killed.process().kill();
+    cluster.restartNode(owner);
+    cluster.sendLines(producer, createLines(100, 600));
+    cluster.restartNode(cluster.getOwner(0));
+
+    cluster.verifyOutput(createLines(0, 600));
+  }
+
+  @Test
+  void supersededOwnerDoesNotConfirmItsEnd() {
+    cluster.sendLines(producer, createLines(0, 10));
+    SimulatedProcess superseded = cluster.getOwner(0);
+    cluster.moveTasks(superseded);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    ReadRequest request = new ReadRequest(cluster.getTask(0), SINK, 10, 1_000, 0, true);
+    CompletableFuture<?> call =
+        client
+            .connection()
+            .getMessenger()
+            .call(superseded.getAddress(), request, ReadRequest.Response.class, SECONDS.toNanos(5));
+
+    assertThat(cluster.awaitErrorCode(call)).isEqualTo(RequestException.UNAVAILABLE);
+  }
+
+  @Test
+  void idleFollowerSendsFewFramesAndGetsRecordsWithTheAcknowledgment() {
+    CompletableFuture<Optional<SinkBatch>> next =
+        client.createReader(SINK, ReaderOptions.FOLLOW).readNext();
+    cluster.simulator.runFor(Duration.ofSeconds(62));
+    assertThat(client.process().getFrameCount()).isLessThan(70);
+
+    cluster.sendLines(producer, createLines(0, 3));
+
+    assertThat(
+            cluster.simulator.await(next, Duration.ofMillis(5)).orElseThrow().decode(Codecs.STRING))
+        .isEqualTo(createLines(0, 3));
+  }
+
+  @Test
+  void invalidCursorFailsOnlyItsReader() {
+    cluster.sendLines(producer, createLines(0, 10));
+    Cursor ofOtherSink =
+        new Cursor(CopyJobCluster.JOB_ID, "unkeyed-out", Map.of(cluster.getTask(0), 1L));
+
+    assertThat(cluster.awaitErrorCode(createReaderAt(11).readNext()))
+        .isEqualTo(ReadRequest.INVALID_CURSOR);
+    assertThat(
+            cluster.awaitErrorCode(
+                client.createReader(SINK, ReaderOptions.TO_END.withCursor(ofOtherSink)).readNext()))
+        .isEqualTo(ReadRequest.INVALID_CURSOR);
+
+    cluster.sendLines(producer, createLines(10, 20));
+    cluster.verifyOutput(createLines(0, 20));
+  }
+
+  @Test
+  void trimDeletesWholeBlocksBeforeTheOffset() {
+    cluster.sendLines(producer, createLines(0, 2_000));
+    RouteWatcher routes = cluster.await(client.connection().watchRoutes("job").whenResolved());
+
+    cluster.await(
+        TaskCall.start(
+            routes,
+            cluster.getTask(0),
+            new TrimRequest(cluster.getTask(0), SINK, 1_000),
+            TrimRequest.Response.class,
+            0));
+    cluster.restartNode(cluster.getOwner(0));
+
+    List<String> remaining = cluster.readSink(SINK);
+    assertThat(remaining)
+        .hasSizeBetween(1_000, 1_040)
+        .isEqualTo(createLines(2_000 - remaining.size(), 2_000));
+    assertThat(cluster.awaitErrorCode(createReaderAt(900).readNext()))
+        .isEqualTo(ReadRequest.CURSOR_TRIMMED);
+  }
+
+  @Test
+  void retentionDeletesOnlyOlderRecords() {
+    cluster.setRetention(SINK, Duration.ofSeconds(60));
+    cluster.sendLines(producer, createLines(0, 1_000));
+    cluster.simulator.runFor(Duration.ofSeconds(40));
+    cluster.sendLines(producer, createLines(1_000, 2_000));
+    assertThat(cluster.readSink(SINK)).hasSize(2_000);
+
+    cluster.simulator.runFor(Duration.ofSeconds(40));
+
+    assertThat(cluster.readSink(SINK)).hasSizeBetween(1_000, 1_040).endsWith("key19,1999");
+  }
+
+  private long countBlocks() {
+    LogId log = new LogId(cluster.getTask(0), LogId.Kind.OUTPUT, SINK);
+    return cluster
+        .await(cluster.logs.createService(client.process().getMainLoop()).open(log, 1, () -> {}))
+        .getEndIndex();
+  }
+
+  private AsyncReader createReaderAt(long offset) {
+    return client.createReader(
+        SINK,
+        ReaderOptions.TO_END.withCursor(
+            new Cursor(CopyJobCluster.JOB_ID, SINK, Map.of(cluster.getTask(0), offset))));
+  }
+}

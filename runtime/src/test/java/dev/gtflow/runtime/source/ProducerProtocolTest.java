@@ -1,0 +1,214 @@
+package dev.gtflow.runtime.source;
+
+import static dev.gtflow.runtime.route.CopyJobCluster.appendLines;
+import static dev.gtflow.runtime.route.CopyJobCluster.createLines;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.client.route.TaskCall;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.RetireProducerRequest;
+import dev.gtflow.protocol.ingest.SourcePartition;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.route.RouteRequest;
+import dev.gtflow.runtime.route.CopyJobCluster;
+import dev.gtflow.simulator.NetworkFaults;
+import dev.gtflow.simulator.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProducerProtocolTest {
+  private static final ProducerOptions GATEWAY = ProducerOptions.DEFAULT.withProducerId("gateway");
+
+  private final CopyJobCluster cluster = new CopyJobCluster(1, 3);
+
+  @Test
+  void repeatedInputAddsOnlyWhatPartitionsLack() {
+    CopyJobCluster.Client client = cluster.startClient();
+    AsyncProducer killed = client.createProducer("keyed", GATEWAY);
+    cluster.await(killed.whenOpen());
+    cluster.sendLines(killed, createLines(0, 100));
+    cluster
+        .simulator
+        .getNetwork()
+        .blockLink(client.process().getAddress(), cluster.getOwner(0).getAddress());
+    appendLines(killed, createLines(100, 200));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(killed.getAcknowledgedCount()).isEqualTo(100);
+    assertThat(cluster.readSink("keyed-out"))
+        .as("the other partitions go on")
+        .hasSizeBetween(101, 199);
+    client.process().kill();
+
+    cluster.sendLines(cluster.openProducer(GATEWAY), createLines(0, 300));
+    cluster.sendLines(
+        cluster.openProducer(GATEWAY.withResumeToken(killed.getResumeToken())),
+        createLines(100, 400));
+
+    cluster.verifyOutput(createLines(0, 400));
+  }
+
+  @Test
+  void differentInputIsAnErrorAndStoresNothing() {
+    cluster.sendLines(cluster.openProducer(GATEWAY), createLines(0, 100));
+    List<String> changed = new ArrayList<>(createLines(0, 200));
+    changed.set(40, "key0,changed");
+
+    AsyncProducer producer = cluster.openProducer(GATEWAY);
+    appendLines(producer, changed);
+
+    assertThat(cluster.awaitErrorCode(producer.flush())).isEqualTo(ProducerErrors.INPUT_MISMATCH);
+    assertThat(producer.getAcknowledgedCount()).isZero();
+    cluster.verifyOutput(createLines(0, 100));
+  }
+
+  @Test
+  void shorterInputIsNotAcknowledgedUntilItIsComplete() {
+    cluster.sendLines(cluster.openProducer(GATEWAY), createLines(0, 100));
+    AsyncProducer producer = cluster.openProducer(GATEWAY);
+
+    appendLines(producer, createLines(0, 99));
+    assertThat(cluster.awaitErrorCode(producer.flush())).isEqualTo(ProducerErrors.INPUT_MISMATCH);
+    assertThat(producer.getAcknowledgedCount()).isZero();
+
+    cluster.sendLines(producer, createLines(99, 120));
+    cluster.verifyOutput(createLines(0, 120));
+  }
+
+  @Test
+  void supersededInstanceIsFenced() {
+    AsyncProducer superseded = cluster.openProducer(GATEWAY);
+    cluster.sendLines(cluster.openProducer(GATEWAY), createLines(0, 50));
+
+    appendLines(superseded, createLines(500, 600));
+
+    assertThat(cluster.awaitErrorCode(superseded.flush())).isEqualTo(ProducerErrors.FENCED);
+    assertThat(cluster.sumMetric(Metrics.STALE_EPOCH_REJECTIONS)).isPositive();
+    cluster.verifyOutput(createLines(0, 50));
+  }
+
+  @Test
+  void retriesAreNotAcknowledgedBeforeTheOriginalIsDurable() {
+    AsyncProducer producer = cluster.openProducer(GATEWAY);
+    // With its log sealed, the owner still receives and processes, but commits nothing.
+    SimulatedProcess owner = cluster.getOwner(0);
+    cluster
+        .logs
+        .createService(owner.getMainLoop())
+        .open(new LogId(cluster.getTask(0), LogId.Kind.CHECKPOINT), 2, () -> {});
+    cluster.simulator.getNetwork().setFaults(new NetworkFaults(0, 1, 0, Duration.ofMillis(1)));
+
+    appendLines(producer, createLines(0, 100));
+    CompletableFuture<Void> flush = producer.flush();
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(flush).isNotDone();
+
+    cluster.restartNode(owner);
+    cluster.await(flush);
+    cluster.verifyOutput(createLines(0, 100));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void findsSuccessorOfPausedOwnerAtOnce(int partition) {
+    AsyncProducer producer = cluster.openProducer(GATEWAY);
+    SimulatedProcess owner = cluster.getOwner(partition);
+    owner.pause();
+    appendLines(producer, createLines(0, 100));
+    CompletableFuture<Void> flush = producer.flush();
+    cluster.simulator.runFor(Duration.ofMillis(500));
+
+    cluster.moveTasks(owner);
+
+    assertThat(cluster.simulator.runUntil(flush::isDone, Duration.ofMillis(100))).isTrue();
+    owner.resume();
+    cluster.verifyOutput(createLines(0, 100));
+  }
+
+  @Test
+  void lostAcknowledgedRecordsAreReported() {
+    AsyncProducer first = cluster.openProducer(GATEWAY);
+    cluster.sendLines(first, createLines(0, 100));
+    cluster.logs.eraseLog(cluster.getTask(0));
+    cluster.restartNode(cluster.getOwner(0));
+
+    AsyncProducer second =
+        cluster
+            .startClient()
+            .createProducer("keyed", GATEWAY.withResumeToken(first.getResumeToken()));
+
+    assertThat(cluster.awaitErrorCode(second.whenOpen())).isEqualTo(ProducerErrors.POSITION_AHEAD);
+  }
+
+  @Test
+  void manyProducersShareBoundedQueueAndTable() {
+    CopyJobCluster.Client client = cluster.startClient();
+    List<AsyncProducer> producers =
+        IntStream.range(0, 300)
+            .mapToObj(index -> client.createProducer("keyed", ProducerOptions.DEFAULT))
+            .toList();
+    producers.forEach(producer -> cluster.await(producer.whenOpen()));
+    assertThat(cluster.awaitErrorCode(client.createProducer("keyed", GATEWAY).whenOpen()))
+        .isEqualTo(ProducerErrors.TOO_MANY_PRODUCERS);
+
+    for (int index = 0; index < producers.size(); index++) {
+      appendLines(producers.get(index), createLines(40 * index, 40 * index + 40));
+    }
+    producers.forEach(producer -> cluster.await(producer.flush()));
+
+    assertThat(cluster.sumMetric("gtflow_source_refused_batches_total")).isPositive();
+    assertThat(cluster.readSink("keyed-out").stream().sorted().toList())
+        .isEqualTo(createLines(0, 12_000).stream().sorted().toList());
+    producers.get(0).close();
+    cluster.await(producers.get(0).whenClosed());
+    assertThat(cluster.awaitErrorCode(client.createProducer("keyed", GATEWAY).whenOpen()))
+        .isEqualTo("success");
+  }
+
+  @Test
+  void retiredIdIsRefusedAfterFailoverAndRepartitioning() {
+    AsyncProducer producer = cluster.openProducer(GATEWAY);
+    CopyJobCluster.Client client = cluster.startClient();
+    RouteWatcher routes = cluster.await(client.connection().watchRoutes("job").whenResolved());
+    cluster.await(
+        TaskCall.startAll(
+            routes,
+            routes.listTasks(cluster.getTask(0).groupId()),
+            task -> new RetireProducerRequest(new SourcePartition(task, "keyed"), "gateway"),
+            ProducerRequest.Response.class));
+
+    appendLines(producer, createLines(0, 10));
+    assertThat(cluster.awaitErrorCode(producer.flush())).isEqualTo(ProducerErrors.FENCED);
+    cluster.repartitionJob(2);
+
+    assertThat(cluster.awaitErrorCode(client.createProducer("keyed", GATEWAY).whenOpen()))
+        .isEqualTo(ProducerErrors.RETIRED);
+    cluster.verifyOutput(List.of());
+  }
+
+  @Test
+  void unknownNamesAndReservedIdsAreRefused() {
+    CopyJobCluster.Client client = cluster.startClient();
+
+    assertThat(cluster.awaitErrorCode(client.createProducer("other", GATEWAY).whenOpen()))
+        .isEqualTo(ProducerErrors.UNKNOWN_SOURCE);
+    assertThat(
+            cluster.awaitErrorCode(
+                new AsyncProducer(client.connection(), "other", "keyed", GATEWAY).whenOpen()))
+        .isEqualTo(RouteRequest.UNKNOWN_JOB);
+    assertThat(
+            cluster.awaitErrorCode(
+                client.createProducer("keyed", GATEWAY.withProducerId("~relay/0")).whenOpen()))
+        .isEqualTo(ProducerErrors.WRONG_PATH);
+  }
+}
