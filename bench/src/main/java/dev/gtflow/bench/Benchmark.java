@@ -1,0 +1,137 @@
+package dev.gtflow.bench;
+
+import dev.gtflow.bench.fault.FaultInjector;
+import dev.gtflow.bench.fault.FaultSchedule;
+import dev.gtflow.bench.load.JobHandle;
+import dev.gtflow.bench.load.LoadOptions;
+import dev.gtflow.bench.load.LoadRun;
+import dev.gtflow.bench.measure.LatencyRecorder;
+import dev.gtflow.bench.measure.ResourceMeter;
+import dev.gtflow.cli.local.LocalCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The phases of a benchmark: warm-up, measurement with optional faults, final check and report. */
+final class Benchmark {
+  /** The load continues after the measurement, so that its final burst of output is not timed. */
+  private static final Duration COOL_DOWN = Duration.ofSeconds(1);
+
+  @Option(names = "--warmup", description = "Seconds of load before the measurement.")
+  private int warmupSeconds = 30;
+
+  @Option(names = "--duration", description = "Seconds of measurement.")
+  private int durationSeconds = 30;
+
+  @Option(names = "--progress-interval", description = "Seconds between progress lines.")
+  private int progressSeconds = 5;
+
+  @Option(names = "--reread", description = "Read all sinks again at the end; implied by --fault.")
+  private boolean isRereadRequested;
+
+  @Mixin private LoadOptions load;
+  @Mixin private FaultSchedule faults;
+
+  Map<String, String> getJobParameters() {
+    return load.getJobParameters();
+  }
+
+  void checkOptions(boolean hasLocalCluster) throws IOException {
+    load.listOwnGateways();
+    if (warmupSeconds < 0 || durationSeconds < 1 || progressSeconds < 1) {
+      throw new IllegalArgumentException(
+          "--duration and --progress-interval must be positive, and --warmup must not be negative");
+    }
+    if (hasFaults() && !hasLocalCluster) {
+      throw new IllegalArgumentException("--fault cannot be combined with --config");
+    }
+  }
+
+  /** Returns whether the output was exact. Resource figures need a local {@code cluster}. */
+  boolean runLoad(JobHandle job, @Nullable LocalCluster cluster)
+      throws IOException, InterruptedException, ExecutionException {
+    long startNanos = TimeUnit.SECONDS.toNanos(warmupSeconds);
+    long endNanos = startNanos + TimeUnit.SECONDS.toNanos(durationSeconds);
+    ResourceMeter meter = cluster == null ? null : new ResourceMeter(cluster);
+    LatencyRecorder latencies = new LatencyRecorder(startNanos, endNanos);
+    try (LoadRun run = new LoadRun(job, load, COOL_DOWN.plusNanos(endNanos), latencies)) {
+      System.err.println(
+          "The load starts at Unix time " + run.getClock().originUnixMillis() + " ms");
+      Sample first = watchLoad(run, meter, startNanos);
+      long networkBytes = -fetchNetworkBytes(job, meter);
+      FutureTask<Boolean> faultTask =
+          new FutureTask<>(() -> injectFaults(cluster, job, run, endNanos));
+      Thread faultThread = new Thread(faultTask, "faults");
+      faultThread.setDaemon(true);
+      faultThread.start();
+      Sample last = watchLoad(run, meter, endNanos);
+      networkBytes += fetchNetworkBytes(job, meter);
+      if (listViolations(run).isEmpty()) {
+        faultTask.get();
+        run.getClock().sleepUntil(last.elapsedNanos() + COOL_DOWN.toNanos());
+        run.finishLoad();
+      }
+      faultThread.interrupt();
+      faultThread.join();
+      if (listViolations(run).isEmpty() && (isRereadRequested || hasFaults())) {
+        run.verifyHistory();
+      }
+      List<String> violations = listViolations(run);
+      violations.forEach(violation -> System.out.println("FAILED: " + violation));
+      if (violations.isEmpty()) {
+        new Report(System.out, run, first, last).printReport(networkBytes);
+      }
+      return violations.isEmpty();
+    }
+  }
+
+  private boolean hasFaults() {
+    return faults.kind != FaultSchedule.Kind.NONE;
+  }
+
+  /** Returns 0 if unknown: a node's counter is lost with the node. */
+  private long fetchNetworkBytes(JobHandle job, @Nullable ResourceMeter meter) throws IOException {
+    return meter == null || hasFaults() || job.getConfig().tlsAuthority().isPresent()
+        ? 0
+        : meter.fetchReceivedBytes(job.getConfig().token());
+  }
+
+  private boolean injectFaults(
+      @Nullable LocalCluster cluster, JobHandle job, LoadRun run, long endNanos)
+      throws IOException, InterruptedException {
+    if (cluster != null) {
+      Random random = new Random(load.workload.seed);
+      faults.injectFaults(
+          new FaultInjector(cluster, job, run, random), random, run.getClock(), endNanos);
+    }
+    return cluster != null;
+  }
+
+  /** Prints progress until {@code endNanos}, the end of the input or the first violation. */
+  private Sample watchLoad(LoadRun run, @Nullable ResourceMeter meter, long endNanos)
+      throws InterruptedException {
+    long intervalNanos = TimeUnit.SECONDS.toNanos(progressSeconds);
+    run.getClock().sleepUntil(0);
+    Sample sample = Sample.takeSample(run, meter);
+    while (sample.elapsedNanos() < endNanos && run.isSending() && listViolations(run).isEmpty()) {
+      Sample previous = sample;
+      long nextNanos = (previous.elapsedNanos() / intervalNanos + 1) * intervalNanos;
+      run.getClock().sleepUntil(Math.min(endNanos, nextNanos));
+      sample = Sample.takeSample(run, meter);
+      new Report(System.err, run, previous, sample).printProgress();
+    }
+    return sample;
+  }
+
+  private static List<String> listViolations(LoadRun run) {
+    return run.getChecker().getViolations().getDescriptions();
+  }
+}

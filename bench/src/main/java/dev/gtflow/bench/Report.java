@@ -1,0 +1,130 @@
+package dev.gtflow.bench;
+
+import dev.gtflow.bench.check.Sink;
+import dev.gtflow.bench.load.LoadRun;
+import dev.gtflow.bench.measure.ResourceMeter.Usage;
+import dev.gtflow.bench.measure.StallWindow.Stall;
+import java.io.PrintStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+import org.HdrHistogram.Histogram;
+
+/** Prints the figures of the interval between two samples. */
+record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
+  void printProgress() {
+    output.printf(
+        "%5.0f s %,11.0f events/s, max latency %5d ms, %,7d records outstanding",
+        (double) last.elapsedNanos() / 1e9,
+        computeEventRate(),
+        run.getLatencies().takeRecentMaxMillis(),
+        run.getChecker().getOutstandingCount());
+    Usage usage = last.cluster();
+    if (hasClusterUsage()) {
+      output.printf(
+          "; %.2f cores, %d MiB resident, %d MiB on disk, %d open files",
+          last.computeClusterCores(first),
+          usage.residentBytes() >> 20,
+          usage.storedBytes() >> 20,
+          usage.openFileCount());
+    }
+    output.println();
+  }
+
+  /** Prints the result of an exact run; {@code networkBytes} is 0 if unknown. */
+  void printReport(long networkBytes) {
+    output.printf(
+        "exact: %d events acknowledged, %d records read, %d of them matched one by one%n",
+        run.getAcknowledgedEventCount(),
+        run.getReadRecordCount(),
+        Arrays.stream(Sink.values()).mapToLong(run.getChecker()::getMatchedCount).sum());
+    printLatency("acknowledgment", run.getLatencies().copyAcknowledgmentLatencies());
+    for (Sink sink : Sink.values()) {
+      printLatency(sink.getName(), run.getLatencies().copyOutputLatencies(sink));
+    }
+    printStalls(run.getLatencies().listStalls());
+    output.printf("throughput: %.0f events/s%n", computeEventRate());
+    if (hasClusterUsage()) {
+      printFootprint(networkBytes);
+      printEfficiency();
+    }
+  }
+
+  private void printLatency(String name, Histogram millis) {
+    output.printf(
+        "latency of %-15s p50 %5d ms, p99 %5d ms, max %5d ms (%d samples)%n",
+        name + ":",
+        millis.getValueAtPercentile(50),
+        millis.getValueAtPercentile(99),
+        millis.getMaxValue(),
+        millis.getTotalCount());
+  }
+
+  private void printStalls(List<Stall> stalls) {
+    for (Stall stall : stalls) {
+      String label =
+          "%s %s at %d s".formatted(stall.kind(), stall.detail(), stall.startMillis() / 1000);
+      printStallQuantile(label, List.of(stall), 0);
+    }
+    for (String kind : stalls.stream().map(Stall::kind).distinct().toList()) {
+      List<Stall> trials = stalls.stream().filter(stall -> stall.kind().equals(kind)).toList();
+      if (trials.size() > 1) {
+        printStallQuantile(kind + ", median of " + trials.size(), trials, trials.size() / 2);
+        printStallQuantile(kind + ", worst of " + trials.size(), trials, trials.size() - 1);
+      }
+    }
+  }
+
+  private void printStallQuantile(String label, List<Stall> trials, int rank) {
+    output.printf(
+        "stall after %s: affected keys %d ms, other keys %d ms; within 2 s after %d ms, p99 normal after %d ms%n",
+        label,
+        selectRank(trials, rank, Stall::affectedMillis),
+        selectRank(trials, rank, Stall::othersMillis),
+        selectRank(trials, rank, Stall::catchUpMillis),
+        selectRank(trials, rank, Stall::normalMillis));
+  }
+
+  private void printFootprint(long networkBytes) {
+    output.printf(
+        Locale.ROOT,
+        "footprint: %d MiB resident, %.1f disk bytes per event",
+        last.cluster().residentBytes() >> 20,
+        last.computeRate(first, sample -> sample.cluster().writtenBytes()) / computeEventRate());
+    if (networkBytes > 0) {
+      output.printf(
+          Locale.ROOT,
+          ", %.1f network bytes per event",
+          (double) networkBytes / (double) (last.eventCount() - first.eventCount()));
+    }
+    output.println();
+  }
+
+  private void printEfficiency() {
+    double clusterCores = last.computeClusterCores(first);
+    double clientCores = last.computeRate(first, Sample::clientCpuNanos) / 1e9;
+    output.printf(
+        Locale.ROOT,
+        "cores: cluster %.3f, producers and readers %.3f, generator and reference model %.3f%n",
+        clusterCores,
+        clientCores,
+        last.computeRate(first, Sample::generatorCpuNanos) / 1e9);
+    output.printf(
+        "with producers and readers: %.0f events per CPU-second%n",
+        computeEventRate() / (clusterCores + clientCores));
+    output.printf("efficiency: %.0f events per CPU-second%n", computeEventRate() / clusterCores);
+  }
+
+  private boolean hasClusterUsage() {
+    return !last.cluster().equals(Usage.UNKNOWN);
+  }
+
+  private double computeEventRate() {
+    return last.computeRate(first, Sample::eventCount);
+  }
+
+  private static long selectRank(List<Stall> trials, int rank, ToLongFunction<Stall> figure) {
+    return trials.stream().mapToLong(figure).sorted().toArray()[rank];
+  }
+}

@@ -1,0 +1,41 @@
+package dev.gtflow.bench.check;
+
+import java.util.zip.CRC32C;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * A 64-bit digest of raw lines that depends on the order within each key and not on how keys
+ * interleave. Digests of disjoint key sets add up. It replaces a record-by-record comparison for
+ * the {@code archive} sink, whose volume equals the input's.
+ */
+final class ArchiveDigest {
+  private static final long MULTIPLIER = 0xD6E8FEB86659FD93L;
+
+  private final Long2LongHashMap hashesByKey = new Long2LongHashMap(0);
+  private final CRC32C checksum = new CRC32C();
+  private long value;
+  private long lineCount;
+
+  void addLine(byte[] bytes, int offset, int length) {
+    long key = 0;
+    for (int index = offset; index < offset + length && bytes[index] != ','; index++) {
+      key = (Long.rotateLeft(key, 23) + bytes[index]) * MULTIPLIER;
+    }
+    checksum.reset();
+    checksum.update(bytes, offset, length);
+    long previous = hashesByKey.get(key);
+    // Odd, because the map reserves zero for absent keys.
+    long next = ((Long.rotateLeft(previous, 23) + 2 * checksum.getValue()) * MULTIPLIER) | 1;
+    hashesByKey.put(key, next);
+    value += next - previous;
+    lineCount++;
+  }
+
+  long getValue() {
+    return value;
+  }
+
+  long getLineCount() {
+    return lineCount;
+  }
+}

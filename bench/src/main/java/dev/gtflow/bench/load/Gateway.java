@@ -1,0 +1,108 @@
+package dev.gtflow.bench.load;
+
+import dev.gtflow.bench.workload.LineConsumer;
+import dev.gtflow.bench.workload.LineStream;
+import dev.gtflow.bench.workload.Source;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Sends one stream open-loop: a line that is delayed keeps its scheduled time. Generating and
+ * sending have a thread each, so that the cost of the client library can be measured by itself.
+ */
+final class Gateway {
+  private static final int BATCH_COUNT = 48;
+  private static final long MIN_SLEEP_NANOS = 2_000_000;
+
+  private final LineStream stream;
+  private final LineConsumer reference;
+  private final TrackedProducer plans;
+  private final List<TrackedProducer> telemetry;
+  private final BlockingQueue<LineBatch> emptyBatches = new ArrayBlockingQueue<>(BATCH_COUNT);
+  private final BlockingQueue<LineBatch> filledBatches = new ArrayBlockingQueue<>(BATCH_COUNT);
+  private long lastClockNanos = Long.MIN_VALUE;
+
+  Gateway(
+      LineStream stream,
+      LineConsumer reference,
+      TrackedProducer plans,
+      List<TrackedProducer> telemetry) {
+    this.stream = stream;
+    this.reference = reference;
+    this.plans = plans;
+    this.telemetry = telemetry;
+    for (int index = 0; index < BATCH_COUNT; index++) {
+      emptyBatches.add(new LineBatch());
+    }
+  }
+
+  /**
+   * Reads the stream into batches and computes their expected output. An empty batch is the end.
+   */
+  void generateBatches() throws IOException, InterruptedException {
+    try (stream) {
+      for (boolean isEnd = false; !isEnd; ) {
+        LineBatch batch = emptyBatches.take();
+        boolean hasMoreLines = true;
+        while (hasMoreLines && !batch.isFull()) {
+          hasMoreLines = stream.readLine(batch);
+        }
+        batch.replayLines(reference);
+        isEnd = batch.isEmpty();
+        filledBatches.add(batch);
+      }
+    }
+  }
+
+  /** Sends every batch on schedule, and waits for the acknowledgments. */
+  void sendBatches(LoadClock clock) throws InterruptedException {
+    LineConsumer sender =
+        (source, scheduledNanos, bytes, offset, length) -> {
+          waitUntil(clock, scheduledNanos);
+          selectProducer(source, bytes, offset, length)
+              .sendLine(scheduledNanos, bytes, offset, length);
+        };
+    for (LineBatch batch = filledBatches.take(); !batch.isEmpty(); batch = filledBatches.take()) {
+      batch.replayLines(sender);
+      batch.clear();
+      emptyBatches.add(batch);
+    }
+    plans.finishSending();
+    telemetry.forEach(TrackedProducer::finishSending);
+  }
+
+  void requestEnd() {
+    stream.requestEnd();
+  }
+
+  long getAcknowledgedEventCount() {
+    return telemetry.stream().mapToLong(TrackedProducer::getAcknowledgedCount).sum();
+  }
+
+  private void waitUntil(LoadClock clock, long scheduledNanos) {
+    while (lastClockNanos < scheduledNanos && !Thread.currentThread().isInterrupted()) {
+      lastClockNanos = clock.getElapsedNanos();
+      if (lastClockNanos < scheduledNanos + MIN_SLEEP_NANOS / 2) {
+        LockSupport.parkNanos(Math.max(MIN_SLEEP_NANOS, scheduledNanos - lastClockNanos));
+        lastClockNanos = clock.getElapsedNanos();
+      }
+    }
+  }
+
+  private TrackedProducer selectProducer(Source source, byte[] bytes, int offset, int length) {
+    if (source == Source.PLANS) {
+      return plans;
+    }
+    if (telemetry.size() == 1) {
+      return telemetry.get(0);
+    }
+    int keyHash = 0;
+    for (int index = offset; index < offset + length && bytes[index] != ','; index++) {
+      keyHash = Integer.rotateLeft((keyHash + bytes[index]) * 0x9E3779B1, 15);
+    }
+    return telemetry.get(Math.floorMod(keyHash, telemetry.size()));
+  }
+}

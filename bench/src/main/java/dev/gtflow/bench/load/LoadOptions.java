@@ -1,0 +1,56 @@
+package dev.gtflow.bench.load;
+
+import dev.gtflow.bench.workload.WorkloadOptions;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A workload and how this process sends it. */
+public final class LoadOptions {
+  @Mixin public WorkloadOptions workload = new WorkloadOptions();
+
+  @Option(names = "--archive", description = "Set the job's archive=true, and check that sink too.")
+  public boolean hasArchive;
+
+  @Option(names = "--producers", description = "Telemetry producers of each gateway.")
+  public int producersPerGateway = 1;
+
+  @Option(names = "--processes", description = "Processes that share the gateways.")
+  public int processCount = 1;
+
+  @Option(names = "--process-index", description = "Which of those processes this is, from 0.")
+  public int processIndex;
+
+  @Option(names = "--start-time", description = "Unix time in seconds at which the load starts.")
+  public long startUnixSeconds;
+
+  /** Returns the parameters with which the fleet job must be deployed for this load. */
+  public Map<String, String> getJobParameters() {
+    return Map.of(
+        "windowMs",
+        Integer.toString(workload.windowMillis),
+        "archive",
+        Boolean.toString(hasArchive));
+  }
+
+  /** Validates the options, and returns the indexes of the gateways that this process runs. */
+  public List<Integer> listOwnGateways() throws IOException {
+    int gatewayCount = workload.countGateways();
+    if (processIndex < 0 || processIndex >= processCount || processCount > gatewayCount) {
+      throw new IllegalArgumentException(
+          "expected 0 <= --process-index (%d) < --processes (%d) <= gateways (%d)"
+              .formatted(processIndex, processCount, gatewayCount));
+    }
+    if (producersPerGateway < 1) {
+      throw new IllegalArgumentException(
+          "--producers must be positive, got " + producersPerGateway);
+    }
+    return IntStream.iterate(
+            processIndex, index -> index < gatewayCount, index -> index + processCount)
+        .boxed()
+        .toList();
+  }
+}

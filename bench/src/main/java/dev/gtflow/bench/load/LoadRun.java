@@ -1,0 +1,173 @@
+package dev.gtflow.bench.load;
+
+import dev.gtflow.bench.check.ExpectedRecord;
+import dev.gtflow.bench.check.OutputChecker;
+import dev.gtflow.bench.check.Sink;
+import dev.gtflow.bench.check.Violations;
+import dev.gtflow.bench.measure.LatencyRecorder;
+import dev.gtflow.bench.workload.Source;
+import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.SinkBatch;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A load in progress against a deployed fleet job: gateways, live readers and the checker. */
+public final class LoadRun implements AutoCloseable {
+  private static final long START_DELAY_MILLIS = 300;
+  private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
+
+  private final JobHandle job;
+  private final OutputChecker checker;
+  private final Violations violations;
+  private final LatencyRecorder latencies;
+  private final List<GtflowClient> clients = new ArrayList<>();
+  private final List<Gateway> gateways = new ArrayList<>();
+  private final Map<String, SinkFollower> followers = new LinkedHashMap<>();
+  private final LoadThreads generatorThreads;
+  private final LoadThreads senderThreads;
+  private final LoadThreads readerThreads;
+  private final LoadClock clock;
+
+  /** Opens producers and readers, and starts a load that ends after {@code duration} at most. */
+  public LoadRun(JobHandle job, LoadOptions options, Duration duration, LatencyRecorder latencies)
+      throws IOException {
+    this.job = job;
+    this.latencies = latencies;
+    checker =
+        new OutputChecker(
+            options.workload.windowMillis, options.hasArchive, options.processCount == 1);
+    violations = checker.getViolations();
+    generatorThreads = new LoadThreads(violations);
+    senderThreads = new LoadThreads(violations);
+    readerThreads = new LoadThreads(violations);
+    for (int gatewayIndex : options.listOwnGateways()) {
+      addGateway(options, gatewayIndex, duration);
+    }
+    for (Sink sink : Sink.values()) {
+      addFollower(sink.getName(), batch -> checkBatch(sink, batch));
+    }
+    if (options.hasArchive) {
+      addFollower("archive", this::checkArchiveBatch);
+    }
+    clock =
+        LoadClock.startAt(
+            Math.max(
+                options.startUnixSeconds * 1000, System.currentTimeMillis() + START_DELAY_MILLIS));
+    followers.forEach(
+        (name, follower) -> readerThreads.startThread("read-" + name, follower::followSink));
+    for (int index = 0; index < gateways.size(); index++) {
+      Gateway gateway = gateways.get(index);
+      generatorThreads.startThread("generate-" + index, gateway::generateBatches);
+      senderThreads.startThread("send-" + index, () -> gateway.sendBatches(clock));
+    }
+  }
+
+  public LoadClock getClock() {
+    return clock;
+  }
+
+  public OutputChecker getChecker() {
+    return checker;
+  }
+
+  public LatencyRecorder getLatencies() {
+    return latencies;
+  }
+
+  public long getAcknowledgedEventCount() {
+    return gateways.stream().mapToLong(Gateway::getAcknowledgedEventCount).sum();
+  }
+
+  /** Returns the CPU time spent on generating lines and computing their expected output. */
+  public long getGeneratorCpuNanos() {
+    return generatorThreads.getCpuNanos();
+  }
+
+  public boolean isSending() {
+    return senderThreads.isRunning();
+  }
+
+  /** Returns the number of records read from all sinks; valid after {@link #finishLoad}. */
+  public long getReadRecordCount() {
+    return followers.values().stream().mapToLong(SinkFollower::getRecordCount).sum();
+  }
+
+  /** Ends the load, flushes the job, reads every sink to its end and checks that none is short. */
+  public void finishLoad() throws InterruptedException {
+    gateways.forEach(Gateway::requestEnd);
+    if (senderThreads.joinThreads(FINISH_TIMEOUT)) {
+      try {
+        job.flushJob(FINISH_TIMEOUT);
+      } catch (CompletionException e) {
+        violations.add("flush failed: " + e.getCause());
+      }
+      followers.values().forEach(SinkFollower::requestEnd);
+      readerThreads.joinThreads(FINISH_TIMEOUT);
+    }
+    checker.checkCompleteness();
+  }
+
+  /** After {@link #finishLoad}, reads every sink again and checks that no record has changed. */
+  public void verifyHistory() throws InterruptedException {
+    followers.forEach(
+        (name, follower) -> readerThreads.startThread("reread-" + name, follower::verifyHistory));
+    readerThreads.joinThreads(FINISH_TIMEOUT.plusNanos(clock.getElapsedNanos()));
+  }
+
+  @Override
+  public void close() {
+    List.of(generatorThreads, senderThreads, readerThreads).forEach(LoadThreads::interruptThreads);
+    clients.forEach(GtflowClient::close);
+  }
+
+  private void addGateway(LoadOptions options, int gatewayIndex, Duration duration)
+      throws IOException {
+    GtflowClient client = GtflowClient.connect(job.getConfig());
+    clients.add(client);
+    gateways.add(
+        new Gateway(
+            options.workload.openStream(gatewayIndex, duration),
+            checker.createInput(),
+            openProducer(client, Source.PLANS),
+            Stream.generate(() -> openProducer(client, Source.TELEMETRY))
+                .limit(options.producersPerGateway)
+                .toList()));
+  }
+
+  private TrackedProducer openProducer(GtflowClient client, Source source) {
+    return new TrackedProducer(
+        producerOptions -> client.openProducer(job.getName(), source.getName(), producerOptions),
+        scheduledNanos -> latencies.recordAcknowledgment(scheduledNanos, clock.getElapsedNanos()),
+        violations);
+  }
+
+  private void addFollower(String sinkName, Consumer<SinkBatch> consumer) {
+    followers.put(sinkName, new SinkFollower(job, sinkName, violations, consumer));
+  }
+
+  private void checkBatch(Sink sink, SinkBatch batch) {
+    long receiveNanos = clock.getElapsedNanos();
+    for (String json : batch.toJson()) {
+      ExpectedRecord match = checker.checkRecord(sink, json);
+      if (match != null) {
+        latencies.recordOutput(sink, match, receiveNanos);
+      }
+    }
+  }
+
+  private void checkArchiveBatch(SinkBatch batch) {
+    for (WireReader reader = new WireReader(batch.records()); reader.hasRemaining(); ) {
+      Bytes line = reader.readBytes();
+      checker.addArchivedLine(line.array(), line.offset(), line.length());
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.gtflow.bench.measure;
+
+import dev.gtflow.bench.check.ExpectedRecord;
+import dev.gtflow.bench.check.OutputRecord;
+import dev.gtflow.bench.check.Sink;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Collects latencies in milliseconds, from a line's scheduled time until its acknowledgment or its
+ * output is received. Times are relative to the start of the load. Thread-safe.
+ */
+public final class LatencyRecorder {
+  private final long startNanos;
+  private final long endNanos;
+  private final Histogram acknowledgments = new Histogram(3);
+  private final Map<Sink, Histogram> outputs = new EnumMap<>(Sink.class);
+  private final List<StallWindow> windows = new ArrayList<>();
+  private long normalP99Millis;
+  private long recentMaxMillis;
+
+  /** The histograms cover lines scheduled from {@code startNanos} until {@code endNanos}. */
+  public LatencyRecorder(long startNanos, long endNanos) {
+    this.startNanos = startNanos;
+    this.endNanos = endNanos;
+  }
+
+  public synchronized void recordAcknowledgment(long scheduledNanos, long receiveNanos) {
+    recordLatency(acknowledgments, scheduledNanos, receiveNanos);
+  }
+
+  public synchronized void recordOutput(Sink sink, ExpectedRecord match, long receiveNanos) {
+    recordLatency(getHistogram(sink), match.triggerNanos(), receiveNanos);
+    if (!windows.isEmpty() && match.triggerNanos() < endNanos) {
+      windows.get(windows.size() - 1).recordOutput(match, receiveNanos);
+    }
+  }
+
+  /** Attributes the output from now until the next window to the event {@code kind}. */
+  public synchronized StallWindow openWindow(
+      String kind, String detail, long nowNanos, Predicate<OutputRecord> isAffected) {
+    if (windows.isEmpty()) {
+      normalP99Millis = getHistogram(Sink.BILLING).getValueAtPercentile(99);
+    }
+    StallWindow window = new StallWindow(kind, detail, nowNanos, normalP99Millis, isAffected);
+    windows.add(window);
+    return window;
+  }
+
+  public synchronized List<StallWindow.Stall> listStalls() {
+    return windows.stream().map(StallWindow::getStall).toList();
+  }
+
+  public synchronized Histogram copyAcknowledgmentLatencies() {
+    return acknowledgments.copy();
+  }
+
+  public synchronized Histogram copyOutputLatencies(Sink sink) {
+    return getHistogram(sink).copy();
+  }
+
+  /** Returns the longest latency since the previous call, warm-up included. */
+  public synchronized long takeRecentMaxMillis() {
+    long result = recentMaxMillis;
+    recentMaxMillis = 0;
+    return result;
+  }
+
+  private Histogram getHistogram(Sink sink) {
+    return outputs.computeIfAbsent(sink, key -> new Histogram(3));
+  }
+
+  private void recordLatency(Histogram histogram, long scheduledNanos, long receiveNanos) {
+    long latencyMillis = Math.max(0, TimeUnit.NANOSECONDS.toMillis(receiveNanos - scheduledNanos));
+    recentMaxMillis = Math.max(recentMaxMillis, latencyMillis);
+    if (scheduledNanos >= startNanos && scheduledNanos < endNanos) {
+      histogram.recordValue(latencyMillis);
+    }
+  }
+}

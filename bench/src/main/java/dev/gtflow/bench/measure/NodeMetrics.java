@@ -1,0 +1,32 @@
+package dev.gtflow.bench.measure;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** One scrape of a node's Prometheus endpoint. */
+public record NodeMetrics(List<String> lines) {
+  private static final int TIMEOUT_MILLIS = 2000;
+
+  public static NodeMetrics fetchMetrics(String httpUrl, String token) throws IOException {
+    URLConnection connection = URI.create(httpUrl).resolve("/metrics").toURL().openConnection();
+    connection.setConnectTimeout(TIMEOUT_MILLIS);
+    connection.setReadTimeout(TIMEOUT_MILLIS);
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    try (InputStream body = connection.getInputStream()) {
+      return new NodeMetrics(
+          new String(body.readAllBytes(), StandardCharsets.UTF_8).lines().toList());
+    }
+  }
+
+  /** Returns the sum of the samples whose name and labels start with {@code prefix}. */
+  public long sumSamples(String prefix) {
+    return lines.stream()
+        .filter(line -> line.startsWith(prefix))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
+  }
+}

@@ -1,0 +1,100 @@
+package dev.gtflow.bench.measure;
+
+import dev.gtflow.cli.local.LocalCluster;
+import dev.gtflow.cli.local.LocalNode;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads what a local cluster's processes use from Linux's /proc. Cumulative figures keep the last
+ * sample of each process that has exited.
+ */
+public final class ResourceMeter {
+  /** The sums over all nodes; {@code cpuNanos} and {@code writtenBytes} are cumulative. */
+  public record Usage(
+      long cpuNanos, long writtenBytes, long residentBytes, long openFileCount, long storedBytes) {
+    public static final Usage UNKNOWN = new Usage(0, 0, 0, 0, 0);
+  }
+
+  private final LocalCluster cluster;
+  private final Map<Long, Long> cpuNanosByPid = new HashMap<>();
+  private final Map<Long, Long> writtenBytesByPid = new HashMap<>();
+
+  public ResourceMeter(LocalCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns the user and system time of {@code process}, or 0 if it has exited. */
+  public static long readCpuNanos(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+  }
+
+  public Usage sampleUsage() {
+    long residentBytes = 0;
+    long openFileCount = 0;
+    long storedBytes = 0;
+    for (LocalNode node : cluster.getNodes()) {
+      storedBytes += sumFileSizes(node.dataDirectory().toFile());
+      for (ProcessHandle process : cluster.findProcess(node).stream().toList()) {
+        Path directory = Path.of("/proc", Long.toString(process.pid()));
+        cpuNanosByPid.merge(process.pid(), readCpuNanos(process), Math::max);
+        writtenBytesByPid.merge(
+            process.pid(), readField(directory.resolve("io"), "write_bytes:"), Math::max);
+        residentBytes += 1024 * readField(directory.resolve("status"), "VmRSS:");
+        openFileCount += listFiles(directory.resolve("fd").toFile()).size();
+      }
+    }
+    return new Usage(
+        sumValues(cpuNanosByPid),
+        sumValues(writtenBytesByPid),
+        residentBytes,
+        openFileCount,
+        storedBytes);
+  }
+
+  /** Returns the bytes that nodes have received since they started. Every node must be running. */
+  public long fetchReceivedBytes(String token) throws IOException {
+    long byteCount = 0;
+    for (LocalNode node : cluster.getNodes()) {
+      byteCount +=
+          NodeMetrics.fetchMetrics("http://127.0.0.1:" + node.httpPort(), token)
+              .sumSamples("gtflow_network_received_bytes");
+    }
+    return byteCount;
+  }
+
+  /** Returns a numeric field of a /proc file, or 0 if the process has exited. */
+  private static long readField(Path file, String label) {
+    try {
+      return Files.readAllLines(file).stream()
+          .filter(line -> line.startsWith(label))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+          .sum();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  // java.io.File tolerates the files that nodes delete concurrently; Files.walk throws.
+  private static long sumFileSizes(File file) {
+    return file.isFile()
+        ? file.length()
+        : listFiles(file).stream().mapToLong(ResourceMeter::sumFileSizes).sum();
+  }
+
+  private static List<File> listFiles(File directory) {
+    File[] files = directory.listFiles();
+    return files == null ? List.of() : Arrays.asList(files);
+  }
+
+  private static long sumValues(Map<Long, Long> valuesByPid) {
+    return valuesByPid.values().stream().mapToLong(Long::longValue).sum();
+  }
+}

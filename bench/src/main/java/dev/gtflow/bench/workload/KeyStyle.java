@@ -1,0 +1,27 @@
+package dev.gtflow.bench.workload;
+
+/** How truck identifiers are spelled. */
+public enum KeyStyle {
+  /** Such as {@code T000123}. */
+  PLAIN,
+  /** 32 characters with a common prefix of 24. */
+  LONG,
+  /** 32 characters; all have the same base-31 polynomial hash, as in {@link String#hashCode}. */
+  COLLIDING;
+
+  private static final String[] COLLIDING_PAIRS = {"an", "bO", "c0"};
+
+  void appendTruckId(LineBuilder line, int truckNumber) {
+    switch (this) {
+      case PLAIN -> line.appendChar('T').appendInteger(truckNumber, 6);
+      case LONG -> line.appendText("north-american-fleet-no-").appendInteger(truckNumber, 8);
+      case COLLIDING -> {
+        int remainder = truckNumber;
+        for (int pairIndex = 0; pairIndex < 16; pairIndex++) {
+          line.appendText(COLLIDING_PAIRS[remainder % COLLIDING_PAIRS.length]);
+          remainder /= COLLIDING_PAIRS.length;
+        }
+      }
+    }
+  }
+}
