@@ -65,7 +65,7 @@ public final class NodeProcess {
     CompletableFuture<Void> started = callOnMainLoop(node::start);
     registerProcessMetrics();
     try (HttpServer http = createHttpServer()) {
-      http.bind(new Peer(config.listenHost(), config.httpPort()));
+      http.bind(new Peer(config.listenHost(), config.httpPort()), environment.getSocketLoop());
       started.join();
       Thread drainOnTermination = new Thread(this::drainNode, "gtflow-drain");
       Runtime.getRuntime().addShutdownHook(drainOnTermination);

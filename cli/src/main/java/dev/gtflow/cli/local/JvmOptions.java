@@ -27,7 +27,11 @@ final class JvmOptions {
           "-XX:TieredStopAtLevel=1",
           "-XX:CICompilerCount=1",
           "-XX:ReservedCodeCacheSize=32m",
-          "-XX:ActiveProcessorCount=2");
+          "-XX:ActiveProcessorCount=2",
+          // These stop the JVM's periodic wake-ups.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:GuaranteedSafepointInterval=0",
+          "-XX:AsyncDeflationInterval=0");
 
   private JvmOptions() {}
 

@@ -74,7 +74,8 @@ public final class SocketNetwork implements Network {
       SslContext tls =
           settings.tls() == null ? null : settings.tls().createServerContext(ClientAuth.OPTIONAL);
       Sockets.bind(
-          Sockets.createServerBootstrap(socketLoop).childHandler(createInitializer(tls, null)),
+          Sockets.createServerBootstrap(socketLoop, socketLoop)
+              .childHandler(createInitializer(tls, null)),
           settings.bindAddress());
     }
   }

@@ -46,9 +46,10 @@ public final class Sockets {
   }
 
   /** Returns a bootstrap for a listening socket that can reuse a killed process's port. */
-  public static ServerBootstrap createServerBootstrap(EventLoopGroup loop) {
+  public static ServerBootstrap createServerBootstrap(
+      EventLoopGroup acceptLoop, EventLoopGroup connectionLoop) {
     return new ServerBootstrap()
-        .group(loop)
+        .group(acceptLoop, connectionLoop)
         .channel(
             Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true);

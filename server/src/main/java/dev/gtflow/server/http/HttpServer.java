@@ -4,6 +4,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
@@ -40,6 +41,7 @@ public final class HttpServer implements AutoCloseable {
   private final List<HttpRoute> routes;
   private final Function<String, Optional<Permission>> authenticator;
   private final @Nullable SslContext tls;
+  private @Nullable Channel listener;
 
   /** The {@code authenticator} maps a bearer token to its permission. */
   public HttpServer(
@@ -51,15 +53,22 @@ public final class HttpServer implements AutoCloseable {
     this.tls = tls;
   }
 
-  /** Starts listening and returns the bound port. */
-  public int bind(Peer address) throws IOException {
+  /**
+   * Starts listening and returns the bound port. The HTTP thread starts when {@code acceptLoop}
+   * accepts the first connection.
+   */
+  public int bind(Peer address, EventLoopGroup acceptLoop) throws IOException {
     ServerBootstrap bootstrap =
-        Sockets.createServerBootstrap(group).childHandler(new ConnectionInitializer());
-    return ((InetSocketAddress) Sockets.bind(bootstrap, address).localAddress()).getPort();
+        Sockets.createServerBootstrap(acceptLoop, group).childHandler(new ConnectionInitializer());
+    listener = Sockets.bind(bootstrap, address);
+    return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
   @Override
   public void close() {
+    if (listener != null) {
+      listener.close();
+    }
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 

@@ -6,6 +6,8 @@ import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.transport.Sockets;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +29,8 @@ class HttpServerTest {
       "POST /echo/a HTTP/1.1\r\nAuthorization: Bearer producer\r\n";
   private static final String FINAL_REQUEST = "GET /public HTTP/1.1\r\nConnection: close\r\n\r\n";
 
+  private static final EventLoopGroup ACCEPT_LOOP = Sockets.createLoop("accept");
+
   private static HttpServer server;
   private static int port;
 
@@ -47,11 +51,12 @@ class HttpServerTest {
             new HttpRoute(
                 "POST", "/echo/{name}", Permission.PRODUCE, HttpServerTest::echoAfterDelay));
     server = new HttpServer(routes, token -> Optional.ofNullable(TOKENS.get(token)), null);
-    port = server.bind(new Peer("127.0.0.1", 0));
+    port = server.bind(new Peer("127.0.0.1", 0), ACCEPT_LOOP);
   }
 
   @AfterAll
   static void stopServer() {
+    ACCEPT_LOOP.shutdownGracefully();
     server.close();
   }
 

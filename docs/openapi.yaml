@@ -1,0 +1,194 @@
+openapi: 3.0.3
+info:
+  title: gtflow HTTP API
+  version: "1"
+  description: Every node serves the whole API. A request body has at most 8 MiB.
+security:
+  - token: []
+paths:
+  /v1/jobs/{job}/sources/{source}/records:
+    post:
+      operationId: sendRecords
+      summary: Sends lines to a source. A repeat or an overlap adds nothing twice. Needs the produce token.
+      parameters:
+        - { name: job, in: path, required: true, schema: { type: string } }
+        - { name: source, in: path, required: true, schema: { type: string } }
+        - { name: producer, in: query, required: true, schema: { type: string } }
+        - name: sequence
+          in: query
+          required: true
+          description: The number of records that this producer sent before this body.
+          schema: { type: integer, format: int64, minimum: 0 }
+      requestBody:
+        required: true
+        content:
+          text/plain:
+            schema: { type: string, description: UTF-8 lines of at most 1 MiB. Empty lines are not records. }
+      responses:
+        "200":
+          description: All lines are saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  nextSequence: { type: integer, format: int64 }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/jobs/{job}/sinks/{sink}/records:
+    get:
+      operationId: readRecords
+      summary: Reads a page of committed records, each key's in order. Needs the read token.
+      parameters:
+        - { name: job, in: path, required: true, schema: { type: string } }
+        - { name: sink, in: path, required: true, schema: { type: string } }
+        - name: cursor
+          in: query
+          description: The cursor of the previous page. Without it, reading begins at the start.
+          schema: { type: string }
+        - name: waitMillis
+          in: query
+          description: How long to wait for records, up to 20000. Without it, an empty page means the sink's end.
+          schema: { type: integer, minimum: 0 }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  records: { type: array, items: {} }
+                  cursor: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: The output of `gtflow status --json`. Needs the read token.
+      responses:
+        "200":
+          description: The cluster as this node sees it.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/ClusterStatus" }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: This node's metrics. Needs the read token.
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+  /health:
+    get:
+      operationId: checkHealth
+      summary: Readiness.
+      security: []
+      responses:
+        "200": { description: The node is in contact with the controller. }
+        "503": { $ref: "#/components/responses/Error" }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, description: The administration token is valid for every request. }
+  responses:
+    Error:
+      description: |
+        - 400: a malformed request, parameter or cursor
+        - 401, 403: an unknown token, or one without the permission
+        - 404: an unknown path, job, source or sink
+        - 409: a sequence gap, or a producer id that was used with other input or through the Java client
+        - 410: a cursor before the trimmed start, or a retired producer
+        - 413: a body or line over its limit
+        - 429: too many producers
+        - 503: a temporary failure; repeat the same request, on any node
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [code, message]
+            properties:
+              code: { type: string, description: "Stable, such as `sequence_gap` or `unavailable`." }
+              message: { type: string }
+              expectedSequence: { type: integer, format: int64, description: Only with `sequence_gap`. }
+  schemas:
+    ClusterStatus:
+      type: object
+      properties:
+        reportingNode: { type: string }
+        connected: { type: boolean }
+        timeMillis: { type: integer, format: int64 }
+        tolerance: { $ref: "#/components/schemas/FaultTolerance" }
+        warnings: { type: array, items: { type: string } }
+        nodes: { type: array, items: { $ref: "#/components/schemas/NodeSummary" } }
+        jobs: { type: array, items: { $ref: "#/components/schemas/JobSummary" } }
+        failovers: { type: array, items: { $ref: "#/components/schemas/FailoverSummary" } }
+    FaultTolerance:
+      type: object
+      properties:
+        configured: { type: integer }
+        present: { type: integer }
+    NodeSummary:
+      type: object
+      properties:
+        id: { type: string }
+        machine: { type: string }
+        role: { type: string }
+        address: { type: string }
+        pid: { type: integer, format: int64 }
+        state: { type: string }
+        dataDirectory: { type: string }
+        httpUrl: { type: string }
+        controller: { type: boolean }
+    FailoverSummary:
+      type: object
+      properties:
+        timeMillis: { type: integer, format: int64 }
+        node: { type: string }
+        cause: { type: string }
+        taskCount: { type: integer }
+    JobSummary:
+      type: object
+      properties:
+        name: { type: string }
+        state: { type: string }
+        stallCause: { type: string, nullable: true }
+        stages: { type: array, items: { $ref: "#/components/schemas/StageSummary" } }
+        channels: { type: array, items: { $ref: "#/components/schemas/ChannelSummary" } }
+        tasks: { type: array, items: { $ref: "#/components/schemas/TaskSummary" } }
+        systemTasks: { type: array, items: { $ref: "#/components/schemas/TaskSummary" } }
+    StageSummary:
+      type: object
+      properties:
+        name: { type: string }
+        kind: { type: string }
+        group: { type: integer }
+        partitionCount: { type: integer }
+    ChannelSummary:
+      type: object
+      properties:
+        name: { type: string }
+        from: { type: string }
+        to: { type: string }
+        elementType: { type: string }
+        ordering: { type: string }
+        delivery: { type: string }
+        fused: { type: boolean }
+        cost: { type: string }
+    TaskSummary:
+      type: object
+      properties:
+        name: { type: string }
+        stages: { type: array, items: { type: string } }
+        group: { type: integer }
+        partition: { type: integer }
+        node: { type: string }
+        epoch: { type: integer, format: int64 }
+        state: { type: string }
+        stallCause: { type: string, nullable: true }
+        processedRecordCount: { type: integer, format: int64 }
+        queuedInputBytes: { type: integer, format: int64 }
+        retainedOutputBytes: { type: integer, format: int64 }
+        lagMillis: { type: integer, format: int64 }
