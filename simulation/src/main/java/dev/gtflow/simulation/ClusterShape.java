@@ -1,0 +1,72 @@
+package dev.gtflow.simulation;
+
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.runtime.checkpoint.CheckpointLimits;
+import dev.gtflow.runtime.sink.SinkConfig;
+import dev.gtflow.runtime.source.SourceConfig;
+import dev.gtflow.runtime.task.TaskConfig;
+import dev.gtflow.storage.StorageSettings;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/**
+ * The cluster and the deployment of one run. Sizes are drawn tiny as often as normal, so that a few
+ * hundred records reach snapshots, trimming, credits and backpressure.
+ */
+record ClusterShape(
+    int machineCount,
+    int workerCount,
+    int partitionCount,
+    boolean isFusionEnabled,
+    StorageSettings storage,
+    TaskConfig tasks,
+    SourceConfig source,
+    SinkConfig sink) {
+  static ClusterShape drawShape(RandomGenerator random) {
+    return drawShape(random, choose(random, 3, 3, 3, 3, 4, 5, 5, 5, 7, 9));
+  }
+
+  static ClusterShape drawShape(RandomGenerator random, int machineCount) {
+    TaskConfig tasks =
+        new TaskConfig(
+            Duration.ofMillis(choose(random, 50, 200)),
+            Duration.ofMillis(20),
+            choose(random, 16 << 10, 64 << 20),
+            choose(random, 4 << 10, 8 << 20),
+            choose(random, 256, 2 << 20),
+            choose(random, 200, 1 << 20),
+            new CheckpointLimits(choose(random, 512, 2 << 20), choose(random, 256, 4096, 1 << 20)),
+            TaskConfig.DEFAULT.stateMemoryBytes());
+    StorageSettings storage =
+        StorageSettings.DEFAULT
+            .withJournalFileBytes(choose(random, 16 << 10, 128 << 10))
+            .withRepairDelay(Duration.ofSeconds(choose(random, 1, 15)));
+    return new ClusterShape(
+        machineCount,
+        choose(random, 0, 0, 1, 3),
+        choose(random, 1, 2, 2, 3),
+        random.nextBoolean(),
+        storage,
+        tasks,
+        random.nextBoolean() ? SourceConfig.DEFAULT : new SourceConfig(8 << 10, 100),
+        random.nextInt(4) == 0 ? SinkConfig.DEFAULT : new SinkConfig(1024, 16 << 10, 2048));
+  }
+
+  DeployOptions createDeployOptions(RandomGenerator random) {
+    Map<String, Integer> stageCounts =
+        Map.of("number", random.nextInt(1, 4), "scatter", random.nextInt(1, 3));
+    return new DeployOptions(
+        Map.of(), Optional.of(partitionCount), stageCounts, isFusionEnabled, Map.of());
+  }
+
+  /** Returns how many machines may fail at once. */
+  int getTolerance() {
+    return (machineCount - 1) / 2;
+  }
+
+  private static int choose(RandomGenerator random, int... options) {
+    return options[random.nextInt(options.length)];
+  }
+}

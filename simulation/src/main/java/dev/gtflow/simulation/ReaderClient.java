@@ -1,0 +1,85 @@
+package dev.gtflow.simulation;
+
+import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.Cursor;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.simulator.SimulatedProcess;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Follows every sink, from a succession of client processes that pass on their cursors. */
+final class ReaderClient {
+  private final SimulatedCluster cluster;
+  private final History history;
+  private final Map<Sink, Cursor> cursors = new EnumMap<>(Sink.class);
+  private final Map<Sink, Long> recordCounts = new EnumMap<>(Sink.class);
+  private final Set<Sink> endedSinks = EnumSet.noneOf(Sink.class);
+  private final ReaderOptions options;
+  private SimulatedProcess process;
+
+  ReaderClient(SimulatedCluster cluster, History history, ReaderOptions options) {
+    this.cluster = cluster;
+    this.history = history;
+    this.options = options;
+    startProcess();
+  }
+
+  void replaceProcess() {
+    process.kill();
+    startProcess();
+  }
+
+  boolean isAtEnd() {
+    return endedSinks.size() == Sink.values().length;
+  }
+
+  long getRecordCount(Sink sink) {
+    return recordCounts.getOrDefault(sink, 0L);
+  }
+
+  private void startProcess() {
+    process = cluster.startClient(Permission.READ);
+    ClusterConnection connection = cluster.connect(process);
+    for (Sink sink : Sink.values()) {
+      Cursor cursor = cursors.get(sink);
+      readNext(
+          connection.getLoop(),
+          sink,
+          new AsyncReader(
+              connection,
+              ChannelTypesJob.NAME,
+              sink.getName(),
+              cursor == null ? options : options.withCursor(cursor)));
+    }
+  }
+
+  private void readNext(EventLoop loop, Sink sink, AsyncReader reader) {
+    CompletableFuture<Optional<SinkBatch>> result = reader.readNext();
+    // A separate action, because a future would swallow a violation.
+    result.whenComplete(
+        (batch, failure) -> loop.execute(() -> handleBatch(loop, sink, reader, result.join())));
+  }
+
+  private void handleBatch(
+      EventLoop loop, Sink sink, AsyncReader reader, Optional<SinkBatch> batch) {
+    if (batch.isEmpty()) {
+      endedSinks.add(sink);
+      return;
+    }
+    history.recordRead(sink, batch.get());
+    if (recordCounts.merge(sink, (long) batch.get().recordCount(), Long::sum)
+        > history.getRecordCount(sink)) {
+      throw new Violation("a reader of " + sink + " received a record twice");
+    }
+    cursors.put(sink, reader.getCursor());
+    readNext(loop, sink, reader);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.gtflow.simulation;
+
+import dev.gtflow.api.Jobs;
+import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.control.ControlSettings;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.server.Node;
+import dev.gtflow.server.NodeSettings;
+import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.simulator.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The production node assembly on every machine of a simulator. */
+final class SimulatedCluster {
+  private final Simulator simulator;
+  private final ClusterShape shape;
+  private final List<ServerAddress> serverAddresses;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+
+  SimulatedCluster(Simulator simulator, ClusterShape shape) {
+    this.simulator = simulator;
+    this.shape = shape;
+    serverAddresses =
+        IntStream.range(0, shape.machineCount())
+            .mapToObj(index -> "server-" + index)
+            .map(id -> new ServerAddress(id, SimulatedNode.createAddress(id)))
+            .toList();
+    LoadedJob job = Jobs.build(new ChannelTypesJob(simulator.createRandom()), Map.of());
+    for (int index = 0; index < shape.machineCount() + shape.workerCount(); index++) {
+      nodes.add(new SimulatedNode(simulator, createSettings(index), (artifact, parameters) -> job));
+    }
+  }
+
+  ClusterShape getShape() {
+    return shape;
+  }
+
+  List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  List<SimulatedNode> getServers() {
+    return nodes.subList(0, shape.machineCount());
+  }
+
+  Optional<SimulatedNode> findController() {
+    return getServers().stream()
+        .filter(
+            server ->
+                server.getProcess().isAlive()
+                    && server
+                        .getNode()
+                        .getControl()
+                        .findLeaderId()
+                        .equals(Optional.of(server.getId())))
+        .findFirst();
+  }
+
+  /** Returns whether every server votes and sees every log at the full tolerance. */
+  boolean isRepaired() {
+    return getServers().stream()
+        .allMatch(
+            server -> {
+              Node node = server.getNode();
+              return server.getProcess().isAlive()
+                  && node.getControl().isConnected()
+                  && node.getControl().isVoter()
+                  && node.getStorage().getTolerance().present() >= shape.getTolerance();
+            });
+  }
+
+  SimulatedProcess startClient(Permission permission) {
+    return simulator.startClient(permission);
+  }
+
+  ClusterConnection connect(SimulatedProcess client) {
+    return new ClusterConnection(client, new Messenger(client), getServerPeers());
+  }
+
+  AdminClient startAdminClient() {
+    SimulatedProcess client = startClient(Permission.ADMIN);
+    return new AdminClient(client, new Messenger(client), getServerPeers());
+  }
+
+  /** Describes every running node and its tasks, to explain a failed run. */
+  String describeNodes() {
+    StringBuilder text = new StringBuilder();
+    for (SimulatedNode member : nodes) {
+      if (member.getProcess().isAlive()) {
+        Node node = member.getNode();
+        text.append("\n  ")
+            .append(member)
+            .append(": leader ")
+            .append(node.getControl().findLeaderId().orElse("none"))
+            .append(", voter ")
+            .append(node.getControl().isVoter())
+            .append(", connected ")
+            .append(node.getControl().isConnected())
+            .append(' ')
+            .append(node.getStorage().findProblem().orElse(""));
+        node.getTaskStatuses().stream()
+            .filter(
+                status ->
+                    status.stallCause().isPresent()
+                        || status.retainedOutputBytes() + status.queuedInputBytes() > 0)
+            .forEach(status -> text.append("\n    ").append(status));
+      }
+    }
+    return text.toString();
+  }
+
+  private List<Peer> getServerPeers() {
+    return serverAddresses.stream().map(ServerAddress::address).toList();
+  }
+
+  private NodeSettings createSettings(int index) {
+    boolean isServer = index < shape.machineCount();
+    ControlSettings control =
+        new ControlSettings(
+            isServer ? serverAddresses.get(index).nodeId() : "worker-" + index,
+            "machine-" + index % shape.machineCount(),
+            isServer ? NodeRole.SERVER : NodeRole.WORKER,
+            serverAddresses,
+            ControlSettings.DEFAULT_FAILURE_TIMEOUT,
+            index,
+            "",
+            "");
+    return new NodeSettings(control, shape.storage(), shape.tasks(), shape.source(), shape.sink());
+  }
+}

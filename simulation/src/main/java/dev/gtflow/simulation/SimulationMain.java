@@ -1,0 +1,85 @@
+package dev.gtflow.simulation;
+
+import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.simulator.Simulator;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a range of seeds on several threads, or one seed with the nodes' logs. */
+public final class SimulationMain {
+  private static final String LOG_PROPERTY_PREFIX = "org.slf4j.simpleLogger.";
+
+  private SimulationMain() {}
+
+  public static void main(String[] arguments) throws InterruptedException {
+    if (arguments.length == 0 || arguments.length > 3) {
+      System.err.println("usage: simulate FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
+      System.exit(2);
+    }
+    long firstSeed = Long.parseLong(arguments[0]);
+    if (arguments.length == 1) {
+      traceSeed(firstSeed);
+      return;
+    }
+    int threadCount =
+        arguments.length == 3
+            ? Integer.parseInt(arguments[2])
+            : Runtime.getRuntime().availableProcessors();
+    System.exit(runSeeds(firstSeed, Long.parseLong(arguments[1]), threadCount) ? 0 : 1);
+  }
+
+  private static boolean runSeeds(long firstSeed, long seedCount, int threadCount)
+      throws InterruptedException {
+    System.setProperty(LOG_PROPERTY_PREFIX + "defaultLogLevel", "off");
+    Queue<SeedRun.Result> results = new ConcurrentLinkedQueue<>();
+    ExecutorService executor = Executors.newFixedThreadPool(threadCount);
+    LongStream.range(firstSeed, firstSeed + seedCount)
+        .forEach(
+            seed ->
+                executor.execute(
+                    () -> {
+                      try {
+                        results.add(SeedRun.runSimulation(new Simulator(seed)));
+                      } catch (AssertionError | RuntimeException e) {
+                        System.out.println(
+                            "seed " + seed + ": " + e.toString().lines().findFirst().orElseThrow());
+                      }
+                    }));
+    executor.shutdown();
+    executor.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
+    System.out.printf(
+        "%d faults and %d input records in the passing runs%n",
+        results.stream().mapToLong(SeedRun.Result::faultCount).sum(),
+        results.stream().mapToLong(SeedRun.Result::recordCount).sum());
+    System.out.printf("%d passed, %d failed%n", results.size(), seedCount - results.size());
+    return results.size() == seedCount;
+  }
+
+  private static void traceSeed(long seed) {
+    System.setProperty(LOG_PROPERTY_PREFIX + "showThreadName", "false");
+    System.setProperty(LOG_PROPERTY_PREFIX + "showShortLogName", "true");
+    Simulator simulator = new Simulator(seed);
+    long startNanos = simulator.nowNanos();
+    System.setErr(
+        new PrintStream(System.out, true, StandardCharsets.UTF_8) {
+          @Override
+          public void println(@Nullable String line) {
+            String process =
+                SimulatedProcess.findRunning()
+                    .map(running -> running.getAddress().host())
+                    .orElse("-");
+            super.println(
+                String.format(
+                    "%8.3f %s %s", (simulator.nowNanos() - startNanos) / 1e9, process, line));
+          }
+        });
+    System.out.println(SeedRun.runSimulation(simulator));
+  }
+}

@@ -1,0 +1,25 @@
+package dev.gtflow.simulation;
+
+import java.util.Locale;
+
+/** The sinks of {@link ChannelTypesJob}. Each must hold every input exactly once. */
+enum Sink {
+  /** Behind key-ordered, exactly-once channels. */
+  STAMPED,
+  /** Behind a shuffle that merges all senders. */
+  LEDGER,
+  /** Behind an unordered, exactly-once channel. */
+  UNORDERED,
+  /** Behind key-ordered, at-least-once channels. */
+  DEDUPLICATED,
+  /** Behind unordered, at-least-once channels. */
+  REORDERED;
+
+  String getName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  boolean isInSourceOrder() {
+    return this != LEDGER && this != UNORDERED;
+  }
+}

@@ -1,0 +1,139 @@
+package dev.gtflow.simulation;
+
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.task.TaskState;
+import dev.gtflow.runtime.task.TaskStatus;
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** A simulated cluster with the job deployed, clients attached and the invariants checked. */
+final class Workload {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
+  private static final int PRODUCER_COUNT = 2;
+
+  // Bounds are checked between invocations, so the output of one batch may exceed them.
+  private static final long BOUND_EXCESS_BYTES = 128 << 10;
+
+  private final Simulator simulator;
+  private final SimulatedCluster cluster;
+  private final AdminClient admin;
+  private final History history = new History();
+  private final List<ProducerClient> producers = new ArrayList<>();
+  private final ReaderClient reader;
+
+  Workload(Simulator simulator, ClusterShape shape) {
+    this.simulator = simulator;
+    cluster = new SimulatedCluster(simulator, shape);
+    admin = cluster.startAdminClient();
+    awaitOperation(
+        "deploy",
+        admin.deployJob(
+            ChannelTypesJob.NAME,
+            Bytes.encodeUtf8("jar"),
+            shape.createDeployOptions(simulator.createRandom())));
+    for (int index = 0; index < PRODUCER_COUNT; index++) {
+      producers.add(new ProducerClient("p" + index, cluster, history, simulator.createRandom()));
+    }
+    reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW);
+  }
+
+  SimulatedCluster getCluster() {
+    return cluster;
+  }
+
+  AdminClient getAdmin() {
+    return admin;
+  }
+
+  List<ProducerClient> getProducers() {
+    return producers;
+  }
+
+  ReaderClient getReader() {
+    return reader;
+  }
+
+  void runFor(Duration duration) {
+    for (long nanos = duration.toNanos(); nanos > 0; nanos -= CHECK_INTERVAL.toNanos()) {
+      simulator.runFor(Duration.ofNanos(Math.min(nanos, CHECK_INTERVAL.toNanos())));
+      checkTasks();
+    }
+  }
+
+  /** Runs until {@code obstacle} reports nothing; at the timeout, its report is a violation. */
+  void waitUntilClear(Supplier<Optional<String>> obstacle, Duration timeout) {
+    long deadlineNanos = simulator.nowNanos() + timeout.toNanos();
+    for (Optional<String> report = obstacle.get(); report.isPresent(); report = obstacle.get()) {
+      if (simulator.nowNanos() >= deadlineNanos) {
+        throw new Violation(
+            "after " + timeout.toSeconds() + " s, " + report.get() + cluster.describeNodes());
+      }
+      runFor(CHECK_INTERVAL);
+    }
+  }
+
+  void waitUntil(String name, BooleanSupplier condition, Duration timeout) {
+    waitUntilClear(
+        () -> condition.getAsBoolean() ? Optional.empty() : Optional.of(name + " is unfinished"),
+        timeout);
+  }
+
+  void awaitOperation(String name, CompletableFuture<?> operation) {
+    waitUntil(name, operation::isDone, OPERATION_TIMEOUT);
+    operation.join();
+  }
+
+  /** Requires all input, and one new line for each key, to reach every sink's reader in time. */
+  void finishInput(Duration timeout) {
+    producers.forEach(ProducerClient::finishInput);
+    waitUntilClear(
+        () ->
+            producers.stream()
+                .flatMap(producer -> producer.findUnacknowledgedInput().stream())
+                .findFirst()
+                .or(history::findMissingOutput),
+        timeout);
+  }
+
+  /** Reads every sink again from its start, and returns the record count of one sink. */
+  long verifyStoredOutput() {
+    awaitOperation("flush", admin.flushJob(ChannelTypesJob.NAME, OPERATION_TIMEOUT));
+    ReaderClient finalReader = new ReaderClient(cluster, history, ReaderOptions.TO_END);
+    waitUntil("the final read", finalReader::isAtEnd, OPERATION_TIMEOUT);
+    for (Sink sink : Sink.values()) {
+      if (finalReader.getRecordCount(sink) != history.getRecordCount(sink)) {
+        throw new Violation(
+            sink
+                + " stores "
+                + finalReader.getRecordCount(sink)
+                + " of "
+                + history.getRecordCount(sink)
+                + " records that were read");
+      }
+    }
+    return history.getRecordCount(Sink.STAMPED);
+  }
+
+  private void checkTasks() {
+    long maxRetainedBytes = cluster.getShape().tasks().retainedOutputBytes() + BOUND_EXCESS_BYTES;
+    for (SimulatedNode node : cluster.getNodes()) {
+      for (TaskStatus status :
+          node.getProcess().isAlive() ? node.getNode().getTaskStatuses() : List.<TaskStatus>of()) {
+        if (status.state() == TaskState.SUSPENDED
+            || status.retainedOutputBytes() > maxRetainedBytes) {
+          throw new Violation(
+              "a task of " + node + " is suspended or above its memory bound: " + status);
+        }
+      }
+    }
+  }
+}
