@@ -24,6 +24,7 @@
     <module>examples/fleet</module>
     <module>examples/miswired</module>
     <module>examples/clickstream</module>
+    <module>template</module>
     <module>simulation</module>
     <module>bench</module>
     <module>distribution</module>

@@ -1,0 +1,209 @@
+package dev.gtflow.testkit;
+
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.graph.Delivery;
+import dev.gtflow.api.graph.JobGraph;
+import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.api.plan.ChainPlan;
+import dev.gtflow.api.plan.ChannelPlan;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.plan.PlanOptions;
+import dev.gtflow.api.plan.Planner;
+import dev.gtflow.runtime.chain.ChainEnvironment;
+import dev.gtflow.runtime.chain.ChainOutput;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks, queues and virtual clock of one seeded run. */
+final class JobExecution {
+  private static final long START_TIME_MILLIS = 1_700_000_000_000L;
+
+  private record SourceRoute(String sourceName, int partition, @Nullable Text key) {}
+
+  private record ChannelRoute(int channelId, int sender, int receiver) {}
+
+  private final SplittableRandom random;
+  private final ExecutionPlan plan;
+  private final List<List<RestartingTask>> tasksByGroup = new ArrayList<>();
+  private final Map<Record, RecordQueue> queuesByRoute = new HashMap<>();
+  private final List<RecordQueue> pendingQueues = new ArrayList<>();
+  private final Map<String, List<byte[]>> recordsBySink = new HashMap<>();
+  private long timeMillis = START_TIME_MILLIS;
+
+  JobExecution(LoadedJob job, long seed) {
+    random = new SplittableRandom(seed);
+    PlanOptions options =
+        seed % 4 == 0
+            ? PlanOptions.of(random.nextInt(1, 4), true)
+            : separateStages(job.graph(), random);
+    plan = Planner.createPlan(job.graph(), options);
+    for (ChainPlan chain : plan.chains()) {
+      tasksByGroup.add(
+          IntStream.range(0, chain.partitionCount())
+              .mapToObj(
+                  partition ->
+                      new RestartingTask(
+                          plan,
+                          chain.groupId(),
+                          partition,
+                          job,
+                          new TaskEnvironment(partition),
+                          random))
+              .toList());
+    }
+  }
+
+  void addSourceRecord(String sourceName, byte @Nullable [] key, byte[] record) {
+    List<RestartingTask> tasks = tasksByGroup.get(plan.getChainOf(sourceName).groupId());
+    int partition =
+        key == null
+            ? random.nextInt(tasks.size())
+            : Partitioner.computePartition(key, 0, key.length, tasks.size());
+    Consumer<byte[]> receiver =
+        bytes ->
+            tasks.get(partition).processRecord(chain -> chain.getSourceInput(sourceName), bytes);
+    enqueueRecord(
+        new SourceRoute(sourceName, partition, key == null ? null : Text.wrap(key, 0, key.length)),
+        route -> new RecordQueue(random, key != null, Delivery.EXACTLY_ONCE, receiver),
+        record);
+  }
+
+  List<byte[]> getSinkRecords(String sinkName) {
+    return recordsBySink.computeIfAbsent(sinkName, name -> new ArrayList<>());
+  }
+
+  void runUntilIdle() {
+    while (runCallbacks() || !pendingQueues.isEmpty()) {
+      for (int count = random.nextInt(16); count > 0 && !pendingQueues.isEmpty(); count--) {
+        int index = random.nextInt(pendingQueues.size());
+        pendingQueues.get(index).deliverRecords();
+        if (pendingQueues.get(index).getPendingCount() == 0) {
+          Collections.swap(pendingQueues, index, pendingQueues.size() - 1);
+          pendingQueues.remove(pendingQueues.size() - 1);
+        }
+      }
+    }
+  }
+
+  /** Stops at each timer, so that it sees its own time and can set another. */
+  void advanceTime(long durationMillis) {
+    long endMillis = Math.addExact(timeMillis, durationMillis);
+    runUntilIdle();
+    while (timeMillis < endMillis) {
+      timeMillis =
+          tasksByGroup.stream()
+              .flatMap(List::stream)
+              .mapToLong(RestartingTask::getNextTimerMillis)
+              .reduce(endMillis, Math::min);
+      runUntilIdle();
+    }
+  }
+
+  /** Gives connected stages different partition counts, so that no channel at all is fused. */
+  private static PlanOptions separateStages(JobGraph graph, SplittableRandom random) {
+    Map<String, Integer> partitionCounts = new HashMap<>();
+    for (Stage stage : graph.stages()) {
+      List<Integer> senderCounts =
+          graph.getChannelsInto(stage.name()).stream()
+              .map(channel -> partitionCounts.get(channel.fromStage()))
+              .toList();
+      int count = random.nextInt(1, 4);
+      while (senderCounts.contains(count)) {
+        count++;
+      }
+      partitionCounts.put(stage.name(), count);
+    }
+    return new PlanOptions(1, partitionCounts, false, 0);
+  }
+
+  private boolean runCallbacks() {
+    boolean hasRun = false;
+    for (List<RestartingTask> tasks : tasksByGroup) {
+      for (RestartingTask task : tasks) {
+        hasRun |= task.runCallbacks();
+      }
+    }
+    return hasRun;
+  }
+
+  private void addChannelRecord(
+      ChannelPlan channel, int sender, int requestedPartition, byte[] record) {
+    List<RestartingTask> tasks = tasksByGroup.get(channel.toGroupId());
+    int partition =
+        requestedPartition == ChainOutput.ANY_PARTITION
+            ? random.nextInt(tasks.size())
+            : requestedPartition;
+    Consumer<byte[]> receiver =
+        bytes ->
+            tasks.get(partition).processRecord(chain -> chain.getChannelInput(channel.id()), bytes);
+    enqueueRecord(
+        new ChannelRoute(channel.id(), sender, partition),
+        route ->
+            new RecordQueue(
+                random, channel.isOrdered(), channel.channel().type().delivery(), receiver),
+        record);
+  }
+
+  private void enqueueRecord(
+      Record route, Function<Record, RecordQueue> queueFactory, byte[] record) {
+    RecordQueue queue = queuesByRoute.computeIfAbsent(route, queueFactory);
+    if (queue.getPendingCount() == 0) {
+      pendingQueues.add(queue);
+    }
+    queue.add(record);
+  }
+
+  private record UnboundedOutput(BiConsumer<Integer, byte[]> consumer) implements ChainOutput {
+    @Override
+    public void write(int partition, byte[] array, int offset, int length) {
+      consumer.accept(partition, Arrays.copyOfRange(array, offset, offset + length));
+    }
+
+    @Override
+    public boolean hasCapacity() {
+      return true;
+    }
+  }
+
+  private final class TaskEnvironment implements ChainEnvironment {
+    private final int partition;
+
+    TaskEnvironment(int partition) {
+      this.partition = partition;
+    }
+
+    @Override
+    public ChainOutput getChannelOutput(ChannelPlan channel) {
+      return new UnboundedOutput(
+          (receiver, record) -> addChannelRecord(channel, partition, receiver, record));
+    }
+
+    @Override
+    public ChainOutput getSinkOutput(String sinkName) {
+      return new UnboundedOutput((receiver, record) -> getSinkRecords(sinkName).add(record));
+    }
+
+    @Override
+    public long getCurrentTimeMillis() {
+      return timeMillis;
+    }
+
+    @Override
+    public MetricCounter getCounter(String stageName, String counterName) {
+      return amount -> {};
+    }
+  }
+}

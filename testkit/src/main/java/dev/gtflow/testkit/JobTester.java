@@ -1,0 +1,140 @@
+package dev.gtflow.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.gtflow.api.Job;
+import dev.gtflow.api.Jobs;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.graph.JobGraph;
+import dev.gtflow.api.graph.JobRejectedException;
+import dev.gtflow.api.graph.SourceKeyRule;
+import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.graph.StageKind;
+import dev.gtflow.api.plan.LoadedJob;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Runs a job in the caller's thread. A seed decides the partition counts, how records are reordered
+ * and repeated within each channel's type, and when tasks are restored from their checkpoints.
+ */
+public final class JobTester {
+  private static final int SEED_COUNT = 20;
+
+  private final JobGraph graph;
+  private final JobExecution execution;
+
+  /** Starts one run. Throws {@link JobRejectedException} if the job is ill-typed. */
+  public JobTester(Job job, Map<String, String> parameters, long seed) throws JobRejectedException {
+    LoadedJob loadedJob = Jobs.build(job, parameters);
+    this.graph = loadedJob.graph();
+    this.execution = new JobExecution(loadedJob, seed);
+  }
+
+  /** Runs {@code test} with 20 seeds. A failure names its seed. */
+  public static void forEachSeed(Job job, Consumer<JobTester> test) {
+    forEachSeed(job, Map.of(), test);
+  }
+
+  /** Runs {@code test} with 20 seeds and the given job parameters. */
+  public static void forEachSeed(
+      Job job, Map<String, String> parameters, Consumer<JobTester> test) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      JobTester tester = new JobTester(job, parameters, seed);
+      try {
+        test.accept(tester);
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("failed with seed " + seed + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /** Queues lines, without terminators, for a text source. An empty line is not a record. */
+  public void sendLines(String sourceName, String... lines) {
+    SourceKeyRule rule = getEndpoint(sourceName, StageKind.SOURCE, Codecs.STRING).keyRule();
+    for (String line : lines) {
+      byte[] bytes = line.getBytes(UTF_8);
+      if (bytes.length == 0) {
+        continue;
+      }
+      if (rule.kind() == SourceKeyRule.Kind.DELIMITED_FIELD) {
+        int keyStart = rule.findKeyStart(bytes, 0, bytes.length);
+        byte[] key =
+            Arrays.copyOfRange(bytes, keyStart, rule.findKeyEnd(bytes, keyStart, bytes.length));
+        execution.addSourceRecord(sourceName, key, bytes);
+      } else {
+        sendRecord(sourceName, Codecs.STRING, line);
+      }
+    }
+  }
+
+  /** Queues a record for a source without a key. */
+  public <T> void sendRecord(String sourceName, Codec<T> codec, T record) {
+    checkKeyRule(getEndpoint(sourceName, StageKind.SOURCE, codec), SourceKeyRule.Kind.NONE);
+    execution.addSourceRecord(sourceName, null, codec.encode(record));
+  }
+
+  /** Queues a record for a source whose producers supply the key. */
+  public <K, T> void sendRecord(
+      String sourceName, Key<K> key, K keyValue, Codec<T> codec, T record) {
+    checkKeyRule(
+        getEndpoint(sourceName, StageKind.SOURCE, codec), SourceKeyRule.Kind.PRODUCER_SUPPLIED);
+    execution.addSourceRecord(sourceName, key.codec().encode(keyValue), codec.encode(record));
+  }
+
+  /** Processes all queued records and due timers. An operator's exception propagates. */
+  public void flush() {
+    execution.runUntilIdle();
+  }
+
+  /** Flushes, and then advances the wall clock, which fires timers. */
+  public void advanceTime(Duration duration) {
+    if (duration.isNegative()) {
+      throw new IllegalArgumentException("duration " + duration + " must not be negative");
+    }
+    execution.advanceTime(duration.toMillis());
+  }
+
+  /** Returns all records of a sink so far. */
+  public <T extends Record> List<T> readSink(String sinkName, Class<T> type) {
+    return readSink(sinkName, Codecs.ofRecord(type));
+  }
+
+  /** Returns all records of a sink so far. */
+  public <T> List<T> readSink(String sinkName, Codec<T> codec) {
+    getEndpoint(sinkName, StageKind.SINK, codec);
+    return execution.getSinkRecords(sinkName).stream()
+        .map(record -> codec.decode(record, 0, record.length))
+        .toList();
+  }
+
+  private Stage getEndpoint(String name, StageKind kind, Codec<?> codec) {
+    Stage stage = graph.getStage(name);
+    if (stage.kind() != kind) {
+      throw new IllegalArgumentException(
+          "stage \"" + name + "\" is a " + stage.kind() + ", not a " + kind);
+    }
+    if (!stage.getExternalSchema().equals(codec.getSchema())) {
+      throw new IllegalArgumentException(
+          "\"%s\" has records of %s, not %s"
+              .formatted(
+                  name,
+                  stage.getExternalSchema().describeStructure(),
+                  codec.getSchema().describeStructure()));
+    }
+    return stage;
+  }
+
+  private static void checkKeyRule(Stage source, SourceKeyRule.Kind expectedKind) {
+    if (source.keyRule().kind() != expectedKind) {
+      throw new IllegalArgumentException(
+          "source \"%s\" has key rule %s, but this method needs %s"
+              .formatted(source.name(), source.keyRule().kind(), expectedKind));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.gtflow.testkit;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.chain.ChainEnvironment;
+import dev.gtflow.runtime.chain.ChainInput;
+import dev.gtflow.runtime.chain.OperatorChain;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.SpillFile;
+import dev.gtflow.runtime.state.StateMemory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+
+/** An operator chain that checkpoints at random points, and is then often restored from its log. */
+final class RestartingTask {
+
+  /** Checkpoints become rarer as a run gets longer, so that restores take linear time in all. */
+  private static final int INTERVAL_GROWTH_DIVISOR = 16;
+
+  private final SplittableRandom random;
+  private final Function<KeyedStore, OperatorChain> chainFactory;
+  private final List<Bytes> sections = new ArrayList<>();
+  private KeyedStore store;
+  private OperatorChain chain;
+  private int snapshotStartIndex;
+  private int stepCount;
+
+  RestartingTask(
+      ExecutionPlan plan,
+      int groupId,
+      int partition,
+      LoadedJob job,
+      ChainEnvironment environment,
+      SplittableRandom random) {
+    this.random = random;
+    this.chainFactory =
+        newStore -> new OperatorChain(plan, groupId, partition, job, environment, newStore);
+    restoreChain();
+  }
+
+  void processRecord(Function<OperatorChain, ChainInput> inputSelector, byte[] record) {
+    Encoder batch = new Encoder();
+    Codecs.BYTES.write(batch, record);
+    if (inputSelector.apply(chain).processRecords(batch.getArray(), 0, batch.getLength()) == 0) {
+      throw new IllegalStateException("a chain with unbounded outputs and memory refused a record");
+    }
+    finishStep();
+  }
+
+  /** Runs some resumptions or due timers, and returns whether there were any. */
+  boolean runCallbacks() {
+    boolean hasRun = chain.runResumptions() || chain.runTimers();
+    if (hasRun) {
+      finishStep();
+    }
+    return hasRun;
+  }
+
+  long getNextTimerMillis() {
+    return chain.getNextTimerMillis();
+  }
+
+  private void finishStep() {
+    if (random.nextInt(2 + stepCount++ / INTERVAL_GROWTH_DIVISOR) == 0) {
+      writeCheckpoint();
+      if (random.nextBoolean()) {
+        store.close();
+        restoreChain();
+      }
+    }
+  }
+
+  private void writeCheckpoint() {
+    if (store.isSnapshotComplete() && random.nextInt(4) == 0) {
+      store.beginSnapshot();
+      snapshotStartIndex = sections.size();
+    }
+    if (store.hasChanges() || !store.isSnapshotComplete()) {
+      CheckpointSection section = store.writeSection();
+      sections.add(Bytes.wrap(section.data().toArray()));
+      section.onDurable().run();
+    }
+    if (store.isSnapshotComplete()) {
+      sections.subList(0, snapshotStartIndex).clear();
+      snapshotStartIndex = 0;
+    }
+  }
+
+  private void restoreChain() {
+    store =
+        new KeyedStore(
+            new StateMemory(Long.MAX_VALUE),
+            new SpillFile(new FullDisk(), "spill"),
+            random.nextLong());
+    chain = chainFactory.apply(store);
+    sections.forEach(store::restoreSection);
+    snapshotStartIndex = 0;
+  }
+}

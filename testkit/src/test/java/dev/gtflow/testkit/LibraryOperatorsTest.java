@@ -1,0 +1,155 @@
+package dev.gtflow.testkit;
+
+import static dev.gtflow.api.library.Window.Trigger.IDLE_TIMEOUT;
+import static dev.gtflow.api.library.Window.Trigger.LATER_RECORD;
+import static dev.gtflow.api.library.Window.Trigger.LATE_RECORD;
+import static dev.gtflow.testkit.TestJobs.ITEMS;
+import static dev.gtflow.testkit.TestJobs.KEY;
+import static dev.gtflow.testkit.TestJobs.createJob;
+import static dev.gtflow.testkit.TestJobs.createKeyedJob;
+import static dev.gtflow.testkit.TestJobs.readValues;
+import static dev.gtflow.testkit.TestJobs.sendValues;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.api.Job;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.library.StateExpiry;
+import dev.gtflow.api.library.Window;
+import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.api.library.Windows;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.state.ValueState;
+import dev.gtflow.testkit.TestJobs.Item;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class LibraryOperatorsTest {
+  private record Count(long startMillis, long endMillis, Window.Trigger trigger, long count) {}
+
+  @Test
+  void deduplicateDropsRepeats() {
+    JobTester.forEachSeed(
+        createJob(items -> items.deduplicate("unique", Item::value)),
+        tester -> {
+          sendValues(tester, -5, 0, 3, 0, 3, 9);
+          assertThat(readValues(tester)).containsExactly(-5, 0, 3, 9);
+        });
+  }
+
+  @Test
+  void reorderWaitsForAGapAndThenEmitsInSequence() {
+    JobTester.forEachSeed(
+        createJob(
+            items -> items.unordered().keyBy(KEY, Item::key).reorder("sort", Item::value, 1, 2000)),
+        tester -> {
+          sendValues(tester, LongStream.range(1, 1500).filter(value -> value != 3).toArray());
+          assertThat(readValues(tester)).containsExactly(1, 2);
+          sendValues(tester, 3);
+          assertThat(readValues(tester)).isEqualTo(LongStream.range(1, 1500).toArray());
+          assertThatThrownBy(() -> sendValues(tester, 3501))
+              .hasStackTraceContaining("missing sequence 1500");
+        });
+  }
+
+  @Test
+  void tumblingWindowsCountEveryRecordOnce() {
+    JobTester.forEachSeed(
+        createCountJob(Windows.ofTumbling(Item::value, ofMillis(10), ofMillis(100))),
+        tester -> {
+          sendValues(tester, -1, 9, 0, 10, 9);
+          tester.advanceTime(ofMillis(99));
+          sendValues(tester, 19);
+          tester.advanceTime(ofMillis(99));
+          assertThat(tester.readSink("out", Count.class))
+              .containsExactly(
+                  new Count(-10, 0, LATER_RECORD, 1),
+                  new Count(0, 10, LATER_RECORD, 2),
+                  new Count(0, 10, LATE_RECORD, 1));
+          tester.advanceTime(ofMillis(1));
+          sendValues(tester, 15);
+          tester.advanceTime(ofMillis(100));
+          assertThat(tester.readSink("out", Count.class))
+              .hasSize(5)
+              .endsWith(new Count(10, 20, IDLE_TIMEOUT, 2), new Count(10, 20, IDLE_TIMEOUT, 1));
+        });
+  }
+
+  @Test
+  void sessionsGrowInBothDirections() {
+    JobTester.forEachSeed(
+        createCountJob(Windows.ofSessions(Item::value, ofMillis(10), ofMillis(100))),
+        tester -> {
+          sendValues(tester, 50, 59, 41, 31, 69);
+          assertThat(tester.readSink("out", Count.class))
+              .containsExactly(
+                  new Count(31, 41, LATE_RECORD, 1), new Count(41, 69, LATER_RECORD, 3));
+        });
+  }
+
+  @Test
+  void stateExpiresAfterTheLastRecord() {
+    JobTester.forEachSeed(
+        createExpiringSum(),
+        tester -> {
+          for (long idleMillis : new long[] {99, 99, 100, 0}) {
+            sendValues(tester, 1);
+            tester.advanceTime(ofMillis(idleMillis));
+          }
+          assertThat(readValues(tester)).containsExactly(1, 2, 3, 1);
+        });
+  }
+
+  @Test
+  void aPendingTimerDefersExpiry() {
+    JobTester.forEachSeed(
+        createExpiringSum(),
+        tester -> {
+          sendValues(tester, 7, 0);
+          tester.advanceTime(ofMillis(499));
+          assertThat(readValues(tester)).containsExactly(7, 7);
+          tester.advanceTime(ofMillis(1));
+          sendValues(tester, 1);
+          assertThat(readValues(tester)).containsExactly(7, 7, -7, 1);
+        });
+  }
+
+  private static Job createCountJob(Windows<Item> windows) {
+    WindowAggregate<String, Item, Long, Count> count =
+        WindowAggregate.ofCount(
+            Codecs.ofRecord(Count.class),
+            (key, window, total) ->
+                new Count(window.startMillis(), window.endMillis(), window.trigger(), total));
+    return createJob(items -> items.aggregateWindows("count", windows, count));
+  }
+
+  private static Job createExpiringSum() {
+    return createKeyedJob(new StateExpiry(ofMillis(100)).wrapOneInput(SumOperator::new));
+  }
+
+  /** Emits running sums, and the negated sum 500 ms after a value of 0. */
+  private record SumOperator(
+      KeyedContext<String> context, ValueState<Long> sum, Emitter<Item> emitter)
+      implements OneInputOperator<Item> {
+    SumOperator(KeyedContext<String> context) {
+      this(context, context.getValueState("sum", Codecs.LONG), context.getEmitter(ITEMS));
+    }
+
+    @Override
+    public void process(Item item) {
+      sum.set(sum.getOrDefault(0L) + item.value());
+      emitter.emit(new Item(item.key(), sum.get()));
+      if (item.value() == 0) {
+        context.setTimer(context.getCurrentTimeMillis() + 500);
+      }
+    }
+
+    @Override
+    public void onTimer(long timeMillis) {
+      emitter.emit(new Item(context.getKey(), -sum.get()));
+    }
+  }
+}
