@@ -10,7 +10,51 @@
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
     </dependencySet>
+    <dependencySet>
+      <outputDirectory>maven/repository/dev/gtflow</outputDirectory>
+      <outputFileNameMapping>${artifact.artifactId}/${artifact.version}/${artifact.artifactId}-${artifact.version}.${artifact.extension}</outputFileNameMapping>
+      <useProjectArtifact>false</useProjectArtifact>
+      <scope>test</scope>
+      <includes>
+        <include>dev.gtflow:gtflow-api</include>
+        <include>dev.gtflow:gtflow-client</include>
+        <include>dev.gtflow:gtflow-protocol</include>
+        <include>dev.gtflow:gtflow-runtime</include>
+        <include>dev.gtflow:gtflow-storage</include>
+        <include>dev.gtflow:gtflow-testkit</include>
+      </includes>
+    </dependencySet>
   </dependencySets>
+  <files>
+    <file>
+      <source>../pom.xml</source>
+      <destName>maven/repository/dev/gtflow/gtflow-parent/${project.version}/gtflow-parent-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../api/pom.xml</source>
+      <destName>maven/repository/dev/gtflow/gtflow-api/${project.version}/gtflow-api-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../client/pom.xml</source>
+      <destName>maven/repository/dev/gtflow/gtflow-client/${project.version}/gtflow-client-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../protocol/pom.xml</source>
+      <destName>maven/repository/dev/gtflow/gtflow-protocol/${project.version}/gtflow-protocol-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../runtime/pom.xml</source>
+      <destName>maven/repository/dev/gtflow/gtflow-runtime/${project.version}/gtflow-runtime-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../storage/pom.xml</source>
+      <destName>maven/repository/dev/gtflow/gtflow-storage/${project.version}/gtflow-storage-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../testkit/pom.xml</source>
+      <destName>maven/repository/dev/gtflow/gtflow-testkit/${project.version}/gtflow-testkit-${project.version}.pom</destName>
+    </file>
+  </files>
   <fileSets>
     <fileSet>
       <directory>${project.parent.basedir}/bin</directory>
@@ -23,6 +67,8 @@
       <includes>
         <include>README.md</include>
         <include>docs/**</include>
+        <include>template/pom.xml</include>
+        <include>template/src/**</include>
         <include>examples/*/src/main/**</include>
         <include>examples/*/target/*.jar</include>
       </includes>
