@@ -61,6 +61,7 @@ public final class ChainInput {
     while (position < end && isReady()) {
       long previousBytes = store.getUsedBytes();
       position = processSlice(batch, position, end);
+      invocation.flushInputs();
       invocation.throwIfFailed();
       usedReserveBytes =
           store.getNodeMemory().isExhausted()

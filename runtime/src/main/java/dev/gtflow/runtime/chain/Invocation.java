@@ -5,7 +5,9 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.runtime.state.KeyedStore;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the stages of a chain share while one input record, timer or resumption passes through. */
@@ -22,6 +24,7 @@ final class Invocation {
   private final int partition;
   private final int partitionCount;
   private final Encoder keyEncoder = new Encoder();
+  private final List<BufferedEmitter> bufferedInputs = new ArrayList<>();
   private @Nullable StageFailure failure;
   private int stepCount;
 
@@ -31,15 +34,24 @@ final class Invocation {
     this.partitionCount = partitionCount;
   }
 
-  /** Makes {@code key} the active key, and selects its state. */
-  void selectKey(Object key, Codec<Object> keyCodec) {
-    activeKey = key;
+  /** Returns a view of the key's record form that is valid until the next call. */
+  Text encodeKey(Object key, Codec<Object> keyCodec) {
     if (key instanceof Text text) {
-      selectEncodedKey(text.getArray(), text.getOffset(), text.getLength());
-    } else {
-      keyEncoder.reset();
-      keyCodec.writeRecord(keyEncoder, key);
-      selectEncodedKey(keyEncoder.getArray(), 0, keyEncoder.getLength());
+      return text;
+    }
+    keyEncoder.reset();
+    keyCodec.writeRecord(keyEncoder, key);
+    return Text.wrap(keyEncoder.getArray(), 0, keyEncoder.getLength());
+  }
+
+  void addBufferedInput(BufferedEmitter input) {
+    bufferedInputs.add(input);
+  }
+
+  /** One pass suffices: a flush runs with an active key, so nothing downstream buffers. */
+  void flushInputs() {
+    for (int index = 0; index < bufferedInputs.size(); index++) {
+      bufferedInputs.get(index).flush();
     }
   }
 
@@ -72,7 +84,11 @@ final class Invocation {
     }
   }
 
-  private void selectEncodedKey(byte[] array, int offset, int length) {
+  /** Selects the state of the active key. */
+  void selectKey(Text encodedKey) {
+    byte[] array = encodedKey.getArray();
+    int offset = encodedKey.getOffset();
+    int length = encodedKey.getLength();
     if (store.selectKey(array, offset, length)
         && Partitioner.computePartition(array, offset, length, partitionCount) != partition) {
       throw new IllegalStateException(

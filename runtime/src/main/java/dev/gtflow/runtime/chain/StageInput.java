@@ -1,19 +1,30 @@
 package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
-import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.plan.StageCode;
+import dev.gtflow.runtime.state.KeyPrefetcher;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Passes records to one input of an operator, with the record's key selected. */
-final class StageInput implements Emitter<Object> {
+/**
+ * Passes records to one input of an operator, with the record's key selected. The first keyed stage
+ * on a record's path buffers it, so that the keys' state can be prefetched.
+ *
+ * <p>{@link StageInputFactory} copies this class, so it must have no lambdas or nested classes.
+ */
+final class StageInput implements BufferedEmitter {
   private final String stageName;
   private final Invocation invocation;
   private final OneInputOperator<Object> operator;
   private final @Nullable Function<Object, Object> keySelector;
   private final @Nullable Codec<Object> keyCodec;
+  private final Object[] records = new Object[KeyPrefetcher.BATCH_SIZE];
+  private final Object[] keys = new Object[KeyPrefetcher.BATCH_SIZE];
+  private int recordCount;
 
   StageInput(
       String stageName,
@@ -31,23 +42,68 @@ final class StageInput implements Emitter<Object> {
   @Override
   @SuppressWarnings("ReferenceEquality") // Fused stages usually pass on the same key object.
   public void emit(Object record) {
+    if (keySelector != null && invocation.activeKey == null) {
+      records[recordCount++] = record;
+      if (recordCount == KeyPrefetcher.BATCH_SIZE) {
+        flush();
+      }
+      return;
+    }
     try {
-      boolean selectsKey = false;
-      if (keySelector != null && keyCodec != null) {
+      if (keySelector != null) {
         Object key = keySelector.apply(record);
-        selectsKey = invocation.activeKey == null;
-        if (selectsKey) {
-          invocation.selectKey(key, keyCodec);
-        } else if (key != invocation.activeKey) {
-          invocation.requireActiveKey(key, keyCodec);
+        if (key != invocation.activeKey) {
+          invocation.requireActiveKey(key, Objects.requireNonNull(keyCodec));
         }
       }
       operator.process(record);
-      if (selectsKey) {
-        invocation.activeKey = null;
-      }
     } catch (RuntimeException | Error e) {
       throw invocation.recordFailure(stageName, record, e);
     }
+  }
+
+  @Override
+  public void flush() {
+    int count = recordCount;
+    if (count == 0 || keySelector == null || keyCodec == null) {
+      return;
+    }
+    recordCount = 0;
+    KeyPrefetcher prefetcher = invocation.store.getPrefetcher();
+    extractKeys(count, keySelector, keyCodec, prefetcher);
+    prefetcher.prefetchRows(count);
+    processRecords(count, keyCodec, prefetcher);
+    // Records may be views that keep their whole input batch in memory.
+    Arrays.fill(records, 0, count, null);
+    Arrays.fill(keys, 0, count, null);
+  }
+
+  private void extractKeys(
+      int count, Function<Object, Object> selector, Codec<Object> codec, KeyPrefetcher prefetcher) {
+    for (int index = 0; index < count; index++) {
+      try {
+        Object key = selector.apply(records[index]);
+        keys[index] = key;
+        Text encoded = invocation.encodeKey(key, codec);
+        prefetcher.setKey(index, encoded.getArray(), encoded.getOffset(), encoded.getLength());
+      } catch (RuntimeException | Error e) {
+        throw invocation.recordFailure(stageName, records[index], e);
+      }
+    }
+  }
+
+  private void processRecords(int count, Codec<Object> codec, KeyPrefetcher prefetcher) {
+    for (int index = 0; index < count; index++) {
+      try {
+        invocation.activeKey = keys[index];
+        if (!prefetcher.trySelectKey(index)) {
+          invocation.selectKey(invocation.encodeKey(keys[index], codec));
+        }
+        operator.process(records[index]);
+      } catch (RuntimeException | Error e) {
+        throw invocation.recordFailure(stageName, records[index], e);
+      }
+    }
+    invocation.activeKey = null;
   }
 }

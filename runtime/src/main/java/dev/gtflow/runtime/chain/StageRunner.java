@@ -67,7 +67,13 @@ final class StageRunner implements KeyedContext<Object> {
       TwoInputOperator<Object, Object> twoInputs = (TwoInputOperator<Object, Object>) operator;
       input = inputIndex == 0 ? twoInputs::processFirst : twoInputs::processSecond;
     }
-    return new StageInput(stage.name(), invocation, applyGuard(input), code, inputIndex);
+    BufferedEmitter emitter =
+        StageInputFactory.forOperator(operator.getClass())
+            .createInput(stage.name(), invocation, applyGuard(input), code, inputIndex);
+    if (stage.key().isPresent()) {
+      invocation.addBufferedInput(emitter);
+    }
+    return emitter;
   }
 
   long getNextTimerMillis() {

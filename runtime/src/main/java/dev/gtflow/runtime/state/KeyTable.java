@@ -31,8 +31,11 @@ final class KeyTable {
   private final SlotArray<byte[]> longKeys = new SlotArray<>();
   private final byte[] inlineKey = new byte[2 * Long.BYTES];
 
-  /** Open addressing with linear probing. An entry is a slot plus 1, or 0. */
-  private int[] index = new int[INITIAL_CAPACITY * 4];
+  /**
+   * Open addressing with linear probing. An entry is 0, or a slot plus 1 in the bits that address
+   * this array and the key's hash in the others, so that a probe rarely reads another key's row.
+   */
+  private int[] index = new int[INITIAL_CAPACITY * 2];
 
   private int slotLimit;
   private int keyCount;
@@ -64,26 +67,61 @@ final class KeyTable {
     return rows[getRowOffset(slot) + 1] != 0;
   }
 
+  long computeFirstWord(byte[] key, int offset, int length) {
+    if (length < Long.BYTES) {
+      return Words.getPartialWord(key, offset, length);
+    }
+    return length <= MAX_INLINE_LENGTH
+        ? Words.getWord(key, offset)
+        : hashLongKey(key, offset, length);
+  }
+
+  static long computeSecondWord(byte[] key, int offset, int length) {
+    if (length > MAX_INLINE_LENGTH) {
+      return LONG_KEY_TAG;
+    }
+    long tag = (length + 1L) << TAG_SHIFT;
+    return length <= Long.BYTES
+        ? tag
+        : tag | Words.getPartialWord(key, offset + Long.BYTES, length - Long.BYTES);
+  }
+
+  int hashKey(long first, long second) {
+    return (int) hashWords(first, second);
+  }
+
+  int getHomeEntry(int hash) {
+    return index[hash & (index.length - 1)];
+  }
+
+  /** Returns the first slot whose key has {@code hash}, or 0 if there is none. It reads no row. */
+  int predictSlot(int hash) {
+    int mask = index.length - 1;
+    int position = hash & mask;
+    int entry = index[position];
+    while (((entry ^ hash) & ~mask) != 0 && entry != 0) {
+      position = (position + 1) & mask;
+      entry = index[position];
+    }
+    return Math.max(0, (entry & mask) - 1);
+  }
+
+  boolean hasInlineKey(int slot, long first, long second) {
+    int row = getRowOffset(slot);
+    return rows[row] == first && rows[row + 1] == second && second != LONG_KEY_TAG;
+  }
+
   /** Returns the key's slot. A new key gets a zeroed row, and the complement of its slot. */
   int findOrInsert(byte[] key, int offset, int length) {
-    long first;
-    long second = (length + 1L) << TAG_SHIFT;
-    if (length < Long.BYTES) {
-      first = Words.getPartialWord(key, offset, length);
-    } else if (length <= MAX_INLINE_LENGTH) {
-      first = Words.getWord(key, offset);
-      second |= Words.getPartialWord(key, offset + Long.BYTES, length - Long.BYTES);
-    } else {
-      first = hashLongKey(key, offset, length);
-      second = LONG_KEY_TAG;
-    }
+    long first = computeFirstWord(key, offset, length);
+    long second = computeSecondWord(key, offset, length);
+    int hash = hashKey(first, second);
     int mask = index.length - 1;
-    for (int position = (int) hashWords(first, second) & mask;
-        index[position] != 0;
-        position = (position + 1) & mask) {
-      int slot = index[position] - 1;
+    for (int position = hash & mask; index[position] != 0; position = (position + 1) & mask) {
+      int slot = (index[position] & mask) - 1;
       int row = getRowOffset(slot);
-      if (rows[row] == first
+      if (((index[position] ^ hash) & ~mask) == 0
+          && rows[row] == first
           && rows[row + 1] == second
           && (second != LONG_KEY_TAG || matchesLongKey(slot, key, offset, length))) {
         return slot;
@@ -97,13 +135,13 @@ final class KeyTable {
 
   void remove(int slot) {
     int mask = index.length - 1;
-    int gap = getHomePosition(slot);
-    while (index[gap] != slot + 1) {
+    int gap = hashSlot(slot) & mask;
+    while ((index[gap] & mask) != slot + 1) {
       gap = (gap + 1) & mask;
     }
     // Shift back every entry whose probe sequence passes through the gap.
     for (int next = (gap + 1) & mask; index[next] != 0; next = (next + 1) & mask) {
-      if (((next - getHomePosition(index[next] - 1)) & mask) >= ((next - gap) & mask)) {
+      if (((next - hashSlot((index[next] & mask) - 1)) & mask) >= ((next - gap) & mask)) {
         index[gap] = index[next];
         gap = next;
       }
@@ -162,11 +200,13 @@ final class KeyTable {
   }
 
   private void addToIndex(int slot) {
-    int position = getHomePosition(slot);
+    int hash = hashSlot(slot);
+    int mask = index.length - 1;
+    int position = hash & mask;
     while (index[position] != 0) {
-      position = (position + 1) & (index.length - 1);
+      position = (position + 1) & mask;
     }
-    index[position] = slot + 1;
+    index[position] = (hash & ~mask) | (slot + 1);
   }
 
   // Twice the row, because the array may be half empty.
@@ -174,9 +214,9 @@ final class KeyTable {
     return 2L * Long.BYTES * rowLength + SLOT_OVERHEAD_BYTES + SlotArray.estimateBytes(longKey);
   }
 
-  private int getHomePosition(int slot) {
+  private int hashSlot(int slot) {
     int row = getRowOffset(slot);
-    return (int) hashWords(rows[row], rows[row + 1]) & (index.length - 1);
+    return hashKey(rows[row], rows[row + 1]);
   }
 
   private long hashLongKey(byte[] key, int offset, int length) {

@@ -38,9 +38,10 @@ public final class KeyedStore implements CheckpointParticipant {
   private final Map<String, Column> columnsByName = new LinkedHashMap<>();
   private final Encoder valueEncoder = new Encoder();
   private final ArrayDeque<Runnable> undoActions = new ArrayDeque<>();
-  private int rowLength = StateSections.FLAGS_INDEX + 1;
+  private int rowLength = KeyTable.KEY_WORD_COUNT;
   private KeyTable table;
   private StateSections sections;
+  private KeyPrefetcher prefetcher;
 
   public KeyedStore(StateMemory memory, SpillFile spillFile, long hashSeed) {
     this(memory, spillFile, hashSeed, DEFAULT_SLICE_BYTES);
@@ -96,13 +97,17 @@ public final class KeyedStore implements CheckpointParticipant {
     return slot < 0;
   }
 
+  public KeyPrefetcher getPrefetcher() {
+    return prefetcher;
+  }
+
   public byte[] copyCurrentKey() {
     return table.getKey(currentSlot).toByteArray();
   }
 
   /** Starts recording the changes to the selected key, so that they can be rolled back. */
   public void beginTransaction() {
-    int start = currentRow + StateSections.FLAGS_INDEX + 1;
+    int start = currentRow + KeyTable.KEY_WORD_COUNT;
     long[] savedFields = Arrays.copyOfRange(rows, start, currentRow + rowLength);
     undoActions.push(() -> System.arraycopy(savedFields, 0, rows, start, savedFields.length));
   }
@@ -184,9 +189,7 @@ public final class KeyedStore implements CheckpointParticipant {
   void selectSlot(int slot) {
     currentSlot = slot;
     currentRow = getRowOffset(slot);
-    if (rows[currentRow + StateSections.FLAGS_INDEX] == 0) {
-      sections.addFlags(slot, StateSections.TOUCHED);
-    }
+    sections.markSelected(slot);
   }
 
   int getRowOffset(int slot) {
@@ -194,7 +197,7 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   void markCellChanged(int slot) {
-    sections.addFlags(slot, StateSections.CELL_CHANGED);
+    sections.markCellChanged(slot);
   }
 
   int getSnapshotSliceBytes() {
@@ -222,6 +225,7 @@ public final class KeyedStore implements CheckpointParticipant {
 
   private void createTable() {
     table = new KeyTable(rowLength, account, hashSeed);
+    prefetcher = new KeyPrefetcher(this, table);
     sections = new StateSections(table, columnsByName, () -> rows = table.rows);
   }
 

@@ -9,6 +9,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +22,6 @@ import java.util.function.Predicate;
  * (column number, update) pairs, and a 0. Names identify columns, so an upgrade may add states.
  */
 final class StateSections {
-  /** The word of a row that is nonzero while its slot is listed for the next section. */
-  static final int FLAGS_INDEX = KeyTable.KEY_WORD_COUNT;
-
-  static final long TOUCHED = 1;
-  static final long CELL_CHANGED = 2;
-
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
   private static final Codec<List<String>> NAMES_CODEC = Codecs.ofList(Codecs.STRING);
@@ -40,9 +35,12 @@ final class StateSections {
 
   private final int rowColumnCount;
   private final List<Runnable> continuations = new ArrayList<>();
+
+  /** Bit sets stay in the cache, and make a checkpoint read the rows in address order. */
+  private final BitSet selectedSlots = new BitSet();
+
+  private final BitSet slotsWithChangedCells = new BitSet();
   private Encoder encoder = new Encoder();
-  private int[] touchedSlots = new int[16];
-  private int touchedCount;
   private boolean isSnapshotComplete = true;
   private int snapshotSlot;
   private int snapshotSlotLimit;
@@ -58,19 +56,17 @@ final class StateSections {
     rowColumnCount = (int) Arrays.stream(columns).filter(RowColumn.class::isInstance).count();
   }
 
-  void addFlags(int slot, long flags) {
-    int position = table.getRowOffset(slot) + FLAGS_INDEX;
-    if (table.rows[position] == 0) {
-      if (touchedCount == touchedSlots.length) {
-        touchedSlots = Arrays.copyOf(touchedSlots, touchedCount * 2);
-      }
-      touchedSlots[touchedCount++] = slot;
-    }
-    table.rows[position] |= flags;
+  void markSelected(int slot) {
+    selectedSlots.set(slot);
+  }
+
+  void markCellChanged(int slot) {
+    selectedSlots.set(slot);
+    slotsWithChangedCells.set(slot);
   }
 
   boolean hasChanges() {
-    return touchedCount > 0;
+    return !selectedSlots.isEmpty();
   }
 
   // Keys that are inserted later need no visit: their updates hold all of their state.
@@ -100,10 +96,14 @@ final class StateSections {
     NAMES_CODEC.write(encoder, names);
     continuations.forEach(Runnable::run);
     continuations.clear();
-    for (int index = 0; index < touchedCount; index++) {
-      writeChanges(touchedSlots[index]);
+    for (int slot = selectedSlots.nextSetBit(0);
+        slot >= 0;
+        slot = selectedSlots.nextSetBit(slot + 1)) {
+      writeKey(slot, slotsWithChangedCells.get(slot) ? columns.length : rowColumnCount, false);
+      removeIfEmpty(slot);
     }
-    touchedCount = 0;
+    selectedSlots.clear();
+    slotsWithChangedCells.clear();
     if (!isSnapshotComplete) {
       // A slice at least as large as the changes bounds the log's growth during a pass.
       writeSnapshotSlice((long) encoder.getLength() + Math.max(sliceBytes, encoder.getLength()));
@@ -137,14 +137,6 @@ final class StateSections {
       }
       removeIfEmpty(slot);
     }
-  }
-
-  private void writeChanges(int slot) {
-    int position = table.getRowOffset(slot) + FLAGS_INDEX;
-    int columnLimit = (table.rows[position] & CELL_CHANGED) == 0 ? rowColumnCount : columns.length;
-    table.rows[position] = 0;
-    writeKey(slot, columnLimit, false);
-    removeIfEmpty(slot);
   }
 
   private void writeSnapshotSlice(long lengthLimit) {

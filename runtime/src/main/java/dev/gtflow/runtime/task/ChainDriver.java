@@ -38,7 +38,6 @@ final class ChainDriver implements TaskComponent {
   /** The wall clock may jump, so a distant timer is looked at again after this long. */
   private static final long MAX_SLEEP_MILLIS = 10_000;
 
-  
   private static final long NO_TIMER = Long.MAX_VALUE;
 
   private record Input(BatchQueue queue, ChainInput port) {}
@@ -68,7 +67,10 @@ final class ChainDriver implements TaskComponent {
     this.memory = memory;
     environment = services.environment();
     SpillFile spillFile = new SpillFile(environment.getDisk(), spec.getSpillPath());
-    int snapshotSliceBytes = spec.config().checkpointLimits().maxEntryBytes() / 4; store = new KeyedStore(memory, spillFile, environment.createRandom().nextLong(), snapshotSliceBytes);
+    int snapshotSliceBytes = spec.config().checkpointLimits().maxEntryBytes() / 4;
+    store =
+        new KeyedStore(
+            memory, spillFile, environment.createRandom().nextLong(), snapshotSliceBytes);
     chain =
         new OperatorChain(
             spec.plan(), spec.group().id(), spec.id().partition(), code, ports, store);

@@ -1,0 +1,65 @@
+package dev.gtflow.runtime.state;
+
+/**
+ * Looks up a batch of keys ahead of their use. Each step is a short loop of independent loads, so
+ * the processor overlaps cache misses that a lookup per record would take one after another.
+ */
+public final class KeyPrefetcher {
+  /** The rows and records of one batch should fit the first-level cache. */
+  public static final int BATCH_SIZE = 128;
+
+  private static final int WORDS_PER_CACHE_LINE = 8;
+
+  private final KeyedStore store;
+  private final KeyTable table;
+  private final long[] firstWords = new long[BATCH_SIZE];
+  private final long[] secondWords = new long[BATCH_SIZE];
+  private final int[] hashes = new int[BATCH_SIZE];
+  private final int[] slots = new int[BATCH_SIZE];
+
+  @SuppressWarnings("UnusedVariable") // Java has no prefetch; this keeps the loads from removal.
+  private long loadedBits;
+
+  KeyPrefetcher(KeyedStore store, KeyTable table) {
+    this.store = store;
+    this.table = table;
+  }
+
+  public void setKey(int index, byte[] key, int offset, int length) {
+    long first = table.computeFirstWord(key, offset, length);
+    long second = KeyTable.computeSecondWord(key, offset, length);
+    firstWords[index] = first;
+    secondWords[index] = second;
+    hashes[index] = table.hashKey(first, second);
+  }
+
+  /** Finds the probable rows of the first {@code keyCount} keys, and loads them into the cache. */
+  public void prefetchRows(int keyCount) {
+    long bits = 0;
+    for (int index = 0; index < keyCount; index++) {
+      bits += table.getHomeEntry(hashes[index]);
+    }
+    for (int index = 0; index < keyCount; index++) {
+      slots[index] = table.predictSlot(hashes[index]);
+    }
+    long[] rows = table.rows;
+    int lastWord = table.getRowOffset(1) - 1;
+    for (int word = 0; word < lastWord + WORDS_PER_CACHE_LINE; word += WORDS_PER_CACHE_LINE) {
+      int wordInRow = Math.min(word, lastWord);
+      for (int index = 0; index < keyCount; index++) {
+        bits += rows[table.getRowOffset(slots[index]) + wordInRow];
+      }
+    }
+    loadedBits = bits;
+  }
+
+  /** Selects a key of the batch, or returns false if it needs {@link KeyedStore#selectKey}. */
+  public boolean trySelectKey(int index) {
+    int slot = slots[index];
+    if (!table.hasInlineKey(slot, firstWords[index], secondWords[index])) {
+      return false;
+    }
+    store.selectSlot(slot);
+    return true;
+  }
+}
