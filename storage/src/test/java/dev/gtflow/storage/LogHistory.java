@@ -36,8 +36,7 @@ final class LogHistory {
 
   /** Starts a takeover. Earlier owners keep running until the log tells them to stop. */
   Owner startOwner(TestServer server) {
-    Owner owner =
-        new Owner(server.getProcess(), cluster.controller.assignTask(id.task(), server.getId()));
+    Owner owner = new Owner(server, cluster.controller.assignTask(id.task(), server.getId()));
     owners.add(owner);
     server.openLog(id, owner.epoch, () -> owner.log = null).thenAccept(owner::handleOpen);
     return owner;
@@ -60,15 +59,32 @@ final class LogHistory {
 
   /** One epoch. */
   final class Owner {
+    private final TestServer server;
     private final SimulatedProcess process;
     private final long epoch;
     private @Nullable Log log;
     private long releasedEndIndex;
     private int pendingCount;
 
-    Owner(SimulatedProcess process, long epoch) {
-      this.process = process;
+    Owner(TestServer server, long epoch) {
+      this.server = server;
+      this.process = server.getProcess();
       this.epoch = epoch;
+    }
+
+    TestServer getServer() {
+      return server;
+    }
+
+    String describeStall() {
+      return "epoch "
+          + epoch
+          + " on "
+          + server.getId()
+          + ", "
+          + server.getStorage().getLogService().findStallCause(id).orElse("no cause")
+          + ", "
+          + cluster.controller.getChain(id);
     }
 
     boolean isActive() {
@@ -176,6 +192,8 @@ final class LogHistory {
                   operation
                       .apply(log)
                       .whenComplete((unused, failure) -> completeOperation(failure));
+                } else {
+                  completeOperation(null);
                 }
               });
     }

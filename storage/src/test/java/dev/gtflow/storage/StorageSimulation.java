@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -113,7 +114,7 @@ public final class StorageSimulation {
                 drawWeight(12),
                 server -> network.blockLink(server.getPeer(), drawElement(servers).getPeer())),
             new Action(drawWeight(3), server -> network.isolate(server.getPeer())),
-            new Action(drawWeight(8), this::cutOffServer),
+            new Action(drawWeight(4), this::supersedeOwner),
             new Action(drawWeight(5), this::crashServer),
             new Action(drawWeight(2), server -> restartAllServers()),
             new Action(drawWeight(4), this::pauseServer),
@@ -168,11 +169,15 @@ public final class StorageSimulation {
   }
 
   private void awaitOwners(String description) {
-    cluster.waitUntil(
-        description,
-        () ->
-            !violations.isEmpty() || logs.stream().allMatch(log -> log.getLatestOwner().isIdle()));
+    simulator.runUntil(
+        () -> !violations.isEmpty() || logs.stream().allMatch(log -> log.getLatestOwner().isIdle()),
+        TestCluster.PROGRESS_TIMEOUT);
     checkViolations();
+    for (LogHistory log : logs) {
+      assertThat(log.getLatestOwner().isIdle())
+          .as(() -> "stalled: " + description + ": " + log.getLatestOwner().describeStall())
+          .isTrue();
+    }
   }
 
   private void checkViolations() {
@@ -215,16 +220,38 @@ public final class StorageSimulation {
     cluster.controller.setState(server.getId(), server.isServing() ? NodeState.UP : NodeState.DOWN);
   }
 
-  /** Cuts a server off from the metadata, and from all peers but one. */
-  private void cutOffServer(TestServer server) {
-    server.getReplica().withholdMetadata(drawDurationNanos());
-    TestServer reachable = drawElement(servers);
+  /**
+   * Cuts an owner and a minority off from the rest and from the metadata, and replaces the owner.
+   * One of the sealed members may then lose its disk and join the superseded owner's side.
+   */
+  private void supersedeOwner(TestServer wipedServer) {
+    LogHistory log = drawElement(logs);
+    TestServer host = log.getLatestOwner().getServer();
+    host.getReplica().withholdMetadata(TimeUnit.SECONDS.toNanos(5));
+    List<TestServer> minority = new ArrayList<>(List.of(host));
+    IntStream.range(1, tolerance).forEach(unused -> minority.add(drawElement(servers)));
+    log.getLatestOwner().appendEntry();
+    minority.forEach(server -> cluster.controller.setState(server.getId(), NodeState.DOWN));
+    TestServer successor = drawElement(partitionNetwork(minority));
+    if (successor.isServing()) {
+      log.startOwner(successor);
+    }
+    if (random.nextBoolean()) {
+      simulator.runFor(Duration.ofNanos(drawDurationNanos()));
+      minority.add(wipedServer);
+      partitionNetwork(minority);
+      wipeDisk(wipedServer);
+    }
+  }
+
+  /** Returns the other side. */
+  private List<TestServer> partitionNetwork(List<TestServer> side) {
+    List<TestServer> others = servers.stream().filter(server -> !side.contains(server)).toList();
+    network.heal();
     network.partition(
-        List.of(server.getPeer()),
-        servers.stream()
-            .filter(peer -> peer != server && peer != reachable)
-            .map(TestServer::getPeer)
-            .toList());
+        side.stream().map(TestServer::getPeer).toList(),
+        others.stream().map(TestServer::getPeer).toList());
+    return others;
   }
 
   private void crashServer(TestServer server) {
