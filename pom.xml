@@ -27,6 +27,10 @@
     <module>template</module>
     <module>simulation</module>
     <module>bench</module>
+    <module>connectors/common</module>
+    <module>connectors/kafka</module>
+    <module>connectors/postgresql</module>
+    <module>connectors/tests</module>
     <module>distribution</module>
     <module>system-tests</module>
   </modules>

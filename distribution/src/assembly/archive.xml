@@ -9,6 +9,24 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <excludes>
+        <exclude>dev.gtflow:gtflow-connector-*</exclude>
+        <exclude>org.apache.kafka:*</exclude>
+        <exclude>org.postgresql:*</exclude>
+        <exclude>*:lz4-java</exclude>
+        <exclude>*:snappy-java</exclude>
+      </excludes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/connectors</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>dev.gtflow:gtflow-connector-*</include>
+        <include>org.apache.kafka:*</include>
+        <include>org.postgresql:*</include>
+        <include>*:lz4-java</include>
+        <include>*:snappy-java</include>
+      </includes>
     </dependencySet>
     <dependencySet>
       <outputDirectory>maven/repository/dev/gtflow</outputDirectory>

@@ -1,0 +1,30 @@
+package dev.gtflow.connectors.common;
+
+import org.jspecify.annotations.Nullable;
+
+/** A failure of the external system, with a message for the operator. */
+public final class ConnectorException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final boolean isRetryable;
+
+  /** Creates a permanent failure. */
+  public ConnectorException(String message) {
+    this(message, null, false);
+  }
+
+  public ConnectorException(String message, @Nullable Throwable cause, boolean isRetryable) {
+    super(message, cause);
+    this.isRetryable = isRetryable;
+  }
+
+  public static ConnectorException createFencedError(String connectorName) {
+    return new ConnectorException(
+        "a newer instance of connector \"" + connectorName + "\" has taken over");
+  }
+
+  /** Returns whether reconnecting may help. */
+  public boolean isRetryable() {
+    return isRetryable;
+  }
+}

@@ -1,0 +1,159 @@
+package dev.gtflow.connectors.kafka;
+
+import dev.gtflow.connectors.common.ConnectorException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+
+/**
+ * One run of a Kafka connector. Its first session fences older instances; its later ones check that
+ * no newer instance exists, so that reconnecting does not fence that one in turn.
+ */
+final class KafkaInstance {
+  private static final String OWNER_KEY = "owner";
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  // Brokers report even a lost race between transactions as an unknown error, so all else is
+  // retried.
+  private static final List<Class<? extends Exception>> PERMANENT_FAILURES =
+      List.of(
+          ConfigException.class,
+          AuthenticationException.class,
+          AuthorizationException.class,
+          InvalidConfigurationException.class,
+          InvalidTopicException.class,
+          PolicyViolationException.class,
+          RecordTooLargeException.class,
+          UnsupportedVersionException.class);
+
+  private final String instanceId = UUID.randomUUID().toString();
+  private boolean hasClaimedOwnership;
+
+  /** The work of one session. */
+  interface SessionBody {
+    void copyRecords(KafkaSession session) throws IOException;
+  }
+
+  void runSession(KafkaOptions options, String connectorName, SessionBody body) throws IOException {
+    TopicPartition statePartition = new TopicPartition("gtflow-connector-" + connectorName, 0);
+    KafkaProducer<String, byte[]> producer = null;
+    try {
+      TopicDescription topic = prepareTopics(options, statePartition.topic());
+      if (hasClaimedOwnership
+          && !instanceId.equals(
+              readState(options, statePartition, IsolationLevel.READ_UNCOMMITTED).get(OWNER_KEY))) {
+        throw ConnectorException.createFencedError(connectorName);
+      }
+      producer = options.createProducer(statePartition.topic());
+      producer.initTransactions();
+      KafkaSession session =
+          new KafkaSession(
+              producer,
+              statePartition,
+              topic,
+              readState(options, statePartition, IsolationLevel.READ_COMMITTED));
+      session.commitState(Map.of(OWNER_KEY, instanceId));
+      hasClaimedOwnership = true;
+      body.copyRecords(session);
+    } catch (KafkaException e) {
+      throw convertFailure(options, e);
+    } finally {
+      if (producer != null) {
+        producer.close(Duration.ZERO);
+      }
+    }
+  }
+
+  private static TopicDescription prepareTopics(KafkaOptions options, String stateTopic)
+      throws IOException {
+    try (Admin admin = options.createAdmin()) {
+      Set<String> names = awaitResult(admin.listTopics().names());
+      if (!names.contains(options.getTopic())) {
+        throw new ConnectorException(
+            "Kafka has no topic \"" + options.getTopic() + "\"; create it first");
+      }
+      if (!names.contains(stateTopic)) {
+        NewTopic topic =
+            new NewTopic(stateTopic, Optional.of(1), Optional.empty())
+                .configs(Map.of("cleanup.policy", "compact", "segment.bytes", "16777216"));
+        awaitResult(admin.createTopics(List.of(topic)).all());
+      }
+      return awaitResult(admin.describeTopics(List.of(options.getTopic())).allTopicNames())
+          .values()
+          .iterator()
+          .next();
+    }
+  }
+
+  // The end is the high watermark, because the last stable offset precedes a committed transaction
+  // until its marker has been written.
+  private static Map<String, String> readState(
+      KafkaOptions options, TopicPartition partition, IsolationLevel isolation) throws IOException {
+    try (KafkaConsumer<String, byte[]> uncommitted =
+            options.createConsumer(IsolationLevel.READ_UNCOMMITTED);
+        KafkaConsumer<String, byte[]> consumer = options.createConsumer(isolation)) {
+      long endOffset =
+          Objects.requireNonNull(uncommitted.endOffsets(List.of(partition)).get(partition));
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      Map<String, String> state = new HashMap<>();
+      while (consumer.position(partition) < endOffset) {
+        consumer
+            .poll(POLL_TIMEOUT)
+            .forEach(
+                record ->
+                    state.put(record.key(), new String(record.value(), StandardCharsets.UTF_8)));
+      }
+      return state;
+    }
+  }
+
+  private static <T> T awaitResult(Future<T> future) {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw new KafkaException(e.getCause());
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+  }
+
+  private static ConnectorException convertFailure(KafkaOptions options, KafkaException failure) {
+    List<Throwable> causes =
+        Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause).toList();
+    boolean isRetryable =
+        PERMANENT_FAILURES.stream().noneMatch(type -> causes.stream().anyMatch(type::isInstance));
+    String message =
+        "Kafka at "
+            + options.getBootstrapServers()
+            + ": "
+            + causes.get(causes.size() - 1).getMessage();
+    return new ConnectorException(message, failure, isRetryable);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.gtflow.connectors.kafka;
+
+import dev.gtflow.connectors.common.ConnectorCommand;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Properties;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that name a Kafka topic, and the clients that they configure. */
+final class KafkaOptions {
+  private static final String TIMEOUT_MILLIS = "15000";
+
+  @Option(
+      names = "--bootstrap-servers",
+      required = true,
+      paramLabel = "HOST:PORT,...",
+      description = "Kafka brokers.")
+  private String bootstrapServers;
+
+  @Option(
+      names = "--topic",
+      required = true,
+      paramLabel = "TOPIC",
+      description = "An existing topic.")
+  private String topic;
+
+  @Option(
+      names = "--kafka-config",
+      paramLabel = "FILE",
+      description = "Kafka client properties, such as credentials.")
+  private @Nullable Path propertiesFile;
+
+  String getTopic() {
+    return topic;
+  }
+
+  String getBootstrapServers() {
+    return bootstrapServers;
+  }
+
+  Admin createAdmin() throws IOException {
+    return Admin.create(mergeProperties(Map.of(), Map.of()));
+  }
+
+  KafkaProducer<String, byte[]> createProducer(String transactionalId) throws IOException {
+    return new KafkaProducer<>(
+        mergeProperties(
+            Map.of("batch.size", "262144", "max.request.size", "8388608"),
+            Map.of("transactional.id", transactionalId)),
+        new StringSerializer(),
+        new ByteArraySerializer());
+  }
+
+  KafkaConsumer<String, byte[]> createConsumer(IsolationLevel isolation) throws IOException {
+    return new KafkaConsumer<>(
+        mergeProperties(
+            Map.of(
+                "max.poll.records",
+                "10000",
+                "metadata.max.age.ms",
+                "5000",
+                "fetch.max.wait.ms",
+                "100"),
+            Map.of(
+                "isolation.level",
+                isolation.toString(),
+                "auto.offset.reset",
+                "none",
+                "enable.auto.commit",
+                "false",
+                "allow.auto.create.topics",
+                "false")),
+        new StringDeserializer(),
+        new ByteArrayDeserializer());
+  }
+
+  /** The user's file overrides {@code defaults}, but not what exactly-once delivery requires. */
+  private Properties mergeProperties(Map<String, String> defaults, Map<String, String> required)
+      throws IOException {
+    Properties properties = ConnectorCommand.loadProperties(propertiesFile);
+    defaults.forEach(properties::putIfAbsent);
+    properties.putIfAbsent("request.timeout.ms", TIMEOUT_MILLIS);
+    properties.putIfAbsent("default.api.timeout.ms", properties.get("request.timeout.ms"));
+    properties.putAll(required);
+    properties.put("bootstrap.servers", bootstrapServers);
+    return properties;
+  }
+}

@@ -1,0 +1,68 @@
+package dev.gtflow.connectors.kafka;
+
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * A connector's connection to Kafka. Its position is kept in a compacted topic of its own, which
+ * unlike a consumer group's offsets has neither a size limit of a few kilobytes nor an expiry.
+ */
+final class KafkaSession {
+  private final KafkaProducer<String, byte[]> producer;
+  private final TopicPartition statePartition;
+  private final TopicDescription topic;
+  private final Map<String, String> state;
+
+  KafkaSession(
+      KafkaProducer<String, byte[]> producer,
+      TopicPartition statePartition,
+      TopicDescription topic,
+      Map<String, String> state) {
+    this.producer = producer;
+    this.statePartition = statePartition;
+    this.topic = topic;
+    this.state = state;
+  }
+
+  /** Returns the topic that the connector reads or writes. */
+  TopicDescription getTopic() {
+    return topic;
+  }
+
+  Optional<String> findState(String key) {
+    return Optional.ofNullable(state.get(key));
+  }
+
+  /** Commits the state entries that have changed, if there are any. */
+  void commitState(Map<String, String> entries) {
+    Map<String, String> changes = new HashMap<>(entries);
+    changes.entrySet().removeAll(state.entrySet());
+    if (!changes.isEmpty()) {
+      commitRecords(Stream.empty(), changes);
+    }
+  }
+
+  /** Commits records and state entries in one transaction. */
+  void commitRecords(Stream<ProducerRecord<String, byte[]>> records, Map<String, String> entries) {
+    producer.beginTransaction();
+    records.forEachOrdered(producer::send);
+    entries.forEach(
+        (key, value) ->
+            producer.send(
+                new ProducerRecord<>(
+                    statePartition.topic(),
+                    statePartition.partition(),
+                    key,
+                    value.getBytes(StandardCharsets.UTF_8))));
+    // Throws if any of the sends failed.
+    producer.commitTransaction();
+    state.putAll(entries);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.gtflow.connectors.kafka;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.client.Cursor;
+import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.SinkBatch;
+import dev.gtflow.connectors.common.ConnectorException;
+import dev.gtflow.connectors.common.SinkCommand;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Copies a sink to a Kafka topic. */
+@Command(
+    name = "kafka-sink",
+    description =
+        "Copies a sink's records to a Kafka topic as JSON, exactly once for read_committed consumers.")
+final class KafkaSinkCommand extends SinkCommand {
+  private static final String CURSOR_KEY = "cursor";
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private final KafkaInstance instance = new KafkaInstance();
+
+  @CommandLine.Mixin private KafkaOptions kafka;
+
+  @Option(
+      names = "--key-field",
+      paramLabel = "FIELD",
+      description =
+          "The record field that becomes the Kafka key. Default: no key, and one Kafka partition for each sink partition.")
+  private @Nullable String keyField;
+
+  @Override
+  protected void copyRecords(GtflowClient client) throws IOException {
+    instance.runSession(kafka, connectorName, session -> writeTopic(client, session));
+  }
+
+  private void writeTopic(GtflowClient client, KafkaSession session) {
+    readTransactions(
+        client,
+        session.findState(CURSOR_KEY).map(Cursor::decode),
+        (batches, cursor) ->
+            session.commitRecords(
+                batches.stream().flatMap(batch -> convertBatch(batch, session.getTopic())),
+                Map.of(CURSOR_KEY, cursor.encode())));
+  }
+
+  private Stream<ProducerRecord<String, byte[]>> convertBatch(
+      SinkBatch batch, TopicDescription topic) {
+    Integer partition = keyField == null ? batch.partition() % topic.partitions().size() : null;
+    return batch.toJson().stream()
+        .map(json -> json.getBytes(StandardCharsets.UTF_8))
+        .map(
+            json ->
+                new ProducerRecord<>(
+                    topic.name(), partition, extractKey(json, batch.schema()), json));
+  }
+
+  private @Nullable String extractKey(byte[] json, Schema schema) {
+    if (keyField == null) {
+      return null;
+    }
+    try (JsonParser parser = JSON.createParser(json)) {
+      parser.nextToken();
+      for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+        if (parser.nextToken().isScalarValue() && field.equals(keyField)) {
+          return parser.getText();
+        }
+        parser.skipChildren();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    throw new ConnectorException(
+        "--key-field \"" + keyField + "\" is not a scalar field of " + schema.describeStructure());
+  }
+}

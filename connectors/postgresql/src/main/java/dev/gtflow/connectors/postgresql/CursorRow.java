@@ -1,0 +1,66 @@
+package dev.gtflow.connectors.postgresql;
+
+import dev.gtflow.client.Cursor;
+import dev.gtflow.connectors.common.ConnectorException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * A connector's row in the table gtflow_cursors. Every connection raises {@code epoch}, which
+ * fences older instances and also this instance's own delayed statements.
+ */
+record CursorRow(String name, long epoch, Optional<Cursor> savedCursor) {
+  /** Claims the row. Only an instance's first connection may take it from another instance. */
+  static CursorRow claimRow(Database database, String name, UUID instanceId, boolean mayTakeOver)
+      throws SQLException {
+    // The lock serializes connectors that start together; the test spares the CREATE privilege.
+    database.executeStatement(
+        """
+        DO $$ BEGIN
+          IF to_regclass('gtflow_cursors') IS NULL THEN
+            PERFORM pg_advisory_xact_lock(hashtext('gtflow_cursors'));
+            CREATE TABLE IF NOT EXISTS gtflow_cursors (
+              name text PRIMARY KEY, owner uuid NOT NULL, epoch bigint NOT NULL, cursor text);
+          END IF;
+        END $$\
+        """);
+    List<List<String>> rows =
+        database.executeStatement(
+            """
+            INSERT INTO gtflow_cursors AS saved VALUES (?, ?, 1, NULL)
+            ON CONFLICT (name) DO UPDATE SET owner = excluded.owner, epoch = saved.epoch + 1
+            WHERE ? OR saved.owner = excluded.owner
+            RETURNING epoch, cursor\
+            """,
+            name,
+            instanceId,
+            mayTakeOver);
+    if (rows.isEmpty()) {
+      throw ConnectorException.createFencedError(name);
+    }
+    return new CursorRow(
+        name,
+        Long.parseLong(rows.get(0).get(0)),
+        Optional.ofNullable(rows.get(0).get(1)).map(Cursor::decode));
+  }
+
+  /**
+   * Saves the cursor and runs {@code insertSelect}, or neither if the row has a higher epoch. They
+   * form one statement, so a paused connector holds no lock that blocks its successor.
+   */
+  void commitWithInsert(Database database, Cursor cursor, String insertSelect, String parameter)
+      throws SQLException {
+    String sql =
+        """
+        WITH claim AS (UPDATE gtflow_cursors SET cursor = ? WHERE name = ? AND epoch = ? RETURNING 1),
+        insertion AS (%s WHERE EXISTS (SELECT FROM claim))
+        SELECT 1 FROM claim\
+        """
+            .formatted(insertSelect);
+    if (database.executeStatement(sql, cursor.encode(), name, epoch, parameter).isEmpty()) {
+      throw ConnectorException.createFencedError(name);
+    }
+  }
+}

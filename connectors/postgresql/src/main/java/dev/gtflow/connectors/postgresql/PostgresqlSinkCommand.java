@@ -1,0 +1,96 @@
+package dev.gtflow.connectors.postgresql;
+
+import dev.gtflow.client.GtflowClient;
+import dev.gtflow.connectors.common.ConnectorException;
+import dev.gtflow.connectors.common.SinkCommand;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Copies a sink to a PostgreSQL table. */
+@Command(
+    name = "postgresql-sink",
+    description = "Inserts each record of a sink into a PostgreSQL table, exactly once.")
+public final class PostgresqlSinkCommand extends SinkCommand {
+  /** Connection, transaction rollback, resource, shutdown and read-only (standby) errors. */
+  private static final Pattern RETRYABLE_SQL_STATE =
+      Pattern.compile("08(?!004|P01)...|(40|53|57)...|25006");
+
+  private final UUID instanceId = UUID.randomUUID();
+  private boolean hasClaimedOwnership;
+
+  @Option(
+      names = "--url",
+      required = true,
+      paramLabel = "URL",
+      description = "For example jdbc:postgresql://HOST/DATABASE?user=NAME.")
+  private String url;
+
+  @Option(
+      names = "--table",
+      required = true,
+      paramLabel = "[SCHEMA.]TABLE",
+      description = "Created from the sink's schema if it is missing.")
+  private String tableName;
+
+  @Option(
+      names = "--jdbc-config",
+      paramLabel = "FILE",
+      description = "Driver properties, such as the password.")
+  private @Nullable Path propertiesFile;
+
+  @Option(
+      names = "--replace-nul",
+      description = "Writes U+FFFD for U+0000, which PostgreSQL cannot store, instead of stopping.")
+  private boolean replacesNul;
+
+  public static void main(String[] arguments) {
+    runCommand(arguments, new PostgresqlSinkCommand());
+  }
+
+  @Override
+  protected void copyRecords(GtflowClient client) throws IOException {
+    if (!url.startsWith("jdbc:postgresql:") || url.contains("password=")) {
+      throw new ConnectorException(
+          "--url must start with jdbc:postgresql: and hold no password; put that in --jdbc-config or ~/.pgpass");
+    }
+    Properties properties = loadProperties(propertiesFile);
+    properties.putIfAbsent("socketTimeout", "120");
+    try (Connection connection = DriverManager.getConnection(url, properties)) {
+      Database database = new Database(connection);
+      CursorRow row = CursorRow.claimRow(database, connectorName, instanceId, !hasClaimedOwnership);
+      hasClaimedOwnership = true;
+      TableWriter writer = new TableWriter(database, row, tableName, replacesNul);
+      readTransactions(
+          client,
+          row.savedCursor(),
+          (batches, cursor) -> {
+            try {
+              writer.commitBatches(batches, cursor);
+            } catch (SQLException e) {
+              throw convertFailure(e);
+            }
+          });
+    } catch (SQLException e) {
+      throw convertFailure(e);
+    }
+  }
+
+  private static ConnectorException convertFailure(SQLException failure) {
+    String state = Objects.toString(failure.getSQLState(), "");
+    String remedy = state.equals("22P05") ? "\nIf the character is U+0000, use --replace-nul." : "";
+    return new ConnectorException(
+        "PostgreSQL: " + failure.getMessage() + remedy,
+        failure,
+        RETRYABLE_SQL_STATE.matcher(state).matches());
+  }
+}

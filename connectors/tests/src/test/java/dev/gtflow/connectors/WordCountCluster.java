@@ -1,0 +1,83 @@
+package dev.gtflow.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.cli.Main;
+import dev.gtflow.cli.local.ClusterLayout;
+import dev.gtflow.cli.local.LocalCluster;
+import dev.gtflow.client.ClientConfig;
+import dev.gtflow.client.GtflowClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Three real nodes that run the word count example as the job "words". */
+public final class WordCountCluster implements AutoCloseable {
+  public static final int WORD_COUNT = 500;
+
+  private final Path directory;
+  private final LocalCluster cluster;
+  private final List<ChildProcess> connectors = new ArrayList<>();
+
+  public WordCountCluster(Path directory) throws IOException {
+    this.directory = directory;
+    cluster =
+        LocalCluster.create(
+            directory.resolve("cluster"),
+            ClusterLayout.withFreePorts(3, 3),
+            Map.of(LocalCluster.JVM_OPTIONS, "-XX:TieredStopAtLevel=1"));
+  }
+
+  /** Returns the lines of one round: every word once. */
+  public static List<String> listWords() {
+    return IntStream.range(0, WORD_COUNT).mapToObj(index -> "w" + index).toList();
+  }
+
+  public void deployJob() throws IOException, InterruptedException {
+    cluster.start();
+    Path jar =
+        Path.of(
+            System.getProperty("gtflow.projectDirectory"),
+            "examples/word-count/target/word-count.jar");
+    assertThat(
+            Main.createCommandLine()
+                .execute("deploy", jar.toString(), "--name=words", getConfigOption()))
+        .isZero();
+  }
+
+  public void flushJob() {
+    assertThat(Main.createCommandLine().execute("flush", "words", getConfigOption())).isZero();
+  }
+
+  public GtflowClient connectClient() throws IOException {
+    return GtflowClient.connect(ClientConfig.load(cluster.getClientConfigFile()));
+  }
+
+  public void restartNode() throws IOException, InterruptedException {
+    cluster.killNode(cluster.getNodes().get(0));
+    cluster.start();
+  }
+
+  /** Starts a connector process with space-separated arguments. */
+  public ChildProcess startConnector(Class<?> mainClass, String arguments) throws IOException {
+    List<String> allArguments =
+        Stream.concat(Stream.of(arguments.split(" ")), Stream.of(getConfigOption())).toList();
+    ChildProcess connector = ChildProcess.startJava(directory, mainClass.getName(), allArguments);
+    connectors.add(connector);
+    return connector;
+  }
+
+  @Override
+  public void close() throws IOException {
+    connectors.forEach(ChildProcess::close);
+    cluster.close();
+  }
+
+  private String getConfigOption() {
+    return "--config=" + cluster.getClientConfigFile();
+  }
+}

@@ -1,0 +1,66 @@
+package dev.gtflow.connectors.kafka;
+
+import dev.gtflow.connectors.ChildProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+
+/** A single-node Kafka cluster in a child process, on loopback. */
+final class KafkaBroker implements AutoCloseable {
+  private final Path directory;
+  private final String configFile;
+  private final int port = ChildProcess.findFreePort();
+  private ChildProcess process;
+
+  KafkaBroker(Path directory) throws Exception {
+    this.directory = directory;
+    String config =
+        """
+        process.roles=broker,controller
+        node.id=1
+        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+        controller.quorum.voters=1@127.0.0.1:%2$d
+        controller.listener.names=CONTROLLER
+        log.dirs=kafka-data
+        log.cleaner.dedupe.buffer.size=4194304
+        broker.heartbeat.interval.ms=200
+        broker.session.timeout.ms=3000
+        transaction.state.log.replication.factor=1
+        transaction.state.log.min.isr=1
+        transaction.state.log.num.partitions=1
+        """
+            .formatted(port, port + 1);
+    configFile = Files.writeString(directory.resolve("broker.properties"), config).toString();
+    ChildProcess.startJava(
+            directory,
+            "kafka.tools.StorageTool",
+            List.of("format", "-c", configFile, "-t", Uuid.randomUuid().toString()))
+        .awaitExit(0);
+    process = launchProcess();
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + port;
+  }
+
+  void awaitStart() throws Exception {
+    process.waitForOutput("Kafka Server started");
+  }
+
+  void restartAfterKill() throws Exception {
+    process.close();
+    process = launchProcess();
+    awaitStart();
+  }
+
+  @Override
+  public void close() {
+    process.close();
+  }
+
+  private ChildProcess launchProcess() throws IOException {
+    return ChildProcess.startJava(directory, "kafka.Kafka", List.of(configFile));
+  }
+}
