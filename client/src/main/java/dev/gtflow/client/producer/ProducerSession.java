@@ -103,7 +103,10 @@ final class ProducerSession {
     long highestEpoch =
         probes.stream().mapToLong(ProducerRequest.Response::producerEpoch).max().orElse(0);
     if (epoch == 0) {
-      epoch = highestEpoch + 1;
+      // With highestEpoch + 1 alone, a dead predecessor's delayed claim could take the same epoch.
+      long newestGrantId =
+          probes.stream().mapToLong(ProducerRequest.Response::grantId).max().orElse(0);
+      epoch = Math.max(highestEpoch + 1, newestGrantId);
     } else if (highestEpoch > epoch) {
       throw ProducerErrors.createFencedError(producerId);
     }

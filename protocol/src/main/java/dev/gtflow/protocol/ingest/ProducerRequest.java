@@ -40,7 +40,8 @@ public record ProducerRequest(
   /**
    * The producer's durable state.
    *
-   * @param grantId identifies the successful claim; batches must carry it
+   * @param grantId identifies a successful claim, and batches must carry it; for a probe, an unused
+   *     one that is higher than all earlier ones
    */
   public record Response(long taskEpoch, long producerEpoch, long grantId, StreamPosition position)
       implements TaskResponse {}

@@ -34,7 +34,8 @@ final class ProducerRegistrar {
       checkKind(entry, request.isForHttp() ? Kind.HTTP : Kind.DIRECT);
     }
     return switch (request.action()) {
-      case PROBE, PROBE_FOR_HTTP -> CompletableFuture.completedFuture(createResponse(entry));
+      case PROBE -> CompletableFuture.completedFuture(createResponse(entry, ++lastGrantId));
+      case PROBE_FOR_HTTP -> CompletableFuture.completedFuture(createResponse(entry, 0));
       case CLAIM -> respondWhenDurable(claimEpoch(request, entry));
       case RESERVE_FOR_HTTP -> respondWhenDurable(registerKind(request.producerId(), Kind.HTTP));
       case RELEASE -> {
@@ -43,7 +44,7 @@ final class ProducerRegistrar {
             && table.isDurable(entry)) {
           registerKind(entry.id, Kind.RELEASED);
         }
-        yield CompletableFuture.completedFuture(createResponse(null));
+        yield CompletableFuture.completedFuture(createResponse(null, 0));
       }
     };
   }
@@ -87,7 +88,7 @@ final class ProducerRegistrar {
   /** Also waits for the previous instance's queued batches, which cannot be withdrawn. */
   private CompletableFuture<ProducerRequest.Response> respondWhenDurable(ProducerEntry entry) {
     if (table.isDurable(entry)) {
-      return CompletableFuture.completedFuture(createResponse(entry));
+      return CompletableFuture.completedFuture(createResponse(entry, entry.registration.grantId()));
     }
     if (entry.durableFuture != null) {
       entry.durableFuture.completeExceptionally(
@@ -98,17 +99,14 @@ final class ProducerRegistrar {
     CompletableFuture<Void> durableFuture = new CompletableFuture<>();
     entry.durableFuture = durableFuture;
     context.requestCheckpoint();
-    return durableFuture.thenApply(unused -> createResponse(entry));
+    return durableFuture.thenApply(unused -> createResponse(entry, entry.registration.grantId()));
   }
 
-  private ProducerRequest.Response createResponse(@Nullable ProducerEntry entry) {
+  private ProducerRequest.Response createResponse(@Nullable ProducerEntry entry, long grantId) {
     return entry == null
-        ? new ProducerRequest.Response(context.getEpoch(), 0, 0, StreamPosition.START)
+        ? new ProducerRequest.Response(context.getEpoch(), 0, grantId, StreamPosition.START)
         : new ProducerRequest.Response(
-            context.getEpoch(),
-            entry.registration.epoch(),
-            entry.registration.grantId(),
-            entry.durable);
+            context.getEpoch(), entry.registration.epoch(), grantId, entry.durable);
   }
 
   private static void checkKind(ProducerEntry entry, Kind expected) {

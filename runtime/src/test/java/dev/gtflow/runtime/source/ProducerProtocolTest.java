@@ -98,6 +98,25 @@ class ProducerProtocolTest {
   }
 
   @Test
+  void delayedClaimOfPredecessorLosesToItsSuccessor() {
+    cluster.simulator.getNetwork().setLatency(Duration.ofMillis(10), Duration.ofMillis(11));
+    CopyJobCluster.Client paused = cluster.startClient();
+    AsyncProducer predecessor = paused.createProducer("keyed", GATEWAY);
+    // One round trip for the routes; the probes have arrived, but their responses have not.
+    cluster.simulator.runFor(Duration.ofMillis(36));
+    paused.process().pause();
+    AsyncProducer successor = cluster.startClient().createProducer("keyed", GATEWAY);
+    cluster.simulator.runFor(Duration.ofMillis(36));
+
+    paused.process().resume();
+
+    cluster.await(successor.whenOpen());
+    cluster.sendLines(successor, createLines(0, 50));
+    predecessor.close();
+    cluster.verifyOutput(createLines(0, 50));
+  }
+
+  @Test
   void retriesAreNotAcknowledgedBeforeTheOriginalIsDurable() {
     AsyncProducer producer = cluster.openProducer(GATEWAY);
     // With its log sealed, the owner still receives and processes, but commits nothing.
