@@ -11,13 +11,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The commands that manage deployed jobs. */
 @Command(
     name = "job",
-    description = "Lists, stops, resumes, upgrades and deletes jobs.",
+    description = "Lists, stops, resumes, upgrades, repartitions and deletes jobs.",
     synopsisSubcommandLabel = "COMMAND")
 final class JobCommand {
   @Spec private CommandSpec command;
@@ -63,6 +64,23 @@ final class JobCommand {
         new UpgradeOptions(jar.getParameters(), retention.getRetentionMillis(), isReset);
     client.callAdmin(admin -> admin.upgradeJob(name, content, options));
     command.commandLine().getErr().println("Job " + name + " is upgraded.");
+  }
+
+  @Command(
+      name = "repartition",
+      description = "Changes partition counts, and keeps the state. Fused stages change together.")
+  void repartitionJob(
+      @Parameters(paramLabel = "JOB") String name,
+      @Mixin PartitionOptions partitions,
+      @Mixin ClientOptions client)
+      throws IOException {
+    if (partitions.findDefaultCount().isEmpty() && partitions.getStageCounts().isEmpty()) {
+      throw new ParameterException(command.commandLine(), "repartition needs --partitions");
+    }
+    client.callAdmin(
+        admin ->
+            admin.repartitionJob(name, partitions.findDefaultCount(), partitions.getStageCounts()));
+    command.commandLine().getErr().println("Job " + name + " is repartitioned.");
   }
 
   @Command(

@@ -144,6 +144,11 @@ public final class ControlPlane {
         .filter(leaderId -> !leaderId.isEmpty() && follower.isCurrent());
   }
 
+  /** Returns whether this node leads. The view's listeners run when that changes. */
+  public boolean isLeader() {
+    return raft != null && raft.isLeader();
+  }
+
   /** Returns whether this is a server that the Raft group has admitted. */
   public boolean isVoter() {
     return raft != null && raft.isVoter();

@@ -3,7 +3,9 @@ package dev.gtflow.api.plan;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What the cluster's metadata records about a deployed job.
@@ -19,7 +21,8 @@ public record JobDefinition(
     Map<String, String> parameters,
     Map<String, Long> retentionMillis,
     Artifact artifact,
-    List<ExecutionPlan> retiredPlans) {
+    List<ExecutionPlan> retiredPlans,
+    Optional<Repartition> repartition) {
 
   public static final int FORMAT_VERSION = 1;
 
@@ -50,6 +53,33 @@ public record JobDefinition(
         Map.of(),
         Map.of(),
         new Artifact(RELAY_GROUP_ID + 1, 0),
-        List.of());
+        List.of(),
+        Optional.empty());
+  }
+
+  public JobDefinition withRepartition(Repartition change) {
+    return new JobDefinition(
+        formatVersion,
+        deploymentId,
+        plan,
+        parameters,
+        retentionMillis,
+        artifact,
+        retiredPlans,
+        Optional.of(change));
+  }
+
+  /** Retires the plan in favour of that of {@link #repartition}. */
+  public JobDefinition withRepartitionedPlan() {
+    List<ExecutionPlan> retired = Stream.concat(retiredPlans.stream(), Stream.of(plan)).toList();
+    return new JobDefinition(
+        formatVersion,
+        deploymentId,
+        repartition.orElseThrow().plan(),
+        parameters,
+        retentionMillis,
+        artifact,
+        retired,
+        repartition);
   }
 }

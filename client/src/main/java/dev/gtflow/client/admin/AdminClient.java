@@ -10,6 +10,7 @@ import dev.gtflow.protocol.admin.FindJob.JobVersion;
 import dev.gtflow.protocol.admin.FlushJob;
 import dev.gtflow.protocol.admin.GetStatus;
 import dev.gtflow.protocol.admin.Operation;
+import dev.gtflow.protocol.admin.RepartitionJob;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.admin.UpgradeOptions;
@@ -21,6 +22,9 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -90,6 +94,19 @@ public final class AdminClient {
             job ->
                 runOperation(
                     CHANGE_TIMEOUT, operationId -> new ChangeJob(operationId, job, action)));
+  }
+
+  /** Changes a running job's partition counts, and keeps its state; see {@link RepartitionJob}. */
+  public CompletableFuture<Void> repartitionJob(
+      String name, Optional<Integer> partitionCount, Map<String, Integer> stagePartitionCounts) {
+    Map<String, Integer> stageCounts = new TreeMap<>(stagePartitionCounts);
+    return findJob(name)
+        .thenCompose(
+            job ->
+                runOperation(
+                    CHANGE_TIMEOUT,
+                    operationId ->
+                        new RepartitionJob(operationId, job, partitionCount, stageCounts)));
   }
 
   /** Drains or removes a node. The cluster continues the change after {@code timeout}. */

@@ -17,6 +17,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The catalogs: reads come from the replica, and changes go through the {@link CommandClient}. */
@@ -65,7 +66,14 @@ public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
   @Override
   public CompletableFuture<JobInfo> updateJob(JobInfo job, boolean restartTasks) {
     return client
-        .submitChange(new Change.UpdateJob(job, restartTasks))
+        .submitChange(new Change.UpdateJob(job, restartTasks, Optional.empty()))
+        .thenApply(outcome -> job.withNextVersion());
+  }
+
+  @Override
+  public CompletableFuture<JobInfo> updateUnmovedJob(JobInfo job, long expectedEpochSum) {
+    return client
+        .submitChange(new Change.UpdateJob(job, true, Optional.of(expectedEpochSum)))
         .thenApply(outcome -> job.withNextVersion());
   }
 

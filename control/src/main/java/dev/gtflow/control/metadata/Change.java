@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
+import java.util.Optional;
 
 /** A call to one of the catalogs, as data. */
 public sealed interface Change {
@@ -16,7 +17,8 @@ public sealed interface Change {
       implements Change {}
 
   /** See {@code JobCatalog.updateJob}. */
-  record UpdateJob(JobInfo job, boolean restartTasks) implements Change {}
+  record UpdateJob(JobInfo job, boolean restartTasks, Optional<Long> expectedEpochSum)
+      implements Change {}
 
   /** See {@code JobCatalog.deleteJob}. */
   record DeleteJob(long jobId) implements Change {}

@@ -126,6 +126,13 @@ public final class JobTable {
       return refuseJob(
           job, "has version " + current.info().version() + ", expected " + job.version());
     }
+    if (change
+        .expectedEpochSum()
+        .filter(sum -> sum != current.info().sumEpochs(this::findAssignment))
+        .isPresent()) {
+      return Outcome.createFailure(
+          JobCatalog.TASK_MOVED, "a task of job \"" + job.name() + "\" has a new epoch");
+    }
     List<Integer> deletedGroupIds = new ArrayList<>(current.deletedGroupIds());
     for (TaskGroup group : current.info().groups()) {
       if (!job.groups().contains(group)) {

@@ -16,5 +16,8 @@ public final class AdminErrors {
   /** A task failed while starting. */
   public static final String TASK_SUSPENDED = "task_suspended";
 
+  /** A repartitioning was abandoned; the job runs as before. */
+  public static final String REPARTITION_FAILED = "repartition_failed";
+
   private AdminErrors() {}
 }

@@ -37,6 +37,11 @@ public interface ClusterView {
   /** Calls {@code listener} after each batch of changes. */
   Cancellable addListener(Runnable listener);
 
+  /** Returns a number that rises whenever a task of the job gets a new epoch. */
+  default long sumEpochs(JobInfo job) {
+    return job.sumEpochs(this::findAssignment);
+  }
+
   /** Returns the address of the task's owner. */
   default Optional<Peer> findOwnerAddress(TaskId task) {
     return findAssignment(task)

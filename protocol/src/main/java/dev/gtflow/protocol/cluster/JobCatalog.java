@@ -12,6 +12,9 @@ public interface JobCatalog {
   /** Error code: the name is in use, the job is missing, or its version is not the expected one. */
   String JOB_CONFLICT = "job_conflict";
 
+  /** Error code of {@link #updateUnmovedJob}. */
+  String TASK_MOVED = "task_moved";
+
   /** Creates a job with a new identifier, and assigns its tasks. */
   CompletableFuture<JobInfo> createJob(
       String name, JobState state, List<TaskGroup> groups, Bytes definition);
@@ -23,6 +26,12 @@ public interface JobCatalog {
    * @param restartTasks whether every remaining task gets a new epoch in the same commit
    */
   CompletableFuture<JobInfo> updateJob(JobInfo job, boolean restartTasks);
+
+  /**
+   * Replaces the job and restarts its tasks, if {@link ClusterView#sumEpochs} is still {@code
+   * expectedEpochSum}.
+   */
+  CompletableFuture<JobInfo> updateUnmovedJob(JobInfo job, long expectedEpochSum);
 
   /** Deletes the job and its logs, if it exists. */
   CompletableFuture<Void> deleteJob(long jobId);

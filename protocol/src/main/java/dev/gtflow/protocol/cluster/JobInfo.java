@@ -2,6 +2,8 @@ package dev.gtflow.protocol.cluster;
 
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * A deployed job.
@@ -14,6 +16,18 @@ public record JobInfo(
   /** Returns every task of every group. */
   public List<TaskId> listTasks() {
     return groups.stream().flatMap(group -> group.listTasks(id).stream()).toList();
+  }
+
+  /** Adds the epochs of all tasks. */
+  public long sumEpochs(Function<TaskId, Optional<TaskAssignment>> assignments) {
+    return listTasks().stream()
+        .flatMap(task -> assignments.apply(task).stream())
+        .mapToLong(TaskAssignment::epoch)
+        .sum();
+  }
+
+  public JobInfo withContent(JobState newState, List<TaskGroup> newGroups, Bytes newDefinition) {
+    return new JobInfo(id, name, version, newState, newGroups, newDefinition);
   }
 
   public JobInfo withNextVersion() {

@@ -6,5 +6,14 @@ public enum JobState {
   DEPLOYING,
   RUNNING,
   /** Tasks process nothing; sinks stay readable. */
-  STOPPED
+  STOPPED,
+  /** A repartitioning has closed the sources and stopped the timers; the channels are draining. */
+  QUIESCING,
+  /** The old tasks of a repartitioning are read-only, and the new ones are copying their state. */
+  IMPORTING;
+
+  /** Returns whether the tasks of the job's plan process records. */
+  public boolean isProcessing() {
+    return this == RUNNING || this == QUIESCING;
+  }
 }

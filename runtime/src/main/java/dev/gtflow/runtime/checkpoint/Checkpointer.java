@@ -57,6 +57,19 @@ public final class Checkpointer implements Committer {
     return new CheckpointReplay(log, participants, snapshotPolicy).start();
   }
 
+  /** Writes one whole snapshot pass, which supersedes all that the log holds. */
+  public CompletableFuture<Void> writeSnapshot() {
+    snapshotPolicy.requestSnapshot();
+    return finishSnapshotPass();
+  }
+
+  private CompletableFuture<Void> finishSnapshotPass() {
+    return commit()
+        .thenCompose(
+            committed ->
+                isInSnapshotPass ? finishSnapshotPass() : CompletableFuture.completedFuture(null));
+  }
+
   @Override
   public boolean hasChanges() {
     for (CheckpointParticipant participant : participants.values()) {

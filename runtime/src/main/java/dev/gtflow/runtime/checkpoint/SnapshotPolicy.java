@@ -19,6 +19,10 @@ final class SnapshotPolicy {
     this.minDeltaCost = minDeltaCost;
   }
 
+  void requestSnapshot() {
+    deltaCost = Long.MAX_VALUE / 2;
+  }
+
   boolean isSnapshotDue() {
     return deltaCost >= Math.max(minDeltaCost, DELTA_TO_SNAPSHOT_RATIO * lastPassCost);
   }

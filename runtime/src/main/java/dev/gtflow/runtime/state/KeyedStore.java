@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * The keyed state of all stages of one task. They share one key table, so a record pays for one
@@ -157,17 +158,16 @@ public final class KeyedStore implements CheckpointParticipant {
 
   @Override
   public void restoreSection(Bytes section) {
-    importSection(section, 0, 1);
+    sections.readSection(section, key -> true);
   }
 
-  /** Applies a section of another task, keeping only the keys that belong to {@code partition}. */
-  public void importSection(Bytes section, int partition, int partitionCount) {
+  /** Applies a section of another task, keeping only the keys whose routing hash is local. */
+  public void importSection(Bytes section, IntPredicate isLocalHash) {
     sections.readSection(
         section,
         key ->
-            Partitioner.computePartition(
-                    key.getArray(), key.getOffset(), key.getLength(), partitionCount)
-                == partition);
+            isLocalHash.test(
+                Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength())));
   }
 
   @Override

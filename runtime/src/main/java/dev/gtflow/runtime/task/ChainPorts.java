@@ -9,7 +9,6 @@ import dev.gtflow.runtime.channel.OutboundChannel;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 
 /** The queues that feed a task's operator chain, and the channels and sinks that it writes to. */
 final class ChainPorts implements ChainEnvironment {
@@ -60,8 +59,20 @@ final class ChainPorts implements ChainEnvironment {
 
   @Override
   public ChainOutput getSinkOutput(String sinkName) {
-    return new SinkOutput(
-        Objects.requireNonNull(sinkWriters.get(sinkName), "no plugin stores sink " + sinkName));
+    return new SinkOutput(sinkWriters.getOrDefault(sinkName, new MissingSink(sinkName)));
+  }
+
+  /** A sink that no plugin stores, as in a task that only imports state. */
+  private record MissingSink(String name) implements SinkWriter {
+    @Override
+    public void write(byte[] array, int offset, int length) {
+      throw new IllegalStateException("no plugin stores sink " + name);
+    }
+
+    @Override
+    public boolean hasCapacity() {
+      return true;
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
@@ -30,7 +31,7 @@ final class JobFlusher {
 
   /** A repeated request joins the first, so that a retry does not move the awaited positions. */
   @MessageType(id = 310)
-  record FlushTask(long flushId, TaskId task) implements Message {}
+  record FlushTask(long flushId, TaskId task, long minEpoch) implements Message {}
 
   record TaskFlushed() {}
 
@@ -61,7 +62,8 @@ final class JobFlusher {
     Flush flush = new Flush(random.nextLong(), deadlineNanos, new CompletableFuture<>());
     Stream<Integer> relayGroupIds =
         job.groups().stream()
-            .filter(group -> group.kind() == TaskGroup.Kind.RELAY)
+            .filter(
+                group -> group.kind() == TaskGroup.Kind.RELAY && job.state() == JobState.RUNNING)
             .map(TaskGroup::id);
     Stream<Integer> chainGroupIds = plan.chains().stream().map(ChainPlan::groupId);
     CompletableFuture<Void> flushed = CompletableFuture.completedFuture(null);
@@ -93,7 +95,9 @@ final class JobFlusher {
     } else if (owner.isEmpty()) {
       flush.result().completeExceptionally(LocalTasks.createUnavailableError(task, "has no owner"));
     } else if (!flush.result().isDone()) {
-      FlushTask request = new FlushTask(flush.id(), task);
+      FlushTask request =
+          new FlushTask(
+              flush.id(), task, services.cluster().findAssignment(task).orElseThrow().epoch());
       services
           .messenger()
           .call(
@@ -118,6 +122,10 @@ final class JobFlusher {
   }
 
   private CompletableFuture<Void> flushLocalTask(FlushTask request) {
+    if (tasks.findLocalEpoch(request.task()).orElse(0) < request.minEpoch()) {
+      throw LocalTasks.createUnavailableError(
+          request.task(), "has not reached epoch " + request.minEpoch() + " on this node");
+    }
     CompletableFuture<Void> flushed = localFlushes.get(request);
     if (flushed == null) {
       flushed = tasks.callTask(request.task(), Task::flush);

@@ -69,7 +69,9 @@ final class Task implements TaskContext, ChannelContext {
   /** Starts the restore. The log is recovered while {@code code}, if the task runs any, loads. */
   void start(List<TaskPlugin> plugins, Optional<CompletableFuture<LoadedJob>> code) {
     channels.addParticipants(this, spec.plan().graph());
-    plugins.forEach(plugin -> plugin.install(this));
+    if (!spec.isImporting()) {
+      plugins.forEach(plugin -> plugin.install(this));
+    }
     CompletableFuture<Void> chainCreated = new CompletableFuture<>();
     code.ifPresentOrElse(
         loading ->
@@ -97,6 +99,10 @@ final class Task implements TaskContext, ChannelContext {
 
   TaskMonitor getMonitor() {
     return monitor;
+  }
+
+  @Nullable TaskLog findCheckpointLog() {
+    return checkpointLog;
   }
 
   TaskChannels getChannels() {
@@ -267,8 +273,18 @@ final class Task implements TaskContext, ChannelContext {
                       services.metrics(),
                       "job",
                       spec.job().name());
-              return checkpointer.restore().thenApply(ignored -> checkpointer);
+              return restoreState(checkpointer).thenApply(ignored -> checkpointer);
             });
+  }
+
+  private CompletableFuture<Void> restoreState(Checkpointer checkpointer) {
+    if (chain == null || !spec.isImporting()) {
+      return checkpointer.restore();
+    }
+    // An earlier epoch may have logged part of a snapshot of the same state, which is ignored.
+    return new StateImport(handle, services, loop, chain.getStore())
+        .importState()
+        .thenCompose(imported -> checkpointer.writeSnapshot());
   }
 
   private CompletableFuture<TaskLog> openLog(LogId id) {

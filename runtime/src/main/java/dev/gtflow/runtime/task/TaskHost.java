@@ -63,6 +63,7 @@ public final class TaskHost {
     deleteSpillFiles();
     frameDispatcher.start();
     flusher.start();
+    StateTransfer.serveReads(services, tasks);
     plugins.forEach(plugin -> plugin.start(tasks));
     listeners.add(services.cluster().addListener(this::applyAssignments));
     listeners.add(
@@ -91,7 +92,7 @@ public final class TaskHost {
    */
   public CompletableFuture<Void> flushJob(long jobId, long timeoutNanos) {
     Optional<JobInfo> job = services.cluster().findJob(jobId);
-    if (job.isEmpty() || job.get().state() != JobState.RUNNING) {
+    if (job.isEmpty() || !job.get().state().isProcessing()) {
       return CompletableFuture.failedFuture(
           new RequestException(TASK_NOT_PROCESSING, "the job is not running"));
     }
@@ -150,6 +151,9 @@ public final class TaskHost {
   }
 
   private static ExecutionPlan decodePlan(JobInfo job) {
-    return WireFormat.of(JobDefinition.class).decode(job.definition()).plan();
+    JobDefinition definition = WireFormat.of(JobDefinition.class).decode(job.definition());
+    return job.state() == JobState.IMPORTING
+        ? definition.repartition().orElseThrow().plan()
+        : definition.plan();
   }
 }

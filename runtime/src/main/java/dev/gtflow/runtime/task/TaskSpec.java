@@ -21,7 +21,12 @@ record TaskSpec(
 
   /** Returns the chain to run, which a relay or a read-only task does not have. */
   Optional<ChainPlan> findActiveChain() {
-    return job.state() == JobState.RUNNING ? plan.findChain(group.id()) : Optional.empty();
+    return job.state() == JobState.STOPPED ? Optional.empty() : plan.findChain(group.id());
+  }
+
+  /** Returns whether this is a new task of a repartitioning, which only copies and stores state. */
+  boolean isImporting() {
+    return job.state() == JobState.IMPORTING && findActiveChain().isPresent();
   }
 
   String getSpillPath() {

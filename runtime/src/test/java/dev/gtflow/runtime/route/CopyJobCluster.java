@@ -265,7 +265,8 @@ public final class CopyJobCluster {
             Map.of(),
             retentionMillis,
             base.artifact(),
-            plans.subList(0, plans.size() - 1));
+            plans.subList(0, plans.size() - 1),
+            Optional.empty());
     List<TaskGroup> groups =
         plans.stream()
             .flatMap(plan -> plan.chains().stream())

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
@@ -134,7 +135,8 @@ class KeyedStoreTest {
     List<Integer> keyCounts = new ArrayList<>();
     for (int partition = 0; partition < 3; partition++) {
       KeyedStore target = new States(1).store;
-      target.importSection(section, partition, 3);
+      int owned = partition;
+      target.importSection(section, hash -> Partitioner.selectPartition(hash, 3) == owned);
       keyCounts.add(target.getKeyCount());
       assertThat(target.getListSizes()).containsEntry("list", (long) target.getKeyCount());
     }

@@ -9,6 +9,7 @@ import dev.gtflow.protocol.admin.FindJob.JobVersion;
 import dev.gtflow.protocol.admin.FlushJob;
 import dev.gtflow.protocol.admin.Operation;
 import dev.gtflow.protocol.admin.Operation.Progress;
+import dev.gtflow.protocol.admin.RepartitionJob;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.admin.UploadChunk;
@@ -73,6 +74,11 @@ public final class AdminService {
     serveOperation(ChangeJob.class, Permission.ADMIN, new JobLifecycle(context)::changeJob);
     serveOperation(ChangeNode.class, Permission.ADMIN, (request, isActive) -> changeNode(request));
     serveOperation(FlushJob.class, Permission.ANY, this::flushJob);
+    serveOperation(
+        RepartitionJob.class,
+        Permission.ADMIN,
+        (request, isActive) -> new RepartitionRequest(context, request, isActive).start());
+    new RepartitionDriver(context, taskHost).start();
   }
 
   private <O extends Operation> void serveOperation(

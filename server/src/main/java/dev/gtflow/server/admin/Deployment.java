@@ -1,7 +1,6 @@
 package dev.gtflow.server.admin;
 
 import dev.gtflow.api.graph.JobGraph;
-import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.api.plan.PlanOptions;
@@ -19,6 +18,7 @@ import dev.gtflow.server.artifact.JobDefinitions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -113,7 +113,8 @@ final class Deployment {
                 request.options().parameters(),
                 request.options().retentionMillis(),
                 new JobDefinition.Artifact(group.id(), jar.length()),
-                List.of()));
+                List.of(),
+                Optional.empty()));
     return job == null
         ? context
             .getJobCatalog()
@@ -138,10 +139,7 @@ final class Deployment {
       return CompletableFuture.completedFuture(job);
     }
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
-    List<TaskGroup> groups = new ArrayList<>();
-    for (ChainPlan chain : definition.plan().chains()) {
-      groups.add(new TaskGroup(chain.groupId(), TaskGroup.Kind.CHAIN, chain.partitionCount()));
-    }
+    List<TaskGroup> groups = new ArrayList<>(JobDefinitions.listChainGroups(definition.plan()));
     int relayCount = Math.min(MAX_RELAY_PARTITIONS, context.getCluster().getServers().size());
     groups.add(new TaskGroup(JobDefinition.RELAY_GROUP_ID, TaskGroup.Kind.RELAY, relayCount));
     groups.addAll(job.groups());

@@ -97,7 +97,8 @@ final class Upgrade {
             parameters,
             retentionMillis,
             artifact,
-            oldDefinition.retiredPlans());
+            oldDefinition.retiredPlans(),
+            oldDefinition.repartition());
     return context
         .getJobCatalog()
         .updateJob(

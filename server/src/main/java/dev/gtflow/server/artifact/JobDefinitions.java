@@ -1,9 +1,12 @@
 package dev.gtflow.server.artifact;
 
+import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
+import java.util.List;
 
 /** Converts between a {@link JobDefinition} and the form in which the controller stores it. */
 public final class JobDefinitions {
@@ -17,5 +20,12 @@ public final class JobDefinitions {
 
   public static Bytes encodeDefinition(JobDefinition definition) {
     return FORMAT.encode(definition);
+  }
+
+  /** Returns the task groups that run {@code plan}. */
+  public static List<TaskGroup> listChainGroups(ExecutionPlan plan) {
+    return plan.chains().stream()
+        .map(chain -> new TaskGroup(chain.groupId(), TaskGroup.Kind.CHAIN, chain.partitionCount()))
+        .toList();
   }
 }

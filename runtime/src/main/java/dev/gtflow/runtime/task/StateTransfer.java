@@ -1,0 +1,93 @@
+package dev.gtflow.runtime.task;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.MessageType;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.checkpoint.TaskLog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Lets the new tasks of a repartitioning read the old tasks' checkpoint logs, through their owners.
+ * Those are read-only meanwhile, so a reader continues at the same index after a failover. Main
+ * loop only.
+ */
+final class StateTransfer {
+  private static final int READ_BYTES = 1 << 20;
+  private static final long FIRST_CALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
+
+  /** {@code jobVersion} excludes an owner that has not yet become read-only. */
+  @MessageType(id = 390)
+  record ReadCheckpoints(TaskId task, long jobVersion, long fromIndex) implements Message {}
+
+  /** Entries from the requested index, or the log's first if that is higher; none at its end. */
+  record CheckpointPage(List<Bytes> entries, long nextIndex, long endIndex) {}
+
+  private StateTransfer() {}
+
+  static void serveReads(NodeServices services, LocalTasks tasks) {
+    services
+        .messenger()
+        .serve(
+            ReadCheckpoints.class,
+            Permission.NODE,
+            (peer, request) -> tasks.callTask(request.task(), task -> readPage(task, request)));
+  }
+
+  /** Runs on the task's loop. */
+  private static CompletableFuture<CheckpointPage> readPage(Task task, ReadCheckpoints request) {
+    TaskLog log = task.findCheckpointLog();
+    if (log == null || task.getJob().version() != request.jobVersion()) {
+      throw LocalTasks.createUnavailableError(request.task(), "is not exporting its state");
+    }
+    long index = Math.max(request.fromIndex(), log.getFirstIndex());
+    return index >= log.getEndIndex()
+        ? CompletableFuture.completedFuture(new CheckpointPage(List.of(), index, index))
+        : log.read(index, READ_BYTES)
+            .thenApply(
+                entries -> new CheckpointPage(entries, index + entries.size(), log.getEndIndex()));
+  }
+
+  /** Repeats {@code request} at the task's present owner for as long as {@code isActive}. */
+  static CompletableFuture<CheckpointPage> fetchPage(
+      NodeServices services, ReadCheckpoints request, BooleanSupplier isActive) {
+    EventLoop loop = services.getMainLoop();
+    long startNanos = loop.nowNanos();
+    return Retries.retryWhile(
+        loop,
+        isActive,
+        () -> {
+          Peer owner =
+              services
+                  .cluster()
+                  .findOwnerAddress(request.task())
+                  .orElseThrow(
+                      () -> Retries.createUnavailable("task " + request.task() + " has no owner"));
+          // Many tasks may be reading from one, and repeating too soon would only add to its load.
+          long timeoutNanos =
+              Math.min(
+                  MAX_CALL_TIMEOUT_NANOS,
+                  FIRST_CALL_TIMEOUT_NANOS + (loop.nowNanos() - startNanos) / 2);
+          return services
+              .messenger()
+              .call(owner, request, CheckpointPage.class, timeoutNanos)
+              .exceptionally(
+                  cause -> {
+                    RequestException failure = RequestException.from(cause);
+                    throw failure.getCode().equals(TaskRouter.TASK_UNAVAILABLE)
+                        ? Retries.createUnavailable(failure.getMessage())
+                        : failure;
+                  });
+        });
+  }
+}

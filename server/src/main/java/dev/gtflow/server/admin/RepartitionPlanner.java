@@ -1,0 +1,77 @@
+package dev.gtflow.server.admin;
+
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.plan.PlanOptions;
+import dev.gtflow.api.plan.Planner;
+import dev.gtflow.api.plan.Repartition;
+import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.RepartitionJob;
+import dev.gtflow.protocol.net.RequestException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Plans a job's graph with new partition counts, in task groups that it has never used. */
+final class RepartitionPlanner {
+  /** Each retired plan keeps read-only tasks, and lengthens cursors and producer handshakes. */
+  private static final int MAX_RETIRED_PLAN_COUNT = 32;
+
+  private RepartitionPlanner() {}
+
+  /** Returns the new plan, or empty if no count changes. */
+  static Optional<ExecutionPlan> createPlan(JobDefinition definition, RepartitionJob request) {
+    ExecutionPlan oldPlan = definition.plan();
+    ExecutionPlan plan;
+    try {
+      plan = Planner.createPlan(oldPlan.graph(), createOptions(definition, request));
+    } catch (IllegalArgumentException e) {
+      throw createRefusal(String.valueOf(e.getMessage()));
+    }
+    if (listPartitionCounts(plan).equals(listPartitionCounts(oldPlan))) {
+      return Optional.empty();
+    }
+    if (definition.retiredPlans().size() >= MAX_RETIRED_PLAN_COUNT) {
+      throw createRefusal(
+          "the job has reached the limit of " + MAX_RETIRED_PLAN_COUNT + " repartitionings");
+    }
+    return Optional.of(plan);
+  }
+
+  private static PlanOptions createOptions(JobDefinition definition, RepartitionJob request) {
+    ExecutionPlan oldPlan = definition.plan();
+    Map<String, Integer> stageCounts = new TreeMap<>();
+    request
+        .stagePartitionCounts()
+        .forEach(
+            (stageName, count) -> {
+              List<String> fusedNames = oldPlan.getChainOf(stageName).getStageNames();
+              if (!count.equals(stageCounts.getOrDefault(stageName, count))) {
+                throw createRefusal(
+                    "stages " + fusedNames + " are fused, and need one partition count");
+              }
+              fusedNames.forEach(name -> stageCounts.put(name, count));
+            });
+    PlanOptions oldOptions = oldPlan.options();
+    if (request.partitionCount().isEmpty()) {
+      oldOptions.stagePartitionCounts().forEach(stageCounts::putIfAbsent);
+    }
+    ExecutionPlan latestPlan = definition.repartition().map(Repartition::plan).orElse(oldPlan);
+    return new PlanOptions(
+        request.partitionCount().orElse(oldOptions.defaultPartitionCount()),
+        stageCounts,
+        oldOptions.fusion(),
+        latestPlan.options().firstGroupId() + latestPlan.chains().size());
+  }
+
+  private static List<Integer> listPartitionCounts(ExecutionPlan plan) {
+    return plan.graph().stages().stream()
+        .map(stage -> plan.getChainOf(stage.name()).partitionCount())
+        .toList();
+  }
+
+  private static RequestException createRefusal(String message) {
+    return new RequestException(AdminErrors.INVALID_REQUEST, message);
+  }
+}

@@ -1,0 +1,130 @@
+package dev.gtflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.api.plan.ChainPlan;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.server.artifact.JobDefinitions;
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Producers and a reader run throughout, and the workload checks every record that they see. */
+class RepartitionTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static Workload startWorkload(Simulator simulator) {
+    Workload workload =
+        new Workload(simulator, ClusterShape.drawShape(simulator.createRandom(), 3));
+    workload.runFor(Duration.ofSeconds(3));
+    return workload;
+  }
+
+  private static CompletableFuture<Void> repartitionJob(Workload workload, int partitionCount) {
+    return workload
+        .getAdmin()
+        .repartitionJob(ChannelTypesJob.NAME, Optional.of(partitionCount), Map.of());
+  }
+
+  private static JobInfo getJob(Workload workload) {
+    return workload
+        .getCluster()
+        .findController()
+        .orElseThrow()
+        .getNode()
+        .getControl()
+        .getClusterView()
+        .findJob(ChannelTypesJob.NAME)
+        .orElseThrow();
+  }
+
+  private static ExecutionPlan getPlan(Workload workload) {
+    return JobDefinitions.decodeDefinition(getJob(workload)).plan();
+  }
+
+  private static void verifyOutput(Workload workload) {
+    workload.finishInput(TIMEOUT);
+    assertThat(workload.verifyStoredOutput()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsStateTokensAndCursorsWhileGrowingAndShrinking(long seed) {
+    Workload workload = startWorkload(new Simulator(seed));
+    for (int partitionCount : List.of(7, 3, 1, 4)) {
+      workload.awaitOperation("repartition", repartitionJob(workload, partitionCount));
+      assertThat(getPlan(workload).chains())
+          .extracting(ChainPlan::partitionCount)
+          .containsOnly(partitionCount);
+      workload.runFor(Duration.ofSeconds(1));
+      workload.getProducers().forEach(ProducerClient::replaceProcess);
+      workload.getReader().replaceProcess();
+      workload.runFor(Duration.ofSeconds(2));
+    }
+    verifyOutput(workload);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"QUIESCING", "IMPORTING"})
+  void completesAfterControllerLosesPower(JobState state) {
+    Simulator simulator = new Simulator(4);
+    Workload workload = startWorkload(simulator);
+    CompletableFuture<Void> operation = repartitionJob(workload, 5);
+    assertThat(simulator.runUntil(() -> getJob(workload).state() == state, TIMEOUT)).isTrue();
+    workload.getCluster().findController().orElseThrow().getProcess().losePower();
+
+    workload.awaitOperation("repartition", operation);
+    assertThat(getPlan(workload).chains()).extracting(ChainPlan::partitionCount).containsOnly(5);
+    verifyOutput(workload);
+  }
+
+  @Test
+  void rollsBackWhenJobCannotFlush() {
+    Simulator simulator = new Simulator(5);
+    Workload workload = startWorkload(simulator);
+    ExecutionPlan oldPlan = getPlan(workload);
+    List<SimulatedNode> servers = workload.getCluster().getServers();
+    CompletableFuture<Void> operation = repartitionJob(workload, 5);
+    assertThat(simulator.runUntil(() -> getJob(workload).state() == JobState.QUIESCING, TIMEOUT))
+        .isTrue();
+    servers.forEach(server -> server.getDisk().setCapacityBytes(0));
+    workload.runFor(Duration.ofSeconds(25));
+    servers.forEach(server -> server.getDisk().setCapacityBytes(Long.MAX_VALUE));
+
+    assertThatThrownBy(() -> workload.awaitOperation("repartition", operation))
+        .hasMessageContaining("continues with its old partitions");
+    assertThat(getPlan(workload)).isEqualTo(oldPlan);
+    workload.runFor(Duration.ofSeconds(2));
+    workload.awaitOperation("second repartition", repartitionJob(workload, 5));
+    verifyOutput(workload);
+  }
+
+  @Test
+  void changesOnlyNamedStageAndRefusesUnknownOne() {
+    Workload workload = startWorkload(new Simulator(6));
+    int stampCount = getPlan(workload).getChainOf("stamp").partitionCount();
+    Consumer<String> resizeStage =
+        stage ->
+            workload.awaitOperation(
+                "repartition",
+                workload
+                    .getAdmin()
+                    .repartitionJob(ChannelTypesJob.NAME, Optional.empty(), Map.of(stage, 6)));
+
+    assertThatThrownBy(() -> resizeStage.accept("missing")).hasMessageContaining("missing");
+    resizeStage.accept("number");
+    assertThat(getPlan(workload).getChainOf("number").partitionCount()).isEqualTo(6);
+    assertThat(getPlan(workload).getChainOf("stamp").partitionCount()).isEqualTo(stampCount);
+    verifyOutput(workload);
+  }
+}
