@@ -48,6 +48,13 @@ public final class FaultInjector {
     return window;
   }
 
+  public StallWindow restartNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
+    StallWindow window = openFaultWindow("restart", nodes);
+    cluster.killNodes(nodes);
+    cluster.startNodes(nodes);
+    return window;
+  }
+
   public StallWindow pauseNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
     StallWindow window = openFaultWindow("pause", nodes);
     for (LocalNode node : nodes) {

@@ -66,9 +66,11 @@ public final class FaultSchedule {
       injector.pauseNodes(nodes);
       TimeUnit.NANOSECONDS.sleep(durationNanos);
       injector.resumeNodes(nodes);
+    } else if (chosenKind == Kind.RESTART) {
+      injector.restartNodes(nodes);
     } else {
       injector.killNodes(nodes);
-      TimeUnit.NANOSECONDS.sleep(chosenKind == Kind.KILL ? durationNanos : 0);
+      TimeUnit.NANOSECONDS.sleep(durationNanos);
       injector.startNodes(nodes);
     }
   }

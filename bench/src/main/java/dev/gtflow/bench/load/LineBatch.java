@@ -42,7 +42,8 @@ final class LineBatch implements LineConsumer {
       Source source = SOURCES[view.get()];
       long scheduledNanos = view.getLong();
       int length = view.getInt();
-      consumer.acceptLine(source, scheduledNanos, view.array(), view.position(), length);
+      consumer.acceptLine(
+          source, scheduledNanos, view.array(), view.arrayOffset() + view.position(), length);
       view.position(view.position() + length);
     }
   }
