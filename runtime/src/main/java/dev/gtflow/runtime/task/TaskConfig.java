@@ -4,7 +4,7 @@ import dev.gtflow.runtime.checkpoint.CheckpointLimits;
 import java.time.Duration;
 
 /**
- * The intervals and memory bounds of each task.
+ * The memory bounds of each task, and its intervals before {@link CheckpointIntervals} scales them.
  *
  * @param sourceCheckpointInterval for tasks with a source. They take most of the latency budget,
  *     because their input is continuous and their cost grows with the number of checkpoints.

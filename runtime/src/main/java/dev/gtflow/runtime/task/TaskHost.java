@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -14,7 +15,6 @@ import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.runtime.state.StateMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -140,11 +140,12 @@ public final class TaskHost {
       return;
     }
     TaskSpec spec = new TaskSpec(task, epoch, job, group, decodePlan(job), config);
-    Duration interval =
-        spec.hasSource()
-            ? config.sourceCheckpointInterval()
-            : config.downstreamCheckpointInterval();
-    TickSchedule ticks = new TickSchedule(interval.toNanos(), wallClockOffsetNanos);
+    int taskCount = spec.plan().chains().stream().mapToInt(ChainPlan::partitionCount).sum();
+    CheckpointIntervals intervals =
+        CheckpointIntervals.scaleToCluster(
+            config, taskCount, services.cluster().getServers().size());
+    long intervalNanos = spec.hasSource() ? intervals.sourceNanos() : intervals.downstreamNanos();
+    TickSchedule ticks = new TickSchedule(intervalNanos, wallClockOffsetNanos);
     TaskHandle handle = new TaskHandle(spec, services, stateMemory, ticks);
     tasks.add(handle);
     handle.start(codeLoader, plugins);

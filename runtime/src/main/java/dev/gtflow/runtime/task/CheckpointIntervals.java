@@ -1,0 +1,38 @@
+package dev.gtflow.runtime.task;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The checkpoint intervals of one job. A checkpoint costs two messages per member of its stripe,
+ * whatever its size, so the intervals grow with the stripe width and with the tasks per machine.
+ * See journal/checkpoint-intervals.md.
+ */
+record CheckpointIntervals(long sourceNanos, long downstreamNanos) {
+  private static final int MAX_STRIPE_WIDTH = 64;
+
+  /** Up to this many shards per server and tick, the configured source interval applies. */
+  private static final int UNSCALED_SHARD_COUNT = 16;
+
+  private static final long SOURCE_NANOS_PER_SHARD = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MAX_SOURCE_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long BURST_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long BURST_NANOS_PER_SHARD = TimeUnit.MICROSECONDS.toNanos(300);
+
+  static CheckpointIntervals scaleToCluster(TaskConfig config, int taskCount, int serverCount) {
+    long stripeWidth = Math.min(serverCount, MAX_STRIPE_WIDTH);
+    long shardsPerServer = taskCount * stripeWidth / Math.max(1, serverCount);
+    long extensionNanos =
+        Math.max(0, shardsPerServer - UNSCALED_SHARD_COUNT) * SOURCE_NANOS_PER_SHARD;
+    long sourceNanos =
+        config.sourceCheckpointInterval().toNanos()
+            + Math.min(extensionNanos, MAX_SOURCE_EXTENSION_NANOS);
+    // The output of one source tick arrives as a burst, which one checkpoint should cover.
+    long burstNanos =
+        Math.max(stripeWidth * BURST_NANOS_PER_MEMBER, shardsPerServer * BURST_NANOS_PER_SHARD);
+    long minDownstreamNanos = Math.max(burstNanos, config.downstreamCheckpointInterval().toNanos());
+    long ticksPerSourceTick = Math.max(2, sourceNanos / minDownstreamNanos);
+    long downstreamNanos = sourceNanos / ticksPerSourceTick;
+    // An exact multiple keeps the two schedules in phase.
+    return new CheckpointIntervals(downstreamNanos * ticksPerSourceTick, downstreamNanos);
+  }
+}
