@@ -1,7 +1,7 @@
 // Polls /v1/status and renders it. The token stays in this tab's session storage.
 
 import { createElement, createTable, formatCount } from "./elements.js";
-import { drawGraph } from "./graph.js";
+import { drawGraph, getColorClass } from "./graph.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
 const REQUEST_TIMEOUT_MILLIS = 10000;
@@ -12,7 +12,6 @@ const LEGEND =
   "at-least-once. Hover over an edge to see what it pays for.";
 
 let previousCounts = new Map();
-let pollTimer;
 
 function getElement(id) {
   return document.getElementById(id);
@@ -38,7 +37,12 @@ function summarizeGroups(tasks) {
   const groups = new Map();
   for (const task of tasks) {
     const { rate, stallCause } = groups.get(task.group) ?? { rate: 0 };
-    groups.set(task.group, { rate: rate + task.rate, stallCause: stallCause ?? task.stallCause });
+    const name = task.name.slice(0, task.name.lastIndexOf("["));
+    groups.set(task.group, {
+      name,
+      rate: rate + task.rate,
+      stallCause: stallCause ?? task.stallCause,
+    });
   }
   return groups;
 }
@@ -51,37 +55,47 @@ function createWarning(text) {
   return createElement("p", { class: "warning" }, text);
 }
 
-function renderTasks(job) {
-  
+function renderGroup([id, group]) {
+  return createElement(
+    "div",
+    { class: `group ${getColorClass(id)}` },
+    createElement("strong", {}, formatCount(group.rate)),
+    `records/s into ${group.name}`,
+  );
+}
+
+function renderTasks(job, groups) {
   const stalledFirst = [...job.tasks].sort((a, b) => Number(!a.stallCause) - Number(!b.stallCause));
-  const rows = stalledFirst.slice(0, MAX_TASK_ROWS).map((task) => [
-    createElement(
-      "span",
-      { title: task.stages.join(", ") },
-      task.name,
-    ),
-    task.node,
-    task.epoch,
-    createElement(
-      "span",
-      { title: task.stallCause ?? "" },
-      createBadge(task.stallCause && task.state === "running" ? "stalled" : task.state),
-    ),
-    formatCount(task.rate),
-    `${Math.round((task.queuedInputBytes + task.retainedOutputBytes) / 1024)} KiB`,
-    `${task.lagMillis} ms`,
-  ]);
+  const rows = stalledFirst
+    .slice(0, MAX_TASK_ROWS)
+    .map((task) => [
+      createElement("span", { title: task.stages.join(", ") }, task.name),
+      task.node,
+      task.epoch,
+      createElement(
+        "span",
+        { title: task.stallCause ?? "" },
+        createBadge(task.stallCause && task.state === "running" ? "stalled" : task.state),
+      ),
+      formatCount(task.rate),
+      `${Math.round((task.queuedInputBytes + task.retainedOutputBytes) / 1024)} KiB`,
+      `${task.lagMillis} ms`,
+    ]);
   const omittedCount = job.tasks.length - rows.length;
   return createElement(
     "div",
     { class: "scroll" },
+    createElement("div", { class: "groups" }, [...groups].map(renderGroup)),
     createTable(["Task", "Node", "Epoch", "State", "Records/s", "Backlog", "Lag"], rows),
-    omittedCount > 0 ? createElement("p", { class: "note" }, `"gtflow status" lists ${omittedCount} more.`) : [],
+    omittedCount > 0
+      ? createElement("p", { class: "note" }, `"gtflow status" lists ${omittedCount} more.`)
+      : [],
   );
 }
 
 function renderJob(job) {
-  const graph = drawGraph(job, summarizeGroups(job.tasks));
+  const groups = summarizeGroups(job.tasks);
+  const graph = drawGraph(job, groups);
   return createElement(
     "section",
     {},
@@ -91,7 +105,7 @@ function renderJob(job) {
       "div",
       { class: "columns" },
       createElement("div", {}, graph, createElement("p", { class: "note" }, LEGEND)),
-      renderTasks(job),
+      renderTasks(job, groups),
     ),
   );
 }
@@ -102,18 +116,22 @@ function renderMachines(nodes) {
       "div",
       { class: "machine" },
       createElement("h3", {}, machine),
-      members.map((node) => createBadge(node.state, `${node.id} · ${node.controller ? "controller" : node.state}`)),
+      members.map((node) =>
+        createBadge(node.state, `${node.id} · ${node.controller ? "controller" : node.state}`),
+      ),
     ),
   );
 }
 
 function renderFailovers(failovers) {
-  const rows = failovers.toReversed().map((failover) => [
-    new Date(failover.timeMillis).toLocaleString(),
-    failover.node,
-    failover.taskCount,
-    failover.cause,
-  ]);
+  const rows = failovers
+    .toReversed()
+    .map((failover) => [
+      new Date(failover.timeMillis).toLocaleString(),
+      failover.node,
+      failover.taskCount,
+      failover.cause,
+    ]);
   return rows.length > 0 ? createTable(["Time", "Node", "Tasks", "Cause"], rows) : "None.";
 }
 
@@ -125,7 +143,9 @@ function renderStatus(status) {
     `${Math.max(0, status.tolerance.present)} · as seen by ${status.reportingNode}`;
   getElement("warnings").replaceChildren(...status.warnings.map(createWarning));
   const noJobs = createElement("section", {}, 'No jobs. Start one with "gtflow deploy".');
-  getElement("jobs").replaceChildren(...(status.jobs.length > 0 ? status.jobs.map(renderJob) : [noJobs]));
+  getElement("jobs").replaceChildren(
+    ...(status.jobs.length > 0 ? status.jobs.map(renderJob) : [noJobs]),
+  );
   getElement("machines").replaceChildren(...renderMachines(status.nodes));
   getElement("failovers").replaceChildren(renderFailovers(status.failovers));
 }
@@ -152,20 +172,25 @@ async function refreshPage() {
     try {
       renderStatus(await fetchStatus(token));
     } catch (error) {
-      getElement("warnings").replaceChildren(createWarning(`Cannot update the status: ${error.message}`));
+      getElement("warnings").replaceChildren(
+        createWarning(`Cannot update the status: ${error.message}`),
+      );
     }
   }
   const hasToken = Boolean(sessionStorage.getItem(TOKEN_KEY));
   getElement("login").hidden = hasToken;
   getElement("content").hidden = !hasToken;
-  clearTimeout(pollTimer);
-  pollTimer = setTimeout(refreshPage, POLL_INTERVAL_MILLIS);
+  if (hasToken) {
+    setTimeout(refreshPage, POLL_INTERVAL_MILLIS);
+  }
 }
 
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
   event.target.reset();
+  // A second attempt must not overlap this one, whose refusal would discard the new token.
+  event.target.hidden = true;
   refreshPage();
 });
 refreshPage();

@@ -1,7 +1,10 @@
 // Builds DOM nodes. Strings become text nodes, so names and stall causes are never parsed as markup.
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
-const COMPACT_NUMBER = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const COMPACT_NUMBER = new Intl.NumberFormat("en", {
+  notation: "compact",
+  maximumSignificantDigits: 3,
+});
 
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
@@ -21,8 +24,17 @@ export function createSvgElement(tag, attributes, ...children) {
 
 export function createTable(headings, rows) {
   const createRow = (cellTag, cells) =>
-    createElement("tr", {}, cells.map((cell) => createElement(cellTag, {}, cell)));
-  return createElement("table", {}, createRow("th", headings), rows.map((row) => createRow("td", row)));
+    createElement(
+      "tr",
+      {},
+      cells.map((cell) => createElement(cellTag, {}, cell)),
+    );
+  return createElement(
+    "table",
+    {},
+    createRow("th", headings),
+    rows.map((row) => createRow("td", row)),
+  );
 }
 
 export function formatCount(count) {

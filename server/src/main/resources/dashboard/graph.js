@@ -30,13 +30,18 @@ function computeLayout(job) {
   for (let row = 0; row < rowCount; row++) {
     const stageCells = job.stages
       .filter((stage) => rows.get(stage.name) === row)
-      .map((stage) => ({ stage, inputs: job.channels.filter((channel) => channel.to === stage.name) }));
+      .map((stage) => ({
+        stage,
+        inputs: job.channels.filter((channel) => channel.to === stage.name),
+      }));
     const crossingCells = job.channels
       .filter((channel) => rows.get(channel.from) < row && row < rows.get(channel.to))
       .map((channel) => ({ inputs: [channel] }));
     const getMeanColumn = ({ inputs }) =>
       inputs.reduce((sum, channel) => sum + getColumn(channel) / inputs.length, 0);
-    const cells = [...stageCells, ...crossingCells].sort((a, b) => getMeanColumn(a) - getMeanColumn(b));
+    const cells = [...stageCells, ...crossingCells].sort(
+      (a, b) => getMeanColumn(a) - getMeanColumn(b),
+    );
     let column = 0;
     for (const { stage, inputs } of cells) {
       const span = Math.max(1, inputs.length);
@@ -52,6 +57,10 @@ function computeLayout(job) {
   return { boxes, lanes, rowCount, columnCount };
 }
 
+export function getColorClass(group) {
+  return `color-${group % GROUP_COLOR_COUNT}`;
+}
+
 function getX(column) {
   return (column + 0.5) * COLUMN_WIDTH;
 }
@@ -62,7 +71,7 @@ function drawChannel(channel, source, lane) {
   let path = `M${x},${y + BOX_HEIGHT}`;
   for (const column of lane) {
     const [startY, endY] = [y + BOX_HEIGHT, y + ROW_HEIGHT - LABEL_HEIGHT];
-    path += `V${startY}C${x},${endY} ${getX(column)},${startY} ${getX(column)},${endY}`;
+    path += `V${startY}C${x},${startY + 12} ${getX(column)},${endY - 12} ${getX(column)},${endY}`;
     x = getX(column);
     y += ROW_HEIGHT;
   }
@@ -80,26 +89,39 @@ function drawChannel(channel, source, lane) {
 function drawStage(stage, box, group) {
   const width = BOX_WIDTH + (box.span - 1) * COLUMN_WIDTH;
   const [x, y] = [getX(box.center), box.row * ROW_HEIGHT];
-  const kind = ["source", "sink"].includes(stage.kind) ? stage.kind : `${formatCount(group.rate)}/s into task`;
+  const cornerRadius = ["source", "sink"].includes(stage.kind) ? BOX_HEIGHT / 2 : 6;
   return createSvgElement(
     "g",
-    { class: `stage color-${stage.group % GROUP_COLOR_COUNT} ${group.stallCause ? "stalled" : ""}` },
+    { class: `stage ${getColorClass(stage.group)} ${group.stallCause ? "stalled" : ""}` },
     createSvgElement("title", {}, group.stallCause ?? stage.kind),
-    createSvgElement("rect", { x: x - width / 2, y, width, height: BOX_HEIGHT, rx: kind === stage.kind ? 22 : 6 }),
+    createSvgElement("rect", { x: x - width / 2, y, width, height: BOX_HEIGHT, rx: cornerRadius }),
     createSvgElement("text", { class: "name", x, y: y + 19 }, stage.name),
-    createSvgElement("text", { x, y: y + 35 }, `×${stage.partitionCount} · ${group.stallCause ? "stalled" : kind}`),
+    createSvgElement(
+      "text",
+      { x, y: y + 35 },
+      `×${stage.partitionCount} · ${group.stallCause ? "stalled" : stage.kind}`,
+    ),
   );
 }
 
-/** `groups` maps each task group to its input rate and stall cause. */
+/** `groups` maps each task group to its stall cause. */
 export function drawGraph(job, groups) {
   const { boxes, lanes, rowCount, columnCount } = computeLayout(job);
   const width = columnCount * COLUMN_WIDTH;
   const height = (rowCount - 1) * ROW_HEIGHT + BOX_HEIGHT + 4;
   return createSvgElement(
     "svg",
-    { viewBox: `0 -2 ${width} ${height}`, width, role: "img", "aria-label": `Graph of job ${job.name}` },
-    job.channels.map((channel) => drawChannel(channel, boxes.get(channel.from), lanes.get(channel))),
-    job.stages.map((stage) => drawStage(stage, boxes.get(stage.name), groups.get(stage.group) ?? { rate: 0 })),
+    {
+      viewBox: `0 -2 ${width} ${height}`,
+      width,
+      role: "img",
+      "aria-label": `Graph of job ${job.name}`,
+    },
+    job.channels.map((channel) =>
+      drawChannel(channel, boxes.get(channel.from), lanes.get(channel)),
+    ),
+    job.stages.map((stage) =>
+      drawStage(stage, boxes.get(stage.name), groups.get(stage.group) ?? {}),
+    ),
   );
 }

@@ -39,7 +39,10 @@ import picocli.CommandLine.Option;
     },
     footer = {
       "",
-      "\"gtflow demo\" runs a checked fault demonstration, and \"gtflow bench\" the benchmarks.",
+      "More commands, each with its own --help:",
+      "  demo, bench      Run the fleet job under load, and check every record.",
+      "  kafka-source, kafka-sink, postgresql-sink",
+      "",
       "Exit codes: 0 success, 1 failure, 2 bad usage, 3 job rejected by the type checker."
     })
 public final class Main {

@@ -5,7 +5,9 @@ import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
@@ -27,7 +29,9 @@ import dev.gtflow.server.status.StatusCollector;
 import dev.gtflow.server.status.StatusService;
 import dev.gtflow.storage.Storage;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +49,7 @@ public final class Node {
   private final TaskHost taskHost;
   private final StatusService statusService;
   private final AdminService adminService;
+  private Set<String> jobNames = Set.of();
 
   public Node(Environment environment, NodeSettings settings, ArtifactLoader artifactLoader) {
     this.settings = settings;
@@ -64,7 +69,14 @@ public final class Node {
     services =
         new NodeServices(
             environment, messenger, cluster, failures, storage.getLogService(), metrics);
-    connection = new ClusterConnection(environment, messenger, List.of(messenger.getLocalPeer()));
+    connection =
+        new ClusterConnection(
+            environment,
+            messenger,
+            Stream.concat(
+                    Stream.of(messenger.getLocalPeer()),
+                    settings.control().servers().stream().map(ServerAddress::address))
+                .toList());
 
     ArtifactClient artifacts = new ArtifactClient(services);
     JobBuilder builder = new JobBuilder(environment, artifactLoader);
@@ -87,6 +99,7 @@ public final class Node {
     adminService =
         new AdminService(
             new AdminContext(services, control, artifacts, builder, statuses), taskHost);
+    cluster.addListener(this::removeMetricsOfDeletedJobs);
   }
 
   /** Joins the cluster. Completes once the node is registered and serves clients. */
@@ -138,5 +151,14 @@ public final class Node {
     return Stream.concat(
             taskHost.getTaskStatuses().stream(), artifactHost.getTaskStatuses().stream())
         .toList();
+  }
+
+  private void removeMetricsOfDeletedJobs() {
+    Set<String> currentNames =
+        services.cluster().getJobs().stream().map(JobInfo::name).collect(Collectors.toSet());
+    jobNames.stream()
+        .filter(name -> !currentNames.contains(name))
+        .forEach(name -> metrics.removeSeries("job", name));
+    jobNames = currentNames;
   }
 }

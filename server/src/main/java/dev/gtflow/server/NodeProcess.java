@@ -9,6 +9,7 @@ import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.TlsSettings;
 import dev.gtflow.runtime.task.TaskConfig;
 import dev.gtflow.server.artifact.JarLoader;
+import dev.gtflow.server.http.DashboardFiles;
 import dev.gtflow.server.http.HttpRoute;
 import dev.gtflow.server.http.HttpServer;
 import dev.gtflow.server.http.NodeEndpoints;
@@ -99,6 +100,7 @@ public final class NodeProcess {
   private HttpServer createHttpServer() throws IOException {
     List<HttpRoute> routes =
         new ArrayList<>(new NodeEndpoints(environment.getMainLoop(), node).listRoutes());
+    routes.addAll(DashboardFiles.listRoutes());
     routes.addAll(new RecordEndpoints(environment, node.getConnection()).listRoutes());
     TlsSettings tls = network.tls();
     return new HttpServer(

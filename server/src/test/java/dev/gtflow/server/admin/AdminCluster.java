@@ -1,0 +1,172 @@
+package dev.gtflow.server.admin;
+
+import dev.gtflow.api.Jobs;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.control.ControlSettings;
+import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.JobSummary;
+import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.task.TaskConfig;
+import dev.gtflow.server.Node;
+import dev.gtflow.server.NodeSettings;
+import dev.gtflow.simulator.SimulatedDisk;
+import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.simulator.Simulator;
+import dev.gtflow.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Three simulated servers that load any intact {@link #JAR} as a {@link SumJob}, and a client. */
+public final class AdminCluster {
+  static final String JOB = "sums";
+  static final Duration TIMEOUT = Duration.ofMinutes(4);
+
+  /** Spans several upload chunks and several log entries. */
+  static final Bytes JAR = Bytes.encodeUtf8("0123456789a".repeat(100_000));
+
+  public final Simulator simulator;
+  final AdminClient admin;
+
+  private final List<ServerAddress> servers =
+      Stream.of("a", "b", "c").map(id -> new ServerAddress(id, new Peer(id, 7400))).toList();
+  private final Map<String, SimulatedProcess> processes = new TreeMap<>();
+
+  public AdminCluster(long seed) {
+    simulator = new Simulator(seed);
+    servers.forEach(server -> startNode(server.nodeId(), simulator.createDisk()));
+    admin = createAdmin(Permission.ADMIN);
+
+    simulator.runFor(Duration.ofSeconds(10));
+  }
+
+  AdminClient createAdmin(Permission permission) {
+    SimulatedProcess client = simulator.startClient(permission);
+    return new AdminClient(client, new Messenger(client), listAddresses());
+  }
+
+  SimulatedProcess getProcess(String nodeId) {
+    return processes.get(nodeId);
+  }
+
+  void restartNode(String nodeId) {
+    getProcess(nodeId).kill();
+    startNode(nodeId, getProcess(nodeId).getDisk());
+  }
+
+  public <T> T awaitResult(CompletableFuture<T> future) {
+    return simulator.await(future, TIMEOUT);
+  }
+
+  public CompletableFuture<Void> deployJob(Map<String, String> parameters) {
+    return admin.deployJob(
+        JOB, JAR, new DeployOptions(parameters, Optional.empty(), Map.of(), true, Map.of()));
+  }
+
+  CompletableFuture<Void> upgradeJob(Map<String, String> parameters) {
+    return admin.upgradeJob(JOB, JAR, new UpgradeOptions(parameters, Map.of(), false));
+  }
+
+  public ClusterStatus getStatus() {
+    return awaitResult(admin.getStatus());
+  }
+
+  JobSummary getJob() {
+    return getStatus().findJob(JOB).orElseThrow();
+  }
+
+  public CompletableFuture<Void> sendLines(String... lines) {
+    ClusterConnection connection = createConnection(Permission.PRODUCE);
+    return CompletableFuture.supplyAsync(
+            () -> new AsyncProducer(connection, JOB, "lines", ProducerOptions.DEFAULT),
+            connection.getLoop())
+        .thenCompose(
+            producer ->
+                producer
+                    .whenOpen()
+                    .thenRun(
+                        () -> producer.append(Stream.of(lines).map(Bytes::encodeUtf8).toList()))
+                    .thenCompose(appended -> producer.flush())
+                    .thenRun(producer::close));
+  }
+
+  /** Flushes the job, and returns each key's latest total. */
+  Map<String, Long> flushAndReadTotals() {
+    awaitResult(admin.flushJob(JOB, TIMEOUT));
+    return readTotals();
+  }
+
+  Map<String, Long> readTotals() {
+    ClusterConnection connection = createConnection(Permission.READ);
+    EventLoop loop = connection.getLoop();
+    AsyncReader reader =
+        awaitResult(
+            CompletableFuture.supplyAsync(
+                () -> new AsyncReader(connection, JOB, "sums", ReaderOptions.TO_END), loop));
+    Map<String, Long> totals = new TreeMap<>();
+    Stream.generate(
+            () ->
+                awaitResult(
+                    CompletableFuture.supplyAsync(reader::readNext, loop)
+                        .thenCompose(batch -> batch)))
+        .takeWhile(Optional::isPresent)
+        .flatMap(batch -> batch.get().decode(Codecs.ofRecord(SumJob.Sum.class)).stream())
+        .forEach(sum -> totals.put(sum.key(), sum.total()));
+    loop.execute(reader::close);
+    return totals;
+  }
+
+  private ClusterConnection createConnection(Permission permission) {
+    SimulatedProcess client = simulator.startClient(permission);
+    return new ClusterConnection(client, new Messenger(client), listAddresses());
+  }
+
+  private List<Peer> listAddresses() {
+    return servers.stream().map(ServerAddress::address).toList();
+  }
+
+  private void startNode(String nodeId, SimulatedDisk disk) {
+    SimulatedProcess process = simulator.startNode(new Peer(nodeId, 7400), disk);
+    processes.put(nodeId, process);
+    ControlSettings control =
+        new ControlSettings(
+            nodeId,
+            nodeId,
+            NodeRole.SERVER,
+            servers,
+            ControlSettings.DEFAULT_FAILURE_TIMEOUT,
+            1,
+            "",
+            "");
+    NodeSettings settings =
+        new NodeSettings(
+            control, StorageSettings.DEFAULT.withJournalFileBytes(1 << 20), TaskConfig.DEFAULT);
+    process.getMainLoop().execute(() -> new Node(process, settings, AdminCluster::loadJob).start());
+  }
+
+  private static LoadedJob loadJob(Bytes jar, Map<String, String> parameters) {
+    if (!jar.equals(JAR)) {
+      throw new NoClassDefFoundError("example/Missing");
+    }
+    return Jobs.build(new SumJob(), parameters);
+  }
+}

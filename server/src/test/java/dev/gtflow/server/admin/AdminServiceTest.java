@@ -1,0 +1,160 @@
+package dev.gtflow.server.admin;
+
+import static dev.gtflow.server.admin.AdminCluster.JAR;
+import static dev.gtflow.server.admin.AdminCluster.JOB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AdminServiceTest {
+  private final AdminCluster cluster = new AdminCluster(1);
+
+  @Test
+  void deployReturnsWhenEveryTaskRuns() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+
+    assertThat(cluster.getJob().tasks())
+        .hasSize(6)
+        .extracting(TaskSummary::state)
+        .containsOnly("running");
+    assertThat(cluster.getStatus().nodes())
+        .filteredOn(ClusterStatus.NodeSummary::controller)
+        .hasSize(1);
+    assertThat(cluster.getStatus().warnings()).isEmpty();
+    assertFailure(cluster.deployJob(Map.of()), AdminErrors.JOB_EXISTS, "already exists");
+  }
+
+  @Test
+  void refusedDeployCreatesNothing() {
+    assertFailure(cluster.deployJob(Map.of("facter", "2")), AdminErrors.INVALID_JOB, "facter");
+    assertFailure(
+        cluster.admin.deployJob("a/b", JAR, DeployOptions.DEFAULT), AdminErrors.INVALID_JOB, "a/b");
+    assertFailure(
+        cluster.admin.deployJob(JOB, Bytes.EMPTY, DeployOptions.DEFAULT),
+        AdminErrors.INVALID_JOB,
+        "0 bytes");
+    assertFailure(
+        cluster.admin.deployJob(JOB, JAR.slice(0, 9), DeployOptions.DEFAULT),
+        AdminErrors.INVALID_JOB,
+        "example/Missing");
+    assertFailure(
+        cluster.createAdmin(Permission.PRODUCE).deployJob(JOB, JAR, DeployOptions.DEFAULT),
+        RequestException.FORBIDDEN,
+        "ADMIN");
+
+    assertThat(cluster.getStatus().jobs()).isEmpty();
+  }
+
+  @Test
+  void jarAndStateSurviveRestartOfAllNodes() {
+    deployAndSend("x,1");
+
+    Stream.of("a", "b", "c").forEach(cluster::restartNode);
+    cluster.awaitResult(cluster.sendLines("x,2"));
+
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 3L));
+  }
+
+  @Test
+  void stoppedJobStaysReadableAndResumesWithItsState() {
+    deployAndSend("x,1");
+
+    cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.STOP));
+    assertThat(cluster.getJob().state()).isEqualTo("stopped");
+    assertThat(cluster.readTotals()).isEqualTo(Map.of("x", 1L));
+    assertFailure(
+        cluster.admin.flushJob(JOB, Duration.ofSeconds(5)), AdminErrors.INVALID_REQUEST, "stopped");
+
+    cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.RESUME));
+    cluster.awaitResult(cluster.sendLines("x,2"));
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 3L));
+  }
+
+  @Test
+  void jobOfADeletedNameStartsEmpty() {
+    deployAndSend("x,1");
+
+    cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.DELETE));
+    assertFailure(
+        cluster.admin.changeJob(JOB, ChangeJob.Action.STOP), AdminErrors.UNKNOWN_JOB, JOB);
+    deployAndSend("x,2");
+
+    assertThat(cluster.readTotals()).isEqualTo(Map.of("x", 2L));
+  }
+
+  @Test
+  void upgradeFixesSuspendedTaskAndKeepsStateAndParameters() {
+    cluster.awaitResult(cluster.deployJob(Map.of("factor", "2")));
+    cluster.awaitResult(cluster.sendLines("x,1"));
+    CompletableFuture<Void> poisonRecord = cluster.sendLines("x,ff");
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getJob().stallCause()).contains("parse", "NumberFormatException");
+
+    cluster.awaitResult(cluster.upgradeJob(Map.of("radix", "16")));
+    cluster.awaitResult(poisonRecord);
+
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 2 * (1 + 255L)));
+    assertThat(cluster.getJob().stallCause()).isNull();
+  }
+
+  @Test
+  void upgradeThatDropsStateLeavesTheJobUntouched() {
+    deployAndSend("x,1");
+
+    assertFailure(cluster.upgradeJob(Map.of("stage", "renamed")), AdminErrors.JOB_REJECTED, "sum");
+
+    assertThat(cluster.getJob().tasks()).extracting(TaskSummary::epoch).containsOnly(1L);
+  }
+
+  @Test
+  void drainedNodeHasNoTasks() {
+    deployAndSend("x,1");
+
+    cluster.awaitResult(
+        cluster.admin.changeNode("a", ChangeNode.Action.DRAIN, Duration.ofMinutes(1)));
+
+    assertThat(cluster.getJob().tasks()).extracting(TaskSummary::node).containsOnly("b", "c");
+  }
+
+  @Test
+  void statusWorksWithFirstServerPausedAndWithoutAMajority() {
+    deployAndSend("x,1");
+
+    cluster.getProcess("a").pause();
+    cluster.simulator.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.getStatus().tolerance()).isEqualTo(new ClusterStatus.FaultTolerance(1, 0));
+    assertThat(cluster.getStatus().nodes())
+        .extracting(ClusterStatus.NodeSummary::state)
+        .containsExactly("down", "up", "up");
+
+    cluster.getProcess("b").kill();
+    cluster.simulator.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.getStatus().warnings()).first().asString().contains("majority");
+  }
+
+  private void deployAndSend(String line) {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    cluster.awaitResult(cluster.sendLines(line));
+    cluster.flushAndReadTotals();
+  }
+
+  private void assertFailure(
+      CompletableFuture<?> request, String expectedCode, String expectedText) {
+    Throwable cause = cluster.awaitResult(request.handle((value, failure) -> failure));
+    assertThat(cause).hasMessageContaining(expectedText);
+    assertThat(RequestException.from(cause).getCode()).isEqualTo(expectedCode);
+  }
+}

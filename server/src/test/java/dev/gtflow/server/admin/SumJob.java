@@ -1,0 +1,37 @@
+package dev.gtflow.server.admin;
+
+import static dev.gtflow.api.Guarantee.orderedBy;
+
+import dev.gtflow.api.Job;
+import dev.gtflow.api.JobParameters;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.codec.Codecs;
+
+/** Sums lines of the form {@code key,amount} by key. Its parameters stand for code changes. */
+final class SumJob implements Job {
+  record Sum(String key, long total) {
+    Sum add(Sum other) {
+      return new Sum(key, total + other.total);
+    }
+  }
+
+  @Override
+  public void define(Pipeline pipeline, JobParameters parameters) {
+    long factor = parameters.getLong("factor", 1);
+    int radix = (int) parameters.getLong("radix", 10);
+    Key<String> key = Key.ofString("key");
+    pipeline
+        .readLines("lines")
+        .map(
+            "parse",
+            Codecs.ofRecord(Sum.class),
+            line -> {
+              String[] fields = line.toString().split(",", -1);
+              return new Sum(fields[0], factor * Long.parseLong(fields[1], radix));
+            })
+        .keyBy(key, Sum::key)
+        .reduceCommutative(parameters.getString("stage", "sum"), Sum::add)
+        .writeTo("sums", orderedBy(key).exactlyOnce());
+  }
+}

@@ -1,0 +1,94 @@
+package dev.gtflow.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.gtflow.cli.local.ClusterLayout;
+import dev.gtflow.cli.local.LocalCluster;
+import dev.gtflow.cli.local.LocalNode;
+import dev.gtflow.client.ClientConfig;
+import dev.gtflow.systemtests.InstalledProduct.Result;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses the installed commands as an operator would, on a local cluster with TLS. */
+class DistributionTest {
+  private static final String WORD_COUNT_JAR = "gtflow/examples/word-count/target/word-count.jar";
+  private static final String MISWIRED_JAR = "gtflow/examples/miswired/target/miswired.jar";
+
+  private static InstalledProduct product;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    product = new InstalledProduct(directory.resolve("path with spaces"));
+    int basePort = ClusterLayout.withFreePorts(4, 3).basePort();
+    product.runCommand(
+        "cluster start --data-dir data --nodes 4 --machines 3 --set tls=true --base-port "
+            + basePort);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    product.runCommand("cluster stop --data-dir data");
+  }
+
+  @Test
+  void miswiredJobIsRejectedLocallyAndByTheCluster() throws Exception {
+    for (String command :
+        List.of("check " + MISWIRED_JAR, "deploy --name miswired " + MISWIRED_JAR)) {
+      Result result = product.tryCommand(command);
+      assertThat(result.exitCode()).isEqualTo(3);
+      assertThat(result.errors()).contains("channel \"charges\"", "commitArrivalOrder");
+    }
+    assertThat(product.runCommand("job list")).doesNotContain("miswired");
+  }
+
+  @Test
+  void producerTokenCannotDeployAndLogsHoldNoToken() throws Exception {
+    Result result =
+        product.tryCommand(
+            "deploy --config data/producer.properties --name other " + WORD_COUNT_JAR);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errors()).contains("permission ADMIN");
+    String token = ClientConfig.load(product.resolvePath("data/producer.properties")).token();
+    assertThat(product.resolvePath("data/logs/node-0.log"))
+        .content()
+        .contains("is ready")
+        .doesNotContain(token);
+  }
+
+  @Test
+  void jobKeepsItsStateThroughDiskLossAndUpgrade() throws Exception {
+    Files.writeString(product.resolvePath("input.txt"), "to be\r\nto\r\n");
+    product.runCommand("deploy --name words --partitions 1 --partitions count=2 " + WORD_COUNT_JAR);
+    product.runCommand("send words lines input.txt --producer first");
+
+    LocalCluster cluster = LocalCluster.open(product.resolvePath("data"));
+    LocalNode node = cluster.getNode("node-0");
+    cluster.killNode(node);
+    Files.move(node.dataDirectory(), product.resolvePath("lost-disk"));
+    product.runCommand("job upgrade --name words " + WORD_COUNT_JAR);
+    product.runCommand("cluster start --data-dir data");
+    product.runCommand("send words lines input.txt --producer first");
+    product.runCommand("send words lines input.txt --producer second");
+    product.runCommand("flush words");
+
+    assertThat(product.runCommand("read words counts").lines())
+        .hasSize(6)
+        .contains("{\"word\":\"to\",\"count\":4}", "{\"word\":\"be\",\"count\":2}");
+    JsonNode status = new ObjectMapper().readTree(product.runCommand("status --json"));
+    assertThat(status.get("nodes").findValuesAsText("state"))
+        .containsExactly("up", "up", "up", "up");
+    assertThat(status.at("/nodes/0/pid").asLong())
+        .isEqualTo(cluster.findProcess(node).orElseThrow().pid());
+    assertThat(status.at("/nodes/3/role").asText()).isEqualTo("worker");
+    assertThat(status.at("/jobs/0/tasks")).hasSize(3);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.gtflow.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The distribution archive, unpacked outside the checkout and run through its script. */
+final class InstalledProduct {
+  private static final int TIMEOUT_SECONDS = 120;
+
+  record Result(int exitCode, String output, String errors) {}
+
+  private final Path directory;
+
+  InstalledProduct(Path directory) throws IOException, InterruptedException {
+    this.directory = Files.createDirectories(directory);
+    Path archive =
+        Path.of(System.getProperty("gtflow.projectDirectory"), "distribution/target/gtflow.tar.gz");
+    Result result = runProcess(List.of("tar", "-xzf", archive.toString()));
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+  }
+
+  Path resolvePath(String path) {
+    return directory.resolve(path);
+  }
+
+  /** Runs gtflow with space-separated arguments, requires success and returns standard output. */
+  String runCommand(String arguments) throws IOException, InterruptedException {
+    Result result = tryCommand(arguments);
+    assertThat(result.exitCode()).as("gtflow %s: %s", arguments, result.errors()).isZero();
+    return result.output();
+  }
+
+  Result tryCommand(String arguments) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(arguments.split(" ")));
+    command.add(0, resolvePath("gtflow/bin/gtflow").toString());
+    return runProcess(command);
+  }
+
+  private Result runProcess(List<String> command) throws IOException, InterruptedException {
+    Path output = resolvePath("stdout");
+    Path errors = resolvePath("stderr");
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectOutput(output.toFile())
+            .redirectError(errors.toFile());
+    builder.environment().put("GTFLOW_CONFIG", "data/client.properties");
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    Process process = builder.start();
+    try {
+      assertThat(process.waitFor(TIMEOUT_SECONDS, TimeUnit.SECONDS))
+          .as("%s exits", command)
+          .isTrue();
+      return new Result(process.exitValue(), Files.readString(output), Files.readString(errors));
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+}
