@@ -30,19 +30,27 @@ final class FaultInjector {
   private final SimulatedNetwork network;
   private final Workload workload;
   private final SimulatedCluster cluster;
-  private final RandomGenerator random;
+  private final Administrator administrator;
+private final RandomGenerator random;
 
   /** Servers that lost data. They count as failed until the cluster is known to be repaired. */
   private final Set<SimulatedNode> damagedServers = new LinkedHashSet<>();
 
   private final Set<Runnable> pendingRemedies = new LinkedHashSet<>();
 
-  FaultInjector(Simulator simulator, Workload workload) {
+  /** While a machine joins or leaves, the lower of the old and the new tolerance. */
+private int tolerance;
+
+private boolean isMembershipChanging;
+
+FaultInjector(Simulator simulator, Workload workload) {
     this.simulator = simulator;
     this.workload = workload;
     network = simulator.getNetwork();
     cluster = workload.getCluster();
-    random = simulator.createRandom();
+    administrator = workload.getAdministrator();
+random = simulator.createRandom();
+tolerance = cluster.getTolerance();
   }
 
   void injectFault(Fault fault) {
@@ -91,28 +99,39 @@ final class FaultInjector {
       case EMPTY_DISK -> destroyServer(choose(cluster.getServers()));
       case OLD_DISK, TRUNCATED_FILE, FLIPPED_BIT -> damageDisk(fault, choose(cluster.getServers()));
       case CLOCK_STEP -> process.stepWallClock(Duration.ofHours(random.nextBoolean() ? 1 : -1));
-      case REPLACED_PRODUCER -> choose(workload.getProducers()).replaceProcess();
-      case REPLACED_READER -> workload.getReader().replaceProcess();
-    }
-  }
+      case REPLACED_PRODUCER -> workload.replaceProducer(random);
+case REPLACED_READER -> workload.replaceReader();
+case STOP_AND_RESUME -> administrator.stopAndResumeJob();
+case UPGRADE -> administrator.upgradeJob();
+case DEPLOY_AND_DELETE -> administrator.deployAndDeleteJob();
+case DRAIN_AND_RESTART -> administrator.drainNode(node, () -> simulator.schedule(0, () -> restartNode(node)));
+case MEMBERSHIP_CHANGE -> { repairCluster(); administrator.changeMembership(); isMembershipChanging = true; tolerance = Math.min(tolerance, cluster.getTolerance()); }
+}}
 
-  /** Ends every fault, and waits until all lost shards are rebuilt. */
+/** Ends every fault, and waits until all lost shards are rebuilt. */
   void repairCluster() {
     endFaults();
-    workload.runFor(Duration.ofSeconds(1));
+    workload.awaitCommand();
+workload.runFor(Duration.ofSeconds(1));
     workload.waitUntil("repair", cluster::isRepaired, REPAIR_TIMEOUT);
     damagedServers.clear();
+isMembershipChanging = false;
+tolerance = cluster.getTolerance();
   }
 
   /** Ends every fault, and destroys the largest tolerated minority, damaged machines first. */
   void leaveBareMajority() {
+if (isMembershipChanging) { repairCluster(); }
     endFaults();
-    while (damagedServers.size() < cluster.getShape().getTolerance()) {
+    while (damagedServers.size() < tolerance) {
       damagedServers.add(choose(cluster.getServers()));
     }
-    LOG.info("destroying the machines of {}", damagedServers);
+    destroyMachines(List.copyOf(damagedServers));}
+
+void destroyMachines(List<SimulatedNode> servers) {
+LOG.info("destroying the machines of {}", servers);
     for (SimulatedNode node : cluster.getNodes()) {
-      if (damagedServers.stream()
+      if (servers.stream()
           .anyMatch(server -> server.getMachine().equals(node.getMachine()))) {
         node.getProcess().losePower();
         node.replaceDisk(simulator.createDisk());
@@ -146,7 +165,9 @@ final class FaultInjector {
         });
   }
 
-  private void cutPower(SimulatedNode node) {
+  private static void restartNode(SimulatedNode node) { if (node.getProcess().isAlive()) { node.getProcess().kill(); node.ensureRunning(); } }
+
+private void cutPower(SimulatedNode node) {
     applyTemporarily(node.getProcess()::losePower, node::ensureRunning);
   }
 
@@ -183,7 +204,7 @@ final class FaultInjector {
 
   private void destroyServer(SimulatedNode server) {
     if (!damagedServers.contains(server)
-        && damagedServers.size() == cluster.getShape().getTolerance()) {
+        && damagedServers.size() == tolerance) {
       repairCluster();
     }
     LOG.info("emptying the disk of {}", server);

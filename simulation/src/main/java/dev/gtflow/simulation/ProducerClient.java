@@ -13,36 +13,18 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** One producer id and its input, sent by a succession of client processes. */
+/** Sends one producer's input through the Java client, from a succession of client processes. */
 final class ProducerClient {
-  private static final int KEY_COUNT = 6;
-  private static final int MAX_BACKLOG_RECORDS = 200;
   private static final long MAX_TICK_NANOS = Duration.ofMillis(400).toNanos();
 
-  private record Line(String key, int sequence, int paddingLength) {
-    Bytes encode() {
-      return Bytes.encodeUtf8(key + "," + sequence + "," + "x".repeat(paddingLength));
-    }
-  }
-
-  private final String producerId;
   private final SimulatedCluster cluster;
-  private final History history;
-  private final RandomGenerator random;
-  private final List<Line> lines = new ArrayList<>();
-  private final int[] lineCountByKey = new int[KEY_COUNT];
-  private final List<SimulatedProcess> replacedProcesses = new ArrayList<>();
+private final ProducerInput input;
+private final RandomGenerator random;
+private final List<SimulatedProcess> replacedProcesses = new ArrayList<>();
   private Optional<ResumeToken> savedToken = Optional.empty();
-  private int acknowledgedCount;
-  private boolean isGenerating = true;
   private SimulatedProcess process;
 
-  ProducerClient(
-      String producerId, SimulatedCluster cluster, History history, RandomGenerator random) {
-    this.producerId = producerId;
-    this.cluster = cluster;
-    this.history = history;
-    this.random = random;
+  ProducerClient(SimulatedCluster cluster, ProducerInput input, RandomGenerator random) {this.cluster = cluster; this.input = input;this.random = random;
     startInstance();
   }
 
@@ -59,24 +41,12 @@ final class ProducerClient {
     startInstance();
   }
 
-  /** Ends the input with one more line for each key, so that every key must make progress. */
-  void finishInput() {
-    isGenerating = false;
-    IntStream.range(0, KEY_COUNT).forEach(this::generateLine);
-  }
-
-  Optional<String> findUnacknowledgedInput() {
-    return acknowledgedCount == lines.size()
-        ? Optional.empty()
-        : Optional.of(producerId + " has no acknowledgment for " + lines.get(acknowledgedCount));
-  }
-
   private void startInstance() {
     process = cluster.startClient(Permission.PRODUCE);
     ProducerOptions options =
         ProducerOptions.DEFAULT
-            .withProducerId(producerId)
-            .withAcknowledgmentListener(this::recordAcknowledgments);
+            .withProducerId(input.getProducerId())
+            .withAcknowledgmentListener(input::recordAcknowledgments);
     Optional<ResumeToken> token = savedToken.filter(unused -> random.nextInt(3) > 0);
     AsyncProducer producer =
         new AsyncProducer(
@@ -92,23 +62,18 @@ final class ProducerClient {
     if (producer.whenClosed().isDone()) {
       if (isCurrent) {
         throw new Violation(
-            producerId
-                + " failed: "
+            input.getProducerId() + " failed: "
                 + producer.whenClosed().handle((unused, failure) -> failure).join());
       }
       return;
     }
-    if (isCurrent && isGenerating && lines.size() - acknowledgedCount < MAX_BACKLOG_RECORDS) {
-      random
-          .ints(random.nextInt(random.nextInt(10) == 0 ? 40 : 5), 0, KEY_COUNT)
-          .forEach(this::generateLine);
-    }
-    int end =
+    if (isCurrent) {input.generateLines();}
+int end =
         producer.hasCapacity()
-            ? Math.min(lines.size(), sentCount + random.nextInt(1, 1000))
+            ? Math.min(input.getLineCount(), sentCount + random.nextInt(1, 1000))
             : sentCount;
     if (end > sentCount) {
-      producer.append(lines.subList(sentCount, end).stream().map(Line::encode).toList());
+      producer.append(input.getLines(sentCount, end));
     }
     if (isCurrent && producer.hasCapacity() && random.nextInt(4) == 0) {
       savedToken = Optional.of(producer.getResumeToken());
@@ -121,17 +86,4 @@ final class ProducerClient {
         .schedule(random.nextLong(MAX_TICK_NANOS), () -> sendLines(owner, producer, end));
   }
 
-  private void generateLine(int keyIndex) {
-    int paddingLength = random.nextInt(50) == 0 ? random.nextInt(3000) : random.nextInt(20);
-    Line line = new Line(producerId + "-" + keyIndex, ++lineCountByKey[keyIndex], paddingLength);
-    lines.add(line);
-    history.recordSend(line.key(), line.sequence());
   }
-
-  private void recordAcknowledgments(long count) {
-    for (; acknowledgedCount < count; acknowledgedCount++) {
-      Line line = lines.get(acknowledgedCount);
-      history.recordAcknowledgment(line.key(), line.sequence());
-    }
-  }
-}

@@ -24,24 +24,32 @@ import java.util.stream.IntStream;
 final class SimulatedCluster {
   private final Simulator simulator;
   private final ClusterShape shape;
-  private final List<ServerAddress> serverAddresses;
-  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final LoadedJob job;
+private final List<ServerAddress> serverAddresses;
+private final List<SimulatedNode> nodes = new ArrayList<>();
+private final List<SimulatedNode> servers = new ArrayList<>();
+private int machineCount;
 
-  SimulatedCluster(Simulator simulator, ClusterShape shape) {
-    this.simulator = simulator;
-    this.shape = shape;
-    serverAddresses =
-        IntStream.range(0, shape.machineCount())
-            .mapToObj(index -> "server-" + index)
-            .map(id -> new ServerAddress(id, SimulatedNode.createAddress(id)))
-            .toList();
-    LoadedJob job = Jobs.build(new ChannelTypesJob(simulator.createRandom()), Map.of());
-    for (int index = 0; index < shape.machineCount() + shape.workerCount(); index++) {
-      nodes.add(new SimulatedNode(simulator, createSettings(index), (artifact, parameters) -> job));
-    }
-  }
+SimulatedCluster(Simulator simulator, ClusterShape shape) {
+this.simulator = simulator;
+this.shape = shape;
+job = Jobs.build(new ChannelTypesJob(simulator.createRandom()), Map.of());
+serverAddresses = IntStream.range(0, shape.machineCount()).mapToObj(index -> "server-" + index).map(id -> new ServerAddress(id, SimulatedNode.createAddress(id))).toList();
+while (machineCount < shape.machineCount()) { addServer(); }
+for (int index = 0; index < shape.workerCount(); index++) { startNode("worker-" + index, index % machineCount, NodeRole.WORKER); }
+}
 
-  ClusterShape getShape() {
+void addServer() { servers.add(startNode("server-" + machineCount, machineCount, NodeRole.SERVER)); machineCount++; }
+
+/** Stops counting {@code server} as a member. It keeps running until {@link #finishRemoval}. */
+void beginRemoval(SimulatedNode server) { servers.remove(server); }
+
+void finishRemoval(SimulatedNode server) { nodes.remove(server); server.decommission(); }
+
+/** Returns how many machines of the present membership may fail at once. */
+int getTolerance() { return (servers.size() - 1) / 2; }
+
+ClusterShape getShape() {
     return shape;
   }
 
@@ -50,7 +58,7 @@ final class SimulatedCluster {
   }
 
   List<SimulatedNode> getServers() {
-    return nodes.subList(0, shape.machineCount());
+    return servers;
   }
 
   Optional<SimulatedNode> findController() {
@@ -75,7 +83,7 @@ final class SimulatedCluster {
               return server.getProcess().isAlive()
                   && node.getControl().isConnected()
                   && node.getControl().isVoter()
-                  && node.getStorage().getTolerance().present() >= shape.getTolerance();
+                  && node.getStorage().getTolerance().present() >= getTolerance();
             });
   }
 
@@ -123,18 +131,11 @@ final class SimulatedCluster {
     return serverAddresses.stream().map(ServerAddress::address).toList();
   }
 
-  private NodeSettings createSettings(int index) {
-    boolean isServer = index < shape.machineCount();
-    ControlSettings control =
-        new ControlSettings(
-            isServer ? serverAddresses.get(index).nodeId() : "worker-" + index,
-            "machine-" + index % shape.machineCount(),
-            isServer ? NodeRole.SERVER : NodeRole.WORKER,
-            serverAddresses,
-            ControlSettings.DEFAULT_FAILURE_TIMEOUT,
-            index,
-            "",
-            "");
-    return new NodeSettings(control, shape.storage(), shape.tasks(), shape.source(), shape.sink());
-  }
+  private SimulatedNode startNode(String nodeId, int machineIndex, NodeRole role) {
+ControlSettings control = new ControlSettings(nodeId, "machine-" + machineIndex, role, serverAddresses, shape.failureTimeout(), 0, "", "");
+NodeSettings settings = new NodeSettings(control, shape.storage(), shape.tasks(), shape.source(), shape.sink());
+SimulatedNode node = new SimulatedNode(simulator, settings, (artifact, parameters) -> job);
+nodes.add(node);
+return node;
+}
 }

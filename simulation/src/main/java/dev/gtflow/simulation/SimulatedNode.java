@@ -17,6 +17,7 @@ final class SimulatedNode {
   private SimulatedDisk disk;
   private SimulatedProcess process;
   private Node node;
+private boolean isDecommissioned;
 
   SimulatedNode(Simulator simulator, NodeSettings settings, ArtifactLoader artifactLoader) {
     this.simulator = simulator;
@@ -42,10 +43,6 @@ final class SimulatedNode {
     return createAddress(getId());
   }
 
-  boolean isServer() {
-    return settings.control().role() == NodeRole.SERVER;
-  }
-
   SimulatedDisk getDisk() {
     return disk;
   }
@@ -64,10 +61,13 @@ final class SimulatedNode {
     disk = replacement;
   }
 
-  /** Resumes the process if it is paused, and starts a new one if it has ended. */
+  /** Kills the process for good. */
+void decommission() { isDecommissioned = true; process.kill(); }
+
+/** Resumes the process if it is paused, and starts a new one if it has ended. */
   void ensureRunning() {
     process.resume();
-    if (!process.isAlive()) {
+    if (!process.isAlive() && !isDecommissioned) {
       startProcess();
     }
   }

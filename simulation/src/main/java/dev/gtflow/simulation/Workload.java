@@ -1,5 +1,8 @@
 package dev.gtflow.simulation;
 
+import org.jspecify.annotations.Nullable;
+import java.util.random.RandomGenerator;
+
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.wire.Bytes;
@@ -18,55 +21,45 @@ import java.util.function.Supplier;
 final class Workload {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
-  private static final int PRODUCER_COUNT = 2;
+  
 
   // Bounds are checked between invocations, so the output of one batch may exceed them.
   private static final long BOUND_EXCESS_BYTES = 128 << 10;
 
   private final Simulator simulator;
   private final SimulatedCluster cluster;
-  private final AdminClient admin;
+  private final Administrator administrator;
   private final History history = new History();
   private final List<ProducerClient> producers = new ArrayList<>();
-  private final ReaderClient reader;
+  private final List<ProducerInput> inputs = new ArrayList<>();
+private @Nullable ReaderClient reader;
 
-  Workload(Simulator simulator, ClusterShape shape) {
+  /** Starts the cluster and the deployment. The clients attach once that has finished. */
+Workload(Simulator simulator, ClusterShape shape) {
     this.simulator = simulator;
     cluster = new SimulatedCluster(simulator, shape);
-    admin = cluster.startAdminClient();
-    awaitOperation(
-        "deploy",
-        admin.deployJob(
-            ChannelTypesJob.NAME,
-            Bytes.encodeUtf8("jar"),
-            shape.createDeployOptions(simulator.createRandom())));
-    for (int index = 0; index < PRODUCER_COUNT; index++) {
-      producers.add(new ProducerClient("p" + index, cluster, history, simulator.createRandom()));
-    }
-    reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW);
-  }
+    administrator = new Administrator(cluster, simulator.createRandom());
+administrator.deployJob();
+for (String producerId : List.of("http", "p0", "p1")) { inputs.add(new ProducerInput(producerId, history, simulator.createRandom())); }
+}
 
-  SimulatedCluster getCluster() {
+SimulatedCluster getCluster() {
     return cluster;
   }
 
-  AdminClient getAdmin() {
-    return admin;
-  }
+  Administrator getAdministrator() { return administrator; }
 
-  List<ProducerClient> getProducers() {
-    return producers;
-  }
+long getRecordCount(Sink sink) { return history.getRecordCount(sink); }
 
-  ReaderClient getReader() {
-    return reader;
-  }
+void replaceProducer(RandomGenerator random) { if (!producers.isEmpty()) { producers.get(random.nextInt(producers.size())).replaceProcess(); } }
 
-  void runFor(Duration duration) {
+void replaceReader() { if (reader != null) { reader.replaceProcess(); } }
+
+void runFor(Duration duration) {
     for (long nanos = duration.toNanos(); nanos > 0; nanos -= CHECK_INTERVAL.toNanos()) {
       simulator.runFor(Duration.ofNanos(Math.min(nanos, CHECK_INTERVAL.toNanos())));
       checkTasks();
-    }
+if (administrator.findUnfinishedCommand().isEmpty() && reader == null) { attachClients(); } }
   }
 
   /** Runs until {@code obstacle} reports nothing; at the timeout, its report is a violation. */
@@ -87,27 +80,24 @@ final class Workload {
         timeout);
   }
 
-  void awaitOperation(String name, CompletableFuture<?> operation) {
-    waitUntil(name, operation::isDone, OPERATION_TIMEOUT);
-    operation.join();
-  }
+  void awaitCommand() { waitUntilClear(administrator::findUnfinishedCommand, OPERATION_TIMEOUT); }
 
-  /** Requires all input, and one new line for each key, to reach every sink's reader in time. */
+void resumeInput() { inputs.forEach(ProducerInput::resumeInput); }
+
+/** Requires all input, and one new line for each key, to reach every sink's reader in time. */
   void finishInput(Duration timeout) {
-    producers.forEach(ProducerClient::finishInput);
+    inputs.forEach(ProducerInput::finishInput);
     waitUntilClear(
         () ->
-            producers.stream()
-                .flatMap(producer -> producer.findUnacknowledgedInput().stream())
-                .findFirst()
-                .or(history::findMissingOutput),
+            administrator.findUnfinishedCommand().or(() -> inputs.stream().flatMap(input -> input.findUnacknowledgedInput().stream()).findFirst()).or(history::findMissingOutput),
         timeout);
   }
 
   /** Reads every sink again from its start, and returns the record count of one sink. */
   long verifyStoredOutput() {
-    awaitOperation("flush", admin.flushJob(ChannelTypesJob.NAME, OPERATION_TIMEOUT));
-    ReaderClient finalReader = new ReaderClient(cluster, history, ReaderOptions.TO_END);
+    administrator.flushJob(OPERATION_TIMEOUT);
+awaitCommand();
+ReaderClient finalReader = new ReaderClient(cluster, history, ReaderOptions.TO_END);
     waitUntil("the final read", finalReader::isAtEnd, OPERATION_TIMEOUT);
     for (Sink sink : Sink.values()) {
       if (finalReader.getRecordCount(sink) != history.getRecordCount(sink)) {
@@ -123,7 +113,13 @@ final class Workload {
     return history.getRecordCount(Sink.STAMPED);
   }
 
-  private void checkTasks() {
+  private void attachClients() {
+new HttpProducerClient(simulator, cluster, inputs.get(0)).startSending();
+for (ProducerInput input : inputs.subList(1, inputs.size())) { producers.add(new ProducerClient(cluster, input, simulator.createRandom())); }
+reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW);
+}
+
+private void checkTasks() {
     long maxRetainedBytes = cluster.getShape().tasks().retainedOutputBytes() + BOUND_EXCESS_BYTES;
     for (SimulatedNode node : cluster.getNodes()) {
       for (TaskStatus status :

@@ -1,0 +1,107 @@
+package dev.gtflow.simulation;
+
+import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.ChangeNode;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import dev.gtflow.protocol.net.RequestException;
+import java.util.function.Supplier;
+import dev.gtflow.protocol.admin.UpgradeOptions;
+
+/** Runs an operator's commands, one at a time, while faults go on. Every command must succeed. */
+final class Administrator {
+  private static final Logger LOG = LoggerFactory.getLogger(Administrator.class);
+  private static final Duration NODE_CHANGE_TIMEOUT = Duration.ofMinutes(3);
+  private static final Bytes JAR = Bytes.encodeUtf8("jar");
+  private static final String TEMPORARY_JOB = "temporary";
+
+  /** Clients know only the founding servers, one of which must survive the run. */
+  private static final int MAX_MEMBERSHIP_CHANGE_COUNT = 2;
+
+  private final SimulatedCluster cluster;
+  private final AdminClient admin;
+  private final RandomGenerator random;
+  private String commandName = "";
+  private CompletableFuture<?> command = CompletableFuture.completedFuture(null);
+  private int membershipChangeCount;
+
+  Administrator(SimulatedCluster cluster, RandomGenerator random) {
+    this.cluster = cluster;
+    this.admin = cluster.startAdminClient();
+    this.random = random;
+  }
+
+  /** Describes the running command, and throws if the last one failed. */
+  Optional<String> findUnfinishedCommand() {
+    if (command.isCompletedExceptionally()) {
+      RequestException failure = command.handle((unused, cause) -> RequestException.from(cause)).join();
+      throw new Violation(commandName + " failed with " + failure.getCode() + ": " + failure.getMessage() + cluster.describeNodes());
+    }
+    return command.isDone() ? Optional.empty() : Optional.of(commandName + " is unfinished");
+  }
+
+  void deployJob() {
+    startCommand("deploy", () -> requestDeployment(ChannelTypesJob.NAME));
+  }
+
+  void flushJob(Duration timeout) {
+    startCommand("flush", () -> admin.flushJob(ChannelTypesJob.NAME, timeout));
+  }
+
+  void deployAndDeleteJob() {
+    startCommand(
+        "deploy and delete",
+        () -> requestDeployment(TEMPORARY_JOB).thenCompose(unused -> admin.changeJob(TEMPORARY_JOB, ChangeJob.Action.DELETE)));
+  }
+
+  void stopAndResumeJob() {
+    startCommand(
+        "stop and resume",
+        () -> admin.changeJob(ChannelTypesJob.NAME, ChangeJob.Action.STOP)
+            .thenCompose(unused -> admin.changeJob(ChannelTypesJob.NAME, ChangeJob.Action.RESUME)));
+  }
+
+  void upgradeJob() {
+    startCommand("upgrade", () -> admin.upgradeJob(ChannelTypesJob.NAME, JAR, UpgradeOptions.DEFAULT));
+  }
+
+  void drainNode(SimulatedNode node, Runnable onDrained) {
+    startCommand("the drain of " + node, () -> admin.changeNode(node.getId(), ChangeNode.Action.DRAIN, NODE_CHANGE_TIMEOUT).thenRun(onDrained));
+  }
+
+  /** Adds or removes a machine. No command may be running. */
+  void changeMembership() {
+    if (membershipChangeCount++ >= MAX_MEMBERSHIP_CHANGE_COUNT) {
+      return;
+    }
+    List<SimulatedNode> servers = cluster.getServers();
+    if (servers.size() == 3 || random.nextBoolean()) {
+      cluster.addServer();
+      return;
+    }
+    SimulatedNode server = servers.get(random.nextInt(servers.size()));
+    cluster.beginRemoval(server);
+    startCommand(
+        "the removal of " + server,
+        () -> admin.changeNode(server.getId(), ChangeNode.Action.REMOVE, NODE_CHANGE_TIMEOUT).thenRun(() -> cluster.finishRemoval(server)));
+  }
+
+  private CompletableFuture<Void> requestDeployment(String jobName) {
+    return admin.deployJob(jobName, JAR, cluster.getShape().createDeployOptions(random));
+  }
+
+  private void startCommand(String name, Supplier<CompletableFuture<?>> starter) {
+    if (findUnfinishedCommand().isEmpty()) {
+      LOG.info("starting {}", name);
+      commandName = name;
+      command = starter.get().thenRun(() -> LOG.info("finished {}", name));
+    }
+  }
+}
