@@ -3,36 +3,13 @@
 # temporary copy of the sources. Usage: check-mutations.sh [NAME_PATTERN [SEED_COUNT]]
 set -euo pipefail
 
-name_pattern=${1:-.}
 seed_count=${2:-20000}
-copy_directory=$(mktemp -d)
-trap 'rm -rf "$copy_directory"' EXIT
-cd "$(dirname "$0")/.."
-git ls-files -z --cached --others --exclude-standard | tar -c --null -T - | tar -x -C "$copy_directory"
-cd "$copy_directory"
-undetected_count=0
-
-# check_mutation NAME CLASS ORIGINAL_TEXT MUTATED_TEXT
-check_mutation() {
-  [[ $1 =~ $name_pattern ]] || return 0
-  local path source failure
-  path=$(find storage/src -name "$2.java")
-  source=$(<"$path")
-  if [[ $source != *"$3"* ]]; then
-    echo "$1: $2.java does not contain: $3" >&2
-    exit 2
-  fi
-  printf '%s\n' "${source/"$3"/"$4"}" >"$path"
+source_directories=(storage/src)
+run_seeds() {
   mvn -B -q -Dquick -pl storage -am test -Dtest='StorageSimulationTest#keeps*' \
-    -Dgtflow.seedCount="$seed_count" >build.log 2>&1 || true
-  if failure=$(grep -m 1 -oE 'seed [0-9]+ failed.*' build.log); then
-    echo "$1: ${failure:0:150}"
-  else
-    echo "$1: NOT DETECTED $(grep -m 3 ERROR build.log)"
-    undetected_count=$((undetected_count + 1))
-  fi
-  printf '%s\n' "$source" >"$path"
+    -Dgtflow.seedCount="$seed_count"
 }
+source "$(dirname "$0")/../config/mutations.sh"
 
 check_mutation read_does_not_seal ShardServer \
   'journal.writeMarks(segment.log(), request.marks(), reply);' \

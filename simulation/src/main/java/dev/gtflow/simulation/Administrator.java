@@ -1,19 +1,21 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.client.admin.AdminClient;
-import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
-import java.util.concurrent.CompletableFuture;
+import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Optional;
-import java.util.random.RandomGenerator;
-import dev.gtflow.protocol.net.RequestException;
-import java.util.function.Supplier;
-import dev.gtflow.protocol.admin.UpgradeOptions;
 
 /** Runs an operator's commands, one at a time, while faults go on. Every command must succeed. */
 final class Administrator {
@@ -38,11 +40,22 @@ final class Administrator {
     this.random = random;
   }
 
+  AdminClient getClient() {
+    return admin;
+  }
+
   /** Describes the running command, and throws if the last one failed. */
   Optional<String> findUnfinishedCommand() {
     if (command.isCompletedExceptionally()) {
-      RequestException failure = command.handle((unused, cause) -> RequestException.from(cause)).join();
-      throw new Violation(commandName + " failed with " + failure.getCode() + ": " + failure.getMessage() + cluster.describeNodes());
+      RequestException failure =
+          command.handle((unused, cause) -> RequestException.from(cause)).join();
+      throw new Violation(
+          commandName
+              + " failed with "
+              + failure.getCode()
+              + ": "
+              + failure.getMessage()
+              + cluster.describeNodes());
     }
     return command.isDone() ? Optional.empty() : Optional.of(commandName + " is unfinished");
   }
@@ -58,22 +71,50 @@ final class Administrator {
   void deployAndDeleteJob() {
     startCommand(
         "deploy and delete",
-        () -> requestDeployment(TEMPORARY_JOB).thenCompose(unused -> admin.changeJob(TEMPORARY_JOB, ChangeJob.Action.DELETE)));
+        () ->
+            requestDeployment(TEMPORARY_JOB)
+                .thenCompose(unused -> admin.changeJob(TEMPORARY_JOB, ChangeJob.Action.DELETE)));
   }
 
   void stopAndResumeJob() {
     startCommand(
         "stop and resume",
-        () -> admin.changeJob(ChannelTypesJob.NAME, ChangeJob.Action.STOP)
-            .thenCompose(unused -> admin.changeJob(ChannelTypesJob.NAME, ChangeJob.Action.RESUME)));
+        () ->
+            admin
+                .changeJob(ChannelTypesJob.NAME, ChangeJob.Action.STOP)
+                .thenCompose(
+                    unused -> admin.changeJob(ChannelTypesJob.NAME, ChangeJob.Action.RESUME)));
   }
 
   void upgradeJob() {
-    startCommand("upgrade", () -> admin.upgradeJob(ChannelTypesJob.NAME, JAR, UpgradeOptions.DEFAULT));
+    startCommand(
+        "upgrade", () -> admin.upgradeJob(ChannelTypesJob.NAME, JAR, UpgradeOptions.DEFAULT));
+  }
+
+  /** Faults may make the cluster abandon the change, which must leave the job as it was. */
+  void repartitionJob() {
+    startCommand(
+        "repartition",
+        () ->
+            admin
+                .repartitionJob(ChannelTypesJob.NAME, Optional.of(random.nextInt(1, 5)), Map.of())
+                .exceptionally(
+                    cause -> {
+                      RequestException failure = RequestException.from(cause);
+                      if (!failure.getCode().equals(AdminErrors.REPARTITION_FAILED)) {
+                        throw failure;
+                      }
+                      return null;
+                    }));
   }
 
   void drainNode(SimulatedNode node, Runnable onDrained) {
-    startCommand("the drain of " + node, () -> admin.changeNode(node.getId(), ChangeNode.Action.DRAIN, NODE_CHANGE_TIMEOUT).thenRun(onDrained));
+    startCommand(
+        "the drain of " + node,
+        () ->
+            admin
+                .changeNode(node.getId(), ChangeNode.Action.DRAIN, NODE_CHANGE_TIMEOUT)
+                .thenRun(onDrained));
   }
 
   /** Adds or removes a machine. No command may be running. */
@@ -90,7 +131,10 @@ final class Administrator {
     cluster.beginRemoval(server);
     startCommand(
         "the removal of " + server,
-        () -> admin.changeNode(server.getId(), ChangeNode.Action.REMOVE, NODE_CHANGE_TIMEOUT).thenRun(() -> cluster.finishRemoval(server)));
+        () ->
+            admin
+                .changeNode(server.getId(), ChangeNode.Action.REMOVE, NODE_CHANGE_TIMEOUT)
+                .thenRun(() -> cluster.finishRemoval(server)));
   }
 
   private CompletableFuture<Void> requestDeployment(String jobName) {

@@ -1,7 +1,6 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.control.ControlSettings;
-
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.runtime.checkpoint.CheckpointLimits;
 import dev.gtflow.runtime.sink.SinkConfig;
@@ -21,19 +20,32 @@ record ClusterShape(
     int machineCount,
     int workerCount,
     int partitionCount,
-    boolean isFusionEnabled, Duration failureTimeout,
+    boolean isFusionEnabled,
+    Duration failureTimeout,
     StorageSettings storage,
     TaskConfig tasks,
     SourceConfig source,
     SinkConfig sink) {
   /** Returns the default settings, with one partition for each machine up to five. */
-static ClusterShape createDefault(int machineCount, Duration failureTimeout) {
-return new ClusterShape(machineCount, 0, Math.min(machineCount, 5), true, failureTimeout, StorageSettings.DEFAULT.withJournalFileBytes(128 << 10), TaskConfig.DEFAULT, SourceConfig.DEFAULT, SinkConfig.DEFAULT);
-}
+  static ClusterShape createDefault(int machineCount, Duration failureTimeout) {
+    return new ClusterShape(
+        machineCount,
+        0,
+        Math.min(machineCount, 5),
+        true,
+        failureTimeout,
+        StorageSettings.DEFAULT.withJournalFileBytes(128 << 10),
+        TaskConfig.DEFAULT,
+        SourceConfig.DEFAULT,
+        SinkConfig.DEFAULT);
+  }
 
-static ClusterShape drawShape(RandomGenerator random) {
-int machineCount = choose(random, 3, 3, 3, 3, 4, 5, 5, 5, 7, 9);
-TaskConfig tasks =
+  static ClusterShape drawShape(RandomGenerator random) {
+    return drawShape(random, choose(random, 3, 3, 3, 3, 4, 5, 5, 5, 7, 9));
+  }
+
+  static ClusterShape drawShape(RandomGenerator random, int machineCount) {
+    TaskConfig tasks =
         new TaskConfig(
             Duration.ofMillis(choose(random, 50, 200)),
             Duration.ofMillis(20),
@@ -51,7 +63,9 @@ TaskConfig tasks =
         machineCount,
         choose(random, 0, 0, 1, 3),
         choose(random, 1, 2, 2, 3),
-        random.nextBoolean(), ControlSettings.DEFAULT_FAILURE_TIMEOUT, storage,
+        random.nextBoolean(),
+        ControlSettings.DEFAULT_FAILURE_TIMEOUT,
+        storage,
         tasks,
         random.nextBoolean() ? SourceConfig.DEFAULT : new SourceConfig(8 << 10, 100),
         random.nextInt(4) == 0 ? SinkConfig.DEFAULT : new SinkConfig(1024, 16 << 10, 2048));

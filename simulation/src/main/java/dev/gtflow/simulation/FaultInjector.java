@@ -31,7 +31,7 @@ final class FaultInjector {
   private final Workload workload;
   private final SimulatedCluster cluster;
   private final Administrator administrator;
-private final RandomGenerator random;
+  private final RandomGenerator random;
 
   /** Servers that lost data. They count as failed until the cluster is known to be repaired. */
   private final Set<SimulatedNode> damagedServers = new LinkedHashSet<>();
@@ -39,18 +39,18 @@ private final RandomGenerator random;
   private final Set<Runnable> pendingRemedies = new LinkedHashSet<>();
 
   /** While a machine joins or leaves, the lower of the old and the new tolerance. */
-private int tolerance;
+  private int tolerance;
 
-private boolean isMembershipChanging;
+  private boolean isMembershipChanging;
 
-FaultInjector(Simulator simulator, Workload workload) {
+  FaultInjector(Simulator simulator, Workload workload) {
     this.simulator = simulator;
     this.workload = workload;
     network = simulator.getNetwork();
     cluster = workload.getCluster();
     administrator = workload.getAdministrator();
-random = simulator.createRandom();
-tolerance = cluster.getTolerance();
+    random = simulator.createRandom();
+    tolerance = cluster.getTolerance();
   }
 
   void injectFault(Fault fault) {
@@ -100,39 +100,49 @@ tolerance = cluster.getTolerance();
       case OLD_DISK, TRUNCATED_FILE, FLIPPED_BIT -> damageDisk(fault, choose(cluster.getServers()));
       case CLOCK_STEP -> process.stepWallClock(Duration.ofHours(random.nextBoolean() ? 1 : -1));
       case REPLACED_PRODUCER -> workload.replaceProducer(random);
-case REPLACED_READER -> workload.replaceReader();
-case STOP_AND_RESUME -> administrator.stopAndResumeJob();
-case UPGRADE -> administrator.upgradeJob();
-case DEPLOY_AND_DELETE -> administrator.deployAndDeleteJob();
-case DRAIN_AND_RESTART -> administrator.drainNode(node, () -> simulator.schedule(0, () -> restartNode(node)));
-case MEMBERSHIP_CHANGE -> { repairCluster(); administrator.changeMembership(); isMembershipChanging = true; tolerance = Math.min(tolerance, cluster.getTolerance()); }
-}}
+      case REPLACED_READER -> workload.replaceReader();
+      case STOP_AND_RESUME -> administrator.stopAndResumeJob();
+      case UPGRADE -> administrator.upgradeJob();
+      case REPARTITION -> administrator.repartitionJob();
+      case DEPLOY_AND_DELETE -> administrator.deployAndDeleteJob();
+      case DRAIN_AND_RESTART ->
+          administrator.drainNode(node, () -> simulator.schedule(0, () -> restartNode(node)));
+      case MEMBERSHIP_CHANGE -> {
+        repairCluster();
+        administrator.changeMembership();
+        isMembershipChanging = true;
+        tolerance = Math.min(tolerance, cluster.getTolerance());
+      }
+    }
+  }
 
-/** Ends every fault, and waits until all lost shards are rebuilt. */
+  /** Ends every fault, and waits until all lost shards are rebuilt. */
   void repairCluster() {
     endFaults();
     workload.awaitCommand();
-workload.runFor(Duration.ofSeconds(1));
+    workload.runFor(Duration.ofSeconds(1));
     workload.waitUntil("repair", cluster::isRepaired, REPAIR_TIMEOUT);
     damagedServers.clear();
-isMembershipChanging = false;
-tolerance = cluster.getTolerance();
+    isMembershipChanging = false;
+    tolerance = cluster.getTolerance();
   }
 
   /** Ends every fault, and destroys the largest tolerated minority, damaged machines first. */
   void leaveBareMajority() {
-if (isMembershipChanging) { repairCluster(); }
+    if (isMembershipChanging) {
+      repairCluster();
+    }
     endFaults();
     while (damagedServers.size() < tolerance) {
       damagedServers.add(choose(cluster.getServers()));
     }
-    destroyMachines(List.copyOf(damagedServers));}
+    destroyMachines(List.copyOf(damagedServers));
+  }
 
-void destroyMachines(List<SimulatedNode> servers) {
-LOG.info("destroying the machines of {}", servers);
+  void destroyMachines(List<SimulatedNode> servers) {
+    LOG.info("destroying the machines of {}", servers);
     for (SimulatedNode node : cluster.getNodes()) {
-      if (servers.stream()
-          .anyMatch(server -> server.getMachine().equals(node.getMachine()))) {
+      if (servers.stream().anyMatch(server -> server.getMachine().equals(node.getMachine()))) {
         node.getProcess().losePower();
         node.replaceDisk(simulator.createDisk());
       }
@@ -165,9 +175,14 @@ LOG.info("destroying the machines of {}", servers);
         });
   }
 
-  private static void restartNode(SimulatedNode node) { if (node.getProcess().isAlive()) { node.getProcess().kill(); node.ensureRunning(); } }
+  private static void restartNode(SimulatedNode node) {
+    if (node.getProcess().isAlive()) {
+      node.getProcess().kill();
+      node.ensureRunning();
+    }
+  }
 
-private void cutPower(SimulatedNode node) {
+  private void cutPower(SimulatedNode node) {
     applyTemporarily(node.getProcess()::losePower, node::ensureRunning);
   }
 
@@ -203,8 +218,7 @@ private void cutPower(SimulatedNode node) {
   }
 
   private void destroyServer(SimulatedNode server) {
-    if (!damagedServers.contains(server)
-        && damagedServers.size() == tolerance) {
+    if (!damagedServers.contains(server) && damagedServers.size() == tolerance) {
       repairCluster();
     }
     LOG.info("emptying the disk of {}", server);

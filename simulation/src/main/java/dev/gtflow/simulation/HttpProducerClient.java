@@ -1,21 +1,18 @@
 package dev.gtflow.simulation;
 
-import dev.gtflow.protocol.net.RequestException;
-
-import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.client.ClusterConnection;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import dev.gtflow.protocol.env.EventLoop;
-import java.util.random.RandomGenerator;
-import dev.gtflow.server.relay.RelayClient;
-import dev.gtflow.client.route.RouteWatcher;
-import dev.gtflow.simulator.Simulator;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.server.relay.RelayClient;
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
 /**
- * Posts lines as an HTTP client does, each request to a random node. It does not wait for responses,
- * so its requests repeat, overlap, overtake each other and leave gaps.
+ * Posts lines as an HTTP client does, each request to a random node. It does not wait for
+ * responses, so its requests repeat, overlap, overtake each other and leave gaps.
  */
 final class HttpProducerClient {
   private static final long MAX_TICK_NANOS = Duration.ofMillis(1200).toNanos();
@@ -36,7 +33,9 @@ final class HttpProducerClient {
   void startSending() {
     input.generateLines();
     int endIndex = input.getLineCount();
-    int firstIndex = Math.max(0, input.getAcknowledgedCount() + (random.nextInt(4) == 0 ? random.nextInt(-5, 3) : 0));
+    int firstIndex =
+        Math.max(
+            0, input.getAcknowledgedCount() + (random.nextInt(4) == 0 ? random.nextInt(-5, 3) : 0));
     SimulatedNode target = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
     boolean isReachable = target.getProcess().isAlive();
     if (isReachable && firstIndex < endIndex) {
@@ -44,7 +43,8 @@ final class HttpProducerClient {
       connection.getLoop().execute(() -> postLines(connection, firstIndex, endIndex));
     }
     // After a refused connection, the client soon tries another node.
-    simulator.schedule(random.nextLong(isReachable ? MAX_TICK_NANOS : MAX_TICK_NANOS / 10), this::startSending);
+    simulator.schedule(
+        random.nextLong(isReachable ? MAX_TICK_NANOS : MAX_TICK_NANOS / 10), this::startSending);
   }
 
   private void postLines(ClusterConnection connection, int firstIndex, int endIndex) {
@@ -52,25 +52,44 @@ final class HttpProducerClient {
     WireWriter body = new WireWriter();
     input.getLines(firstIndex, endIndex).forEach(body::writeBytes);
     EventLoop loop = connection.getLoop();
-CompletableFuture<Long> response = addTimeout(loop, connection.watchRoutes(ChannelTypesJob.NAME).whenResolved()).thenCompose(routes ->
-  addTimeout(loop, RelayClient.submitRecords(routes, routes.getSource(ChannelTypesJob.SOURCE), input.getProducerId(), firstIndex, endIndex - firstIndex, body.toBytes())));
-response.whenComplete((unused, failure) -> {
- if (failure == null || !RequestException.from(failure).isTransient()) {
- // A separate action, because a future would swallow a violation.
- loop.execute(() -> handleResponse(response.join(), firstIndex, endIndex, mayLeaveGap));
- }});
-}
+    CompletableFuture<Long> response =
+        addTimeout(loop, connection.watchRoutes(ChannelTypesJob.NAME).whenResolved())
+            .thenCompose(
+                routes ->
+                    addTimeout(
+                        loop,
+                        RelayClient.submitRecords(
+                            routes,
+                            routes.getSource(ChannelTypesJob.SOURCE),
+                            input.getProducerId(),
+                            firstIndex,
+                            endIndex - firstIndex,
+                            body.toBytes())));
+    response.whenComplete(
+        (unused, failure) -> {
+          if (failure == null || !RequestException.from(failure).isTransient()) {
+            // A separate action, because a future would swallow a violation.
+            loop.execute(() -> handleResponse(response.join(), firstIndex, endIndex, mayLeaveGap));
+          }
+        });
+  }
 
-private static <T> CompletableFuture<T> addTimeout(EventLoop loop, CompletableFuture<T> future) {
-loop.schedule(REQUEST_TIMEOUT_NANOS, () -> future.completeExceptionally(new RequestException(RequestException.TIMEOUT, "no response")));
-return future;
-}
+  private static <T> CompletableFuture<T> addTimeout(EventLoop loop, CompletableFuture<T> future) {
+    loop.schedule(
+        REQUEST_TIMEOUT_NANOS,
+        () ->
+            future.completeExceptionally(
+                new RequestException(RequestException.TIMEOUT, "no response")));
+    return future;
+  }
 
-private void handleResponse(long recordCount, int firstIndex, int endIndex, boolean mayLeaveGap) {
+  private void handleResponse(long recordCount, int firstIndex, int endIndex, boolean mayLeaveGap) {
     if (recordCount >= endIndex && recordCount <= input.getLineCount()) {
       input.recordAcknowledgments(endIndex);
     } else if (recordCount >= firstIndex || !mayLeaveGap) {
-      throw new Violation("the relay reports %d records after lines %d to %d".formatted(recordCount, firstIndex, endIndex));
+      throw new Violation(
+          "the relay reports %d records after lines %d to %d"
+              .formatted(recordCount, firstIndex, endIndex));
     }
   }
 }

@@ -4,27 +4,29 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.protocol.net.Permission;
-import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** Sends one producer's input through the Java client, from a succession of client processes. */
 final class ProducerClient {
   private static final long MAX_TICK_NANOS = Duration.ofMillis(400).toNanos();
 
   private final SimulatedCluster cluster;
-private final ProducerInput input;
-private final RandomGenerator random;
-private final List<SimulatedProcess> replacedProcesses = new ArrayList<>();
+  private final ProducerInput input;
+  private final RandomGenerator random;
+  private final List<SimulatedProcess> replacedProcesses = new ArrayList<>();
   private Optional<ResumeToken> savedToken = Optional.empty();
   private SimulatedProcess process;
+  private boolean hasEpoch;
 
-  ProducerClient(SimulatedCluster cluster, ProducerInput input, RandomGenerator random) {this.cluster = cluster; this.input = input;this.random = random;
+  ProducerClient(SimulatedCluster cluster, ProducerInput input, RandomGenerator random) {
+    this.cluster = cluster;
+    this.input = input;
+    this.random = random;
     startInstance();
   }
 
@@ -32,7 +34,8 @@ private final List<SimulatedProcess> replacedProcesses = new ArrayList<>();
    * Kills or pauses the process and starts another, from the saved token or from the first line.
    */
   void replaceProcess() {
-    if (random.nextBoolean()) {
+    // An instance that was paused before it took an epoch would rightly fence its successor.
+    if (!hasEpoch || random.nextBoolean()) {
       process.kill();
     } else {
       process.pause();
@@ -42,6 +45,7 @@ private final List<SimulatedProcess> replacedProcesses = new ArrayList<>();
   }
 
   private void startInstance() {
+    hasEpoch = false;
     process = cluster.startClient(Permission.PRODUCE);
     ProducerOptions options =
         ProducerOptions.DEFAULT
@@ -62,13 +66,17 @@ private final List<SimulatedProcess> replacedProcesses = new ArrayList<>();
     if (producer.whenClosed().isDone()) {
       if (isCurrent) {
         throw new Violation(
-            input.getProducerId() + " failed: "
+            input.getProducerId()
+                + " failed: "
                 + producer.whenClosed().handle((unused, failure) -> failure).join());
       }
       return;
     }
-    if (isCurrent) {input.generateLines();}
-int end =
+    if (isCurrent) {
+      input.generateLines();
+      hasEpoch |= producer.hasCapacity();
+    }
+    int end =
         producer.hasCapacity()
             ? Math.min(input.getLineCount(), sentCount + random.nextInt(1, 1000))
             : sentCount;
@@ -77,7 +85,7 @@ int end =
     }
     if (isCurrent && producer.hasCapacity() && random.nextInt(4) == 0) {
       savedToken = Optional.of(producer.getResumeToken());
-      // Only now is a replaced process certain to be superseded; before, it could open later.
+      // Only now is a replaced process certain to be superseded.
       replacedProcesses.forEach(SimulatedProcess::resume);
       replacedProcesses.clear();
     }
@@ -85,5 +93,4 @@ int end =
         .getMainLoop()
         .schedule(random.nextLong(MAX_TICK_NANOS), () -> sendLines(owner, producer, end));
   }
-
-  }
+}

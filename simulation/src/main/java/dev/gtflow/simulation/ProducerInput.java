@@ -1,11 +1,11 @@
 package dev.gtflow.simulation;
 
-import java.util.ArrayList;
 import dev.gtflow.protocol.wire.Bytes;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** The lines of one producer id, and how many of them are acknowledged. */
 final class ProducerInput {
@@ -51,7 +51,9 @@ final class ProducerInput {
   /** Adds a few lines, or sometimes a burst, unless the backlog is full. */
   void generateLines() {
     if (isGenerating && lines.size() - acknowledgedCount < MAX_BACKLOG_RECORDS) {
-      random.ints(random.nextInt(random.nextInt(10) == 0 ? 40 : 5), 0, KEY_COUNT).forEach(this::generateLine);
+      random
+          .ints(random.nextInt(random.nextInt(10) == 0 ? 40 : 5), 0, KEY_COUNT)
+          .forEach(this::generateLine);
     }
   }
 

@@ -25,31 +25,49 @@ final class SimulatedCluster {
   private final Simulator simulator;
   private final ClusterShape shape;
   private final LoadedJob job;
-private final List<ServerAddress> serverAddresses;
-private final List<SimulatedNode> nodes = new ArrayList<>();
-private final List<SimulatedNode> servers = new ArrayList<>();
-private int machineCount;
+  private final List<ServerAddress> serverAddresses;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<SimulatedNode> servers = new ArrayList<>();
+  private int machineCount;
 
-SimulatedCluster(Simulator simulator, ClusterShape shape) {
-this.simulator = simulator;
-this.shape = shape;
-job = Jobs.build(new ChannelTypesJob(simulator.createRandom()), Map.of());
-serverAddresses = IntStream.range(0, shape.machineCount()).mapToObj(index -> "server-" + index).map(id -> new ServerAddress(id, SimulatedNode.createAddress(id))).toList();
-while (machineCount < shape.machineCount()) { addServer(); }
-for (int index = 0; index < shape.workerCount(); index++) { startNode("worker-" + index, index % machineCount, NodeRole.WORKER); }
-}
+  SimulatedCluster(Simulator simulator, ClusterShape shape) {
+    this.simulator = simulator;
+    this.shape = shape;
+    job = Jobs.build(new ChannelTypesJob(simulator.createRandom()), Map.of());
+    serverAddresses =
+        IntStream.range(0, shape.machineCount())
+            .mapToObj(index -> "server-" + index)
+            .map(id -> new ServerAddress(id, SimulatedNode.createAddress(id)))
+            .toList();
+    while (machineCount < shape.machineCount()) {
+      addServer();
+    }
+    for (int index = 0; index < shape.workerCount(); index++) {
+      startNode("worker-" + index, index % machineCount, NodeRole.WORKER);
+    }
+  }
 
-void addServer() { servers.add(startNode("server-" + machineCount, machineCount, NodeRole.SERVER)); machineCount++; }
+  void addServer() {
+    servers.add(startNode("server-" + machineCount, machineCount, NodeRole.SERVER));
+    machineCount++;
+  }
 
-/** Stops counting {@code server} as a member. It keeps running until {@link #finishRemoval}. */
-void beginRemoval(SimulatedNode server) { servers.remove(server); }
+  /** Stops counting {@code server} as a member. It keeps running until {@link #finishRemoval}. */
+  void beginRemoval(SimulatedNode server) {
+    servers.remove(server);
+  }
 
-void finishRemoval(SimulatedNode server) { nodes.remove(server); server.decommission(); }
+  void finishRemoval(SimulatedNode server) {
+    nodes.remove(server);
+    server.decommission();
+  }
 
-/** Returns how many machines of the present membership may fail at once. */
-int getTolerance() { return (servers.size() - 1) / 2; }
+  /** Returns how many machines of the present membership may fail at once. */
+  int getTolerance() {
+    return (servers.size() - 1) / 2;
+  }
 
-ClusterShape getShape() {
+  ClusterShape getShape() {
     return shape;
   }
 
@@ -132,10 +150,20 @@ ClusterShape getShape() {
   }
 
   private SimulatedNode startNode(String nodeId, int machineIndex, NodeRole role) {
-ControlSettings control = new ControlSettings(nodeId, "machine-" + machineIndex, role, serverAddresses, shape.failureTimeout(), 0, "", "");
-NodeSettings settings = new NodeSettings(control, shape.storage(), shape.tasks(), shape.source(), shape.sink());
-SimulatedNode node = new SimulatedNode(simulator, settings, (artifact, parameters) -> job);
-nodes.add(node);
-return node;
-}
+    ControlSettings control =
+        new ControlSettings(
+            nodeId,
+            "machine-" + machineIndex,
+            role,
+            serverAddresses,
+            shape.failureTimeout(),
+            0,
+            "",
+            "");
+    NodeSettings settings =
+        new NodeSettings(control, shape.storage(), shape.tasks(), shape.source(), shape.sink());
+    SimulatedNode node = new SimulatedNode(simulator, settings, (artifact, parameters) -> job);
+    nodes.add(node);
+    return node;
+  }
 }

@@ -1,6 +1,5 @@
 package dev.gtflow.simulation;
 
-import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.NodeSettings;
@@ -17,7 +16,7 @@ final class SimulatedNode {
   private SimulatedDisk disk;
   private SimulatedProcess process;
   private Node node;
-private boolean isDecommissioned;
+  private boolean isDecommissioned;
 
   SimulatedNode(Simulator simulator, NodeSettings settings, ArtifactLoader artifactLoader) {
     this.simulator = simulator;
@@ -62,9 +61,12 @@ private boolean isDecommissioned;
   }
 
   /** Kills the process for good. */
-void decommission() { isDecommissioned = true; process.kill(); }
+  void decommission() {
+    isDecommissioned = true;
+    process.kill();
+  }
 
-/** Resumes the process if it is paused, and starts a new one if it has ended. */
+  /** Resumes the process if it is paused, and starts a new one if it has ended. */
   void ensureRunning() {
     process.resume();
     if (!process.isAlive() && !isDecommissioned) {

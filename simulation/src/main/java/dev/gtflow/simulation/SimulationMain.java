@@ -9,12 +9,17 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a range of seeds on several threads, or one seed with the nodes' logs. */
+/**
+ * Runs a range of seeds on several threads, until 20 have failed, or one seed with the nodes' logs.
+ */
 public final class SimulationMain {
   private static final String LOG_PROPERTY_PREFIX = "org.slf4j.simpleLogger.";
+
+  private static final int MAX_FAILURE_COUNT = 20;
 
   private SimulationMain() {}
 
@@ -39,6 +44,7 @@ public final class SimulationMain {
       throws InterruptedException {
     System.setProperty(LOG_PROPERTY_PREFIX + "defaultLogLevel", "off");
     Queue<SeedRun.Result> results = new ConcurrentLinkedQueue<>();
+    AtomicInteger failureCount = new AtomicInteger();
     ExecutorService executor = Executors.newFixedThreadPool(threadCount);
     LongStream.range(firstSeed, firstSeed + seedCount)
         .forEach(
@@ -46,10 +52,15 @@ public final class SimulationMain {
                 executor.execute(
                     () -> {
                       try {
-                        results.add(SeedRun.runSimulation(new Simulator(seed)));
+                        if (failureCount.get() < MAX_FAILURE_COUNT) {
+                          results.add(SeedRun.runSimulation(new Simulator(seed)));
+                        }
                       } catch (AssertionError | RuntimeException e) {
+                        failureCount.incrementAndGet();
+                        String description =
+                            e instanceof Violation ? String.valueOf(e.getMessage()) : e.toString();
                         System.out.println(
-                            "seed " + seed + ": " + e.toString().lines().findFirst().orElseThrow());
+                            "seed " + seed + ": " + description.lines().findFirst().orElseThrow());
                       }
                     }));
     executor.shutdown();
@@ -58,7 +69,7 @@ public final class SimulationMain {
         "%d faults and %d input records in the passing runs%n",
         results.stream().mapToLong(SeedRun.Result::faultCount).sum(),
         results.stream().mapToLong(SeedRun.Result::recordCount).sum());
-    System.out.printf("%d passed, %d failed%n", results.size(), seedCount - results.size());
+    System.out.printf("%d passed, %d failed%n", results.size(), failureCount.get());
     return results.size() == seedCount;
   }
 

@@ -1,11 +1,7 @@
 package dev.gtflow.simulation;
 
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
-
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.admin.AdminClient;
-import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.task.TaskState;
 import dev.gtflow.runtime.task.TaskStatus;
 import dev.gtflow.simulator.Simulator;
@@ -16,12 +12,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster with the job deployed, clients attached and the invariants checked. */
 final class Workload {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
-  
 
   // Bounds are checked between invocations, so the output of one batch may exceed them.
   private static final long BOUND_EXCESS_BYTES = 128 << 10;
@@ -32,34 +29,59 @@ final class Workload {
   private final History history = new History();
   private final List<ProducerClient> producers = new ArrayList<>();
   private final List<ProducerInput> inputs = new ArrayList<>();
-private @Nullable ReaderClient reader;
+  private @Nullable ReaderClient reader;
 
   /** Starts the cluster and the deployment. The clients attach once that has finished. */
-Workload(Simulator simulator, ClusterShape shape) {
+  Workload(Simulator simulator, ClusterShape shape) {
     this.simulator = simulator;
     cluster = new SimulatedCluster(simulator, shape);
     administrator = new Administrator(cluster, simulator.createRandom());
-administrator.deployJob();
-for (String producerId : List.of("http", "p0", "p1")) { inputs.add(new ProducerInput(producerId, history, simulator.createRandom())); }
-}
+    administrator.deployJob();
+    for (String producerId : List.of("http", "p0", "p1")) {
+      inputs.add(new ProducerInput(producerId, history, simulator.createRandom()));
+    }
+  }
 
-SimulatedCluster getCluster() {
+  SimulatedCluster getCluster() {
     return cluster;
   }
 
-  Administrator getAdministrator() { return administrator; }
+  Administrator getAdministrator() {
+    return administrator;
+  }
 
-long getRecordCount(Sink sink) { return history.getRecordCount(sink); }
+  AdminClient getAdmin() {
+    return administrator.getClient();
+  }
 
-void replaceProducer(RandomGenerator random) { if (!producers.isEmpty()) { producers.get(random.nextInt(producers.size())).replaceProcess(); } }
+  List<ProducerClient> getProducers() {
+    return producers;
+  }
 
-void replaceReader() { if (reader != null) { reader.replaceProcess(); } }
+  long getRecordCount(Sink sink) {
+    return history.getRecordCount(sink);
+  }
 
-void runFor(Duration duration) {
+  void replaceProducer(RandomGenerator random) {
+    if (!producers.isEmpty()) {
+      producers.get(random.nextInt(producers.size())).replaceProcess();
+    }
+  }
+
+  void replaceReader() {
+    if (reader != null) {
+      reader.replaceProcess();
+    }
+  }
+
+  void runFor(Duration duration) {
     for (long nanos = duration.toNanos(); nanos > 0; nanos -= CHECK_INTERVAL.toNanos()) {
       simulator.runFor(Duration.ofNanos(Math.min(nanos, CHECK_INTERVAL.toNanos())));
       checkTasks();
-if (administrator.findUnfinishedCommand().isEmpty() && reader == null) { attachClients(); } }
+      if (administrator.findUnfinishedCommand().isEmpty() && reader == null) {
+        attachClients();
+      }
+    }
   }
 
   /** Runs until {@code obstacle} reports nothing; at the timeout, its report is a violation. */
@@ -80,24 +102,40 @@ if (administrator.findUnfinishedCommand().isEmpty() && reader == null) { attachC
         timeout);
   }
 
-  void awaitCommand() { waitUntilClear(administrator::findUnfinishedCommand, OPERATION_TIMEOUT); }
+  void awaitOperation(String name, CompletableFuture<?> operation) {
+    waitUntil(name, operation::isDone, OPERATION_TIMEOUT);
+    operation.join();
+  }
 
-void resumeInput() { inputs.forEach(ProducerInput::resumeInput); }
+  void awaitCommand() {
+    waitUntilClear(administrator::findUnfinishedCommand, OPERATION_TIMEOUT);
+  }
 
-/** Requires all input, and one new line for each key, to reach every sink's reader in time. */
+  void resumeInput() {
+    inputs.forEach(ProducerInput::resumeInput);
+  }
+
+  /** Requires all input, and one new line for each key, to reach every sink's reader in time. */
   void finishInput(Duration timeout) {
     inputs.forEach(ProducerInput::finishInput);
     waitUntilClear(
         () ->
-            administrator.findUnfinishedCommand().or(() -> inputs.stream().flatMap(input -> input.findUnacknowledgedInput().stream()).findFirst()).or(history::findMissingOutput),
+            administrator
+                .findUnfinishedCommand()
+                .or(
+                    () ->
+                        inputs.stream()
+                            .flatMap(input -> input.findUnacknowledgedInput().stream())
+                            .findFirst())
+                .or(history::findMissingOutput),
         timeout);
   }
 
   /** Reads every sink again from its start, and returns the record count of one sink. */
   long verifyStoredOutput() {
     administrator.flushJob(OPERATION_TIMEOUT);
-awaitCommand();
-ReaderClient finalReader = new ReaderClient(cluster, history, ReaderOptions.TO_END);
+    awaitCommand();
+    ReaderClient finalReader = new ReaderClient(cluster, history, ReaderOptions.TO_END);
     waitUntil("the final read", finalReader::isAtEnd, OPERATION_TIMEOUT);
     for (Sink sink : Sink.values()) {
       if (finalReader.getRecordCount(sink) != history.getRecordCount(sink)) {
@@ -114,12 +152,14 @@ ReaderClient finalReader = new ReaderClient(cluster, history, ReaderOptions.TO_E
   }
 
   private void attachClients() {
-new HttpProducerClient(simulator, cluster, inputs.get(0)).startSending();
-for (ProducerInput input : inputs.subList(1, inputs.size())) { producers.add(new ProducerClient(cluster, input, simulator.createRandom())); }
-reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW);
-}
+    new HttpProducerClient(simulator, cluster, inputs.get(0)).startSending();
+    for (ProducerInput input : inputs.subList(1, inputs.size())) {
+      producers.add(new ProducerClient(cluster, input, simulator.createRandom()));
+    }
+    reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW);
+  }
 
-private void checkTasks() {
+  private void checkTasks() {
     long maxRetainedBytes = cluster.getShape().tasks().retainedOutputBytes() + BOUND_EXCESS_BYTES;
     for (SimulatedNode node : cluster.getNodes()) {
       for (TaskStatus status :

@@ -26,6 +26,7 @@ class RepartitionTest {
   private static Workload startWorkload(Simulator simulator) {
     Workload workload =
         new Workload(simulator, ClusterShape.drawShape(simulator.createRandom(), 3));
+    workload.awaitCommand();
     workload.runFor(Duration.ofSeconds(3));
     return workload;
   }
@@ -68,7 +69,7 @@ class RepartitionTest {
           .containsOnly(partitionCount);
       workload.runFor(Duration.ofSeconds(1));
       workload.getProducers().forEach(ProducerClient::replaceProcess);
-      workload.getReader().replaceProcess();
+      workload.replaceReader();
       workload.runFor(Duration.ofSeconds(2));
     }
     verifyOutput(workload);

@@ -119,6 +119,10 @@ public final class NodeTable {
 
   Outcome drainNode(Change.DrainNode change) {
     NodeRecord target = nodes.get(change.nodeId());
+    if (target == null && change.isRemoval() && removed.containsKey(change.nodeId())) {
+      // A client repeats a removal whose outcome it did not learn.
+      return Outcome.SUCCESS;
+    }
     if (target == null) {
       return refuseChange("the cluster has no node \"" + change.nodeId() + "\"");
     }

@@ -1,0 +1,31 @@
+# Sourced by each check-mutations.sh, after it defines source_directories and run_seeds, which runs a
+# simulation, and prints a line with "seed N" for a failure. Bugs are applied to a temporary copy.
+name_pattern=${1:-.}
+copy_directory=$(mktemp -d)
+trap 'rm -rf "$copy_directory"' EXIT
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+git ls-files -z --cached --others --exclude-standard | tar -c --null -T - | tar -x -C "$copy_directory"
+cd "$copy_directory"
+undetected_count=0
+
+# check_mutation NAME CLASS ORIGINAL_TEXT MUTATED_TEXT
+check_mutation() {
+  [[ $1 =~ $name_pattern ]] || return 0
+  local path source failure
+  path=$(find "${source_directories[@]}" -name "$2.java")
+  source=$(<"$path")
+  if [[ $source != *"$3"* ]]; then
+    echo "$1: NOT APPLIED, because $2.java does not contain: $3"
+    undetected_count=$((undetected_count + 1))
+    return 0
+  fi
+  printf '%s\n' "${source/"$3"/"$4"}" >"$path"
+  run_seeds >build.log 2>&1 || true
+  if failure=$(grep -m 1 -oE 'seed [0-9]+( failed|:).*' build.log); then
+    echo "$1: ${failure:0:150}"
+  else
+    echo "$1: NOT DETECTED $(grep -m 3 ERROR build.log)"
+    undetected_count=$((undetected_count + 1))
+  fi
+  printf '%s\n' "$source" >"$path"
+}

@@ -1,0 +1,64 @@
+#!/usr/bin/env bash
+# Shows that the cluster simulation detects deliberate bugs in checkpoints, channels, producers and
+# sinks. Usage: check-mutations.sh [NAME_PATTERN [SEED_COUNT [THREAD_COUNT]]]
+set -euo pipefail
+
+seed_count=${2:-2000}
+thread_count=${3:-$(nproc)}
+source_directories=(client/src/main runtime/src/main server/src/main)
+run_seeds() {
+  mvn -B -q -Dquick -Dmaven.test.skip -pl simulation -am package || return
+  for ((first_seed = 0, count = 20; first_seed < seed_count; first_seed += count, count *= 2)); do
+    simulation/simulate "$first_seed" "$count" "$thread_count" || return
+  done
+}
+source "$(dirname "$0")/../config/mutations.sh"
+
+check_mutation release_before_durable OutboundChannel \
+  'return new CheckpointSection(' 'release.run(); return new CheckpointSection('
+check_mutation channel_acknowledges_before_durable InboundChannel \
+  'return new CheckpointSection(' 'prepareCommit().run(); return new CheckpointSection('
+check_mutation forwarder_acknowledges_early ForwardingCommitter \
+  'lastCommit = lastCommit.thenRun(' 'CompletableFuture.completedFuture(null).thenRun('
+check_mutation channel_does_not_deduplicate LinkReceiver \
+  'int newBytes =' 'if (duplicateBytes > 0) shared.consumer().submit(records.slice(0, duplicateBytes), count -> {}); int newBytes ='
+check_mutation channel_skips_gaps LinkReceiver \
+  'if (frame.sequence() > received) {' 'received = Math.max(received, frame.sequence()); if (false) {'
+check_mutation channel_checkpoints_queued_input LinkReceiver \
+  'return received - queuedBytes;' 'return received;'
+check_mutation sender_discards_on_receipt LinkSender \
+  'buffer.discardBelow(ack.committed());' 'buffer.discardBelow(ack.received());'
+check_mutation receiver_epoch_is_ignored LinkSender \
+  'newLocation.epoch() <= location.epoch()' 'newLocation.address().equals(location.address())'
+check_mutation snapshot_omits_retained_output LinkOutput \
+  'snapshotEnd = checkpointedEnd;' 'snapshotEnd = 0;'
+check_mutation snapshot_omits_positions InboundChannel \
+  'changedLinks.addAll(links.values());' ''
+check_mutation trim_before_snapshot_is_durable Checkpointer \
+  'durabilityActions.add(() -> log.trim(trimIndex));' 'log.trim(trimIndex);'
+check_mutation partial_checkpoint_is_restored CheckpointReplay \
+  'fragmentBodies.clear();' ''
+check_mutation source_acknowledges_before_durable ProducerTable \
+  'return new CheckpointSection(' 'markDurable(written, rows); if (true) return new CheckpointSection(FORMAT.encode(new Section(rows))); return new CheckpointSection('
+check_mutation source_checkpoints_queued_input ProducerTable \
+  'entry.registration, entry.processed)' 'entry.registration, entry.received)'
+check_mutation source_does_not_deduplicate SourceReceiver \
+  'return Optional.of(Code.PROGRESS);' 'if (!batch.records().isEmpty()) context.getSourceQueue(sourceName).submit(batch.records(), (slice, count, isLast) -> {}); return Optional.of(Code.PROGRESS);'
+check_mutation producer_epoch_is_ignored SourceReceiver \
+  'entry.registration.grantId() != message.grantId()' 'false'
+check_mutation snapshot_omits_producers ProducerTable \
+  'snapshotIds.addAll(entries.keySet());' ''
+check_mutation relay_forwards_before_durable RelayBuffer \
+  'return new CheckpointSection(' 'forwardUpTo(endSequence); return new CheckpointSection('
+check_mutation relay_answers_before_durable RelayBuffer \
+  'state.relaySequence() <= token.recordCount()' 'true'
+check_mutation sink_exposes_before_durable SinkPartition \
+  'return new CheckpointSection(' 'commitRecords(endOffset, blockEndOffset); if (true) return new CheckpointSection(section); return new CheckpointSection('
+check_mutation sink_trusts_unwritten_block SinkPartition \
+  'submittedOffset = endOffset;' 'submittedOffset = endOffset; rolledOffset = endOffset;'
+check_mutation snapshot_omits_sink_tail SinkPartition \
+  'isSnapshotDue ? rolledOffset :' ''
+check_mutation superseded_sink_reports_its_end SinkReadService \
+  'context.confirmOwnership()' 'CompletableFuture.<Void>completedFuture(null)'
+
+exit $((undetected_count > 0))
