@@ -58,9 +58,11 @@ class ScenarioTest {
       assertThat(workload.getRecordCount(Sink.LEDGER)).isGreaterThan(ledgerLineCount);
       assertThat(otherNodes)
           .flatExtracting(node -> node.getNode().getTaskStatuses())
-          
-// A task without checkpoints acknowledges only after its receivers, by design.
-.filteredOn(task -> task.checkpointCount() > 0).isNotEmpty().allMatch(task -> task.lagMillis() < 500);
+
+          // A task without checkpoints acknowledges only after its receivers, by design.
+          .filteredOn(task -> task.checkpointCount() > 0)
+          .isNotEmpty()
+          .allMatch(task -> task.lagMillis() < 500);
     }
     pausedNode.getProcess().resume();
 

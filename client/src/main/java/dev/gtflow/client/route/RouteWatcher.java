@@ -48,6 +48,7 @@ public final class RouteWatcher {
   private int nextServerIndex;
   private long nextRefreshNanos;
   private long firstRefusalNanos;
+  private boolean isRefreshPending;
   private boolean isStopped;
   private int nodeCount;
   private RouteVersion version = RouteVersion.NONE;
@@ -121,11 +122,19 @@ public final class RouteWatcher {
     return owners.get(task);
   }
 
-  /** Asks one more node, because an owner does not answer. Repeated calls are rate-limited. */
+  /** Asks further nodes, at a limited rate, until one answers. For when an owner is silent. */
   public void refreshRoutes() {
     if (!isStopped && loop.nowNanos() >= nextRefreshNanos) {
       nextRefreshNanos = loop.nowNanos() + RETRY_NANOS;
-      requestRoutes(selectServer(), 0);
+      isRefreshPending = true;
+      requestRoutes(selectServer(), 0).thenRun(() -> isRefreshPending = false);
+      loop.schedule(
+          RETRY_NANOS,
+          () -> {
+            if (isRefreshPending) {
+              refreshRoutes();
+            }
+          });
     }
   }
 
