@@ -3,6 +3,7 @@ package dev.gtflow.server;
 import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -31,6 +32,7 @@ import dev.gtflow.storage.Storage;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -123,6 +125,26 @@ public final class Node {
           adminService.start();
         },
         services.getMainLoop());
+  }
+
+  /** Moves this node's tasks, and the controller's leadership, to other nodes. */
+  public CompletableFuture<Void> drain() {
+    String nodeId = settings.control().nodeId();
+    Supplier<CompletableFuture<Void>> requireOtherLeader =
+        () ->
+            control.findLeaderId().orElse(nodeId).equals(nodeId)
+                ? CompletableFuture.failedFuture(
+                    Retries.createUnavailable("no other node is the controller"))
+                : CompletableFuture.completedFuture(null);
+    return control
+        .getNodeCatalog()
+        .drainNode(nodeId)
+        .thenCompose(
+            drained ->
+                Retries.retryWhile(
+                    services.getMainLoop(),
+                    () -> services.cluster().getServers().size() > 1,
+                    requireOtherLeader));
   }
 
   public ControlPlane getControl() {

@@ -131,9 +131,7 @@ public final class NodeProcess {
 
   private void drainNode() {
     try {
-      callOnMainLoop(() -> node.getControl().getNodeCatalog().drainNode(config.nodeId()))
-          .orTimeout(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-          .join();
+      callOnMainLoop(node::drain).orTimeout(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
       LOG.info("{} has moved its tasks away and stops", config);
     } catch (CompletionException e) {
       LOG.warn("{} stops without moving its tasks away: {}", config, e.getMessage());
