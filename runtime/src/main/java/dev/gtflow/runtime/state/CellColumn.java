@@ -2,14 +2,13 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A column whose content is one object, its cell, for each key that has any. */
 abstract class CellColumn<C> implements Column {
   final KeyedStore store;
   final SlotArray<C> cells = new SlotArray<>();
-  private boolean[] changedSlots = new boolean[0];
+  private final SlotSet changedSlots = new SlotSet();
 
   CellColumn(KeyedStore store) {
     this.store = store;
@@ -22,10 +21,7 @@ abstract class CellColumn<C> implements Column {
   }
 
   final void markChanged(int slot) {
-    if (slot >= changedSlots.length) {
-      changedSlots = Arrays.copyOf(changedSlots, Math.max(slot + 1, changedSlots.length * 2));
-    }
-    changedSlots[slot] = true;
+    changedSlots.add(slot);
     store.markCellChanged(slot);
   }
 
@@ -34,16 +30,13 @@ abstract class CellColumn<C> implements Column {
     return cells.get(slot) == null;
   }
 
-  @Override
-  public final boolean hasChanges(int slot) {
-    return slot < changedSlots.length && changedSlots[slot];
+  final boolean hasChanges(int slot) {
+    return changedSlots.contains(slot);
   }
 
   @Override
   public final void writeUpdate(int slot, boolean isFull, Encoder encoder) {
-    if (slot < changedSlots.length) {
-      changedSlots[slot] = false;
-    }
+    changedSlots.remove(slot);
     writeCell(slot, isFull, encoder);
   }
 

@@ -12,8 +12,6 @@ import dev.gtflow.api.codec.Encoder;
 interface Column {
   boolean isEmpty(int slot);
 
-  boolean hasChanges(int slot);
-
   /** Writes the slot's changes and, if {@code isFull}, its unchanged content too. */
   void writeUpdate(int slot, boolean isFull, Encoder encoder);
 

@@ -41,10 +41,9 @@ final class KeyTable {
   private int keyCount;
   private int firstFreeSlot = -1;
 
-  KeyTable(int rowLength, MemoryAccount memory, long seed) {
+  KeyTable(int rowLength, MemoryAccount memory, SplittableRandom random) {
     this.rowLength = rowLength;
     this.memory = memory;
-    SplittableRandom random = new SplittableRandom(seed);
     firstSeed = random.nextLong();
     secondSeed = random.nextLong();
     rows = new long[INITIAL_CAPACITY * rowLength];
@@ -209,9 +208,9 @@ final class KeyTable {
     index[position] = (hash & ~mask) | (slot + 1);
   }
 
-  // Twice the row, because the array may be half empty.
+  // The row and its checkpointed copy, in arrays that are on average a third empty.
   private long estimateBytes(byte @Nullable [] longKey) {
-    return 2L * Long.BYTES * rowLength + SLOT_OVERHEAD_BYTES + SlotArray.estimateBytes(longKey);
+    return 3L * Long.BYTES * rowLength + SLOT_OVERHEAD_BYTES + SlotArray.estimateBytes(longKey);
   }
 
   private int hashSlot(int slot) {

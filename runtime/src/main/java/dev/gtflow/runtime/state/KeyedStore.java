@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 
 /**
@@ -36,12 +37,13 @@ public final class KeyedStore implements CheckpointParticipant {
   private final StateMemory memory;
   private final long hashSeed;
   private final int snapshotSliceBytes;
-  private final Map<String, Column> columnsByName = new LinkedHashMap<>();
+  private final ColumnSet columns = new ColumnSet();
   private final Encoder valueEncoder = new Encoder();
   private final ArrayDeque<Runnable> undoActions = new ArrayDeque<>();
   private int rowLength = KeyTable.KEY_WORD_COUNT;
   private KeyTable table;
-  private StateSections sections;
+  private SectionWriter writer;
+  private SectionReader reader;
   private KeyPrefetcher prefetcher;
 
   public KeyedStore(StateMemory memory, SpillFile spillFile, long hashSeed) {
@@ -62,7 +64,7 @@ public final class KeyedStore implements CheckpointParticipant {
   public <F extends Enum<F>> RowState<F> createRowState(String name, Class<F> fields) {
     int fieldCount = fields.getEnumConstants().length;
     RowColumn<F> column = addColumn(name, new RowColumn<F>(this, rowLength, fieldCount));
-    rowLength += 1 + fieldCount;
+    rowLength += fieldCount;
     return column;
   }
 
@@ -90,10 +92,7 @@ public final class KeyedStore implements CheckpointParticipant {
 
   /** Selects an encoded key, and returns whether it had no state. */
   public boolean selectKey(byte[] key, int offset, int length) {
-    int slot = table.findOrInsert(key, offset, length);
-    if (slot < 0) {
-      rows = table.rows;
-    }
+    int slot = findOrInsert(key, offset, length);
     selectSlot(slot < 0 ? ~slot : slot);
     return slot < 0;
   }
@@ -137,33 +136,36 @@ public final class KeyedStore implements CheckpointParticipant {
   /** Returns the element count of each list state, over all keys. */
   public Map<String, Long> getListSizes() {
     Map<String, Long> sizes = new LinkedHashMap<>();
-    columnsByName.forEach(
-        (name, column) -> {
-          if (column instanceof ListColumn<?> list) {
-            sizes.put(name, list.getTotalSize());
-          }
-        });
+    for (String name : columns.getNames()) {
+      if (columns.getColumn(name) instanceof ListColumn<?> list) {
+        sizes.put(name, list.getTotalSize());
+      }
+    }
     return sizes;
   }
 
   @Override
   public boolean hasChanges() {
-    return sections.hasChanges();
+    return writer.hasChanges();
   }
 
   @Override
   public CheckpointSection writeSection() {
-    return new CheckpointSection(sections.writeSection(snapshotSliceBytes));
+    reader.releaseBindings();
+    return new CheckpointSection(writer.writeSection(snapshotSliceBytes));
   }
 
   @Override
   public void restoreSection(Bytes section) {
-    sections.readSection(section, key -> true);
+    reader.readSection(section, key -> true);
   }
 
-  /** Applies a section of another task, keeping only the keys whose routing hash is local. */
+  /**
+   * Applies a section of another task, keeping only the keys whose routing hash is local. Stores
+   * whose logs are imported in turn must have had different seeds.
+   */
   public void importSection(Bytes section, IntPredicate isLocalHash) {
-    sections.readSection(
+    reader.readSection(
         section,
         key ->
             isLocalHash.test(
@@ -172,12 +174,12 @@ public final class KeyedStore implements CheckpointParticipant {
 
   @Override
   public void beginSnapshot() {
-    sections.beginSnapshot();
+    writer.beginSnapshot();
   }
 
   @Override
   public boolean isSnapshotComplete() {
-    return sections.isSnapshotComplete();
+    return writer.isSnapshotComplete();
   }
 
   /** Returns the memory to the node, and deletes the spill file. */
@@ -186,10 +188,19 @@ public final class KeyedStore implements CheckpointParticipant {
     spillFile.delete();
   }
 
+  /** Returns the key's slot, or the complement of it for a new key. */
+  int findOrInsert(byte[] key, int offset, int length) {
+    int slot = table.findOrInsert(key, offset, length);
+    if (slot < 0) {
+      rows = table.rows;
+    }
+    return slot;
+  }
+
   void selectSlot(int slot) {
     currentSlot = slot;
     currentRow = getRowOffset(slot);
-    sections.markSelected(slot);
+    writer.markSelected(slot);
   }
 
   int getRowOffset(int slot) {
@@ -197,7 +208,7 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   void markCellChanged(int slot) {
-    sections.markCellChanged(slot);
+    writer.markCellChanged(slot);
   }
 
   int getSnapshotSliceBytes() {
@@ -205,7 +216,7 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   void continueSnapshotWith(Runnable continuation) {
-    sections.continueSnapshotWith(continuation);
+    writer.continueSnapshotWith(continuation);
   }
 
   boolean isInTransaction() {
@@ -224,16 +235,20 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   private void createTable() {
-    table = new KeyTable(rowLength, account, hashSeed);
+    SplittableRandom random = new SplittableRandom(hashSeed);
+    table = new KeyTable(rowLength, account, random);
     prefetcher = new KeyPrefetcher(this, table);
-    sections = new StateSections(table, columnsByName, () -> rows = table.rows);
+    RowDeltas rowDeltas = new RowDeltas(table);
+    writer = new SectionWriter(table, columns, rowDeltas, random.nextLong());
+    reader = new SectionReader(this, table, columns, rowDeltas);
   }
 
   private <C extends Column> C addColumn(String name, C column) {
-    if (rows.length > 0 || columnsByName.putIfAbsent(name, column) != null) {
+    if (rows.length > 0 || columns.getNames().contains(name)) {
       throw new IllegalStateException(
           "state \"" + name + "\" must be requested once, in the operator's factory");
     }
+    columns.addColumn(name, column);
     return column;
   }
 }

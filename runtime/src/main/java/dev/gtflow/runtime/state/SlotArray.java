@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 final class SlotArray<T> {
   private static final int ARRAY_OVERHEAD_BYTES = 24;
 
+  /** Small enough to stay in the cache, so reading an absent element causes no miss. */
+  private final SlotSet presentSlots = new SlotSet();
+
   private @Nullable Object[] elements = new Object[0];
 
   static long estimateBytes(byte @Nullable [] array) {
@@ -15,7 +18,7 @@ final class SlotArray<T> {
 
   @SuppressWarnings("unchecked") // Only set() stores elements.
   @Nullable T get(int slot) {
-    return slot < elements.length ? (T) elements[slot] : null;
+    return presentSlots.contains(slot) ? (T) elements[slot] : null;
   }
 
   void set(int slot, @Nullable T element) {
@@ -26,5 +29,10 @@ final class SlotArray<T> {
       elements = Arrays.copyOf(elements, Math.max(slot + 1, elements.length * 2));
     }
     elements[slot] = element;
+    if (element == null) {
+      presentSlots.remove(slot);
+    } else {
+      presentSlots.add(slot);
+    }
   }
 }

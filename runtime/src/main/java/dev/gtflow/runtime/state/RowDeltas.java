@@ -1,0 +1,85 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Encoder;
+import java.util.Arrays;
+
+/**
+ * Encodes a slot's row fields as differences from their last checkpointed values: for each group of
+ * 64 fields, a mask of those that changed and then their differences. Comparing with a copy keeps
+ * change tracking off the per-record path.
+ */
+final class RowDeltas {
+  private final KeyTable table;
+  private final int fieldCount;
+  private long[] checkpointedFields = new long[0];
+
+  RowDeltas(KeyTable table) {
+    this.table = table;
+    fieldCount = table.getRowOffset(1) - KeyTable.KEY_WORD_COUNT;
+  }
+
+  /** Grows with the table. Call this after insertions, before any other method. */
+  void ensureCapacity() {
+    int length = table.rows.length / table.getRowOffset(1) * fieldCount;
+    if (checkpointedFields.length < length) {
+      checkpointedFields = Arrays.copyOf(checkpointedFields, length);
+    }
+  }
+
+  boolean hasChanges(int slot) {
+    int start = getFieldOffset(slot);
+    int copyStart = slot * fieldCount;
+    return !Arrays.equals(
+        table.rows,
+        start,
+        start + fieldCount,
+        checkpointedFields,
+        copyStart,
+        copyStart + fieldCount);
+  }
+
+  void markCheckpointed(int slot) {
+    System.arraycopy(
+        table.rows, getFieldOffset(slot), checkpointedFields, slot * fieldCount, fieldCount);
+  }
+
+  /** Writes the slot's changes, and returns whether any of its fields is now nonzero. */
+  boolean writeDelta(int slot, Encoder encoder) {
+    long[] rows = table.rows;
+    long[] copies = checkpointedFields;
+    long usedBits = 0;
+    for (int group = 0; group < fieldCount; group += Long.SIZE) {
+      int start = getFieldOffset(slot) + group;
+      int copyStart = slot * fieldCount + group;
+      long mask = 0;
+      for (int field = Math.min(fieldCount - group, Long.SIZE) - 1; field >= 0; field--) {
+        long difference = rows[start + field] - copies[copyStart + field];
+        mask = (mask << 1) | ((difference | -difference) >>> (Long.SIZE - 1));
+        usedBits |= rows[start + field];
+      }
+      encoder.writeUnsigned(mask);
+      for (; mask != 0; mask &= mask - 1) {
+        int field = Long.numberOfTrailingZeros(mask);
+        long value = rows[start + field];
+        encoder.writeLong(value - copies[copyStart + field]);
+        copies[copyStart + field] = value;
+      }
+    }
+    return usedBits != 0;
+  }
+
+  /** Reads one slot's delta into {@code differences}, which has an element for each field. */
+  static void readDelta(Decoder decoder, long[] differences) {
+    Arrays.fill(differences, 0);
+    for (int group = 0; group < differences.length; group += Long.SIZE) {
+      for (long mask = decoder.readUnsigned(); mask != 0; mask &= mask - 1) {
+        differences[group + Long.numberOfTrailingZeros(mask)] = decoder.readLong();
+      }
+    }
+  }
+
+  private int getFieldOffset(int slot) {
+    return table.getRowOffset(slot) + KeyTable.KEY_WORD_COUNT;
+  }
+}

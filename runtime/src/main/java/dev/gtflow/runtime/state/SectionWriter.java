@@ -1,0 +1,170 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Tracks the keys used since the last checkpoint, and writes the checkpoint sections.
+ *
+ * <pre>
+ * section    = version, writer id, column names, row delta*, 0, key update*
+ * row delta  = distance from the previous slot, differences (see RowDeltas)
+ * key update = key, bound slot + 1 or 0, (column number, update)*, 0
+ * </pre>
+ *
+ * <p>A key update that binds a slot holds all of the key's row fields, and precedes any delta for
+ * that slot. A snapshot binds every key again, so a replay may skip deltas whose binding was
+ * trimmed. Names identify columns, so an upgrade may add states.
+ */
+final class SectionWriter {
+  static final int FORMAT_VERSION = 2;
+  static final Codec<List<String>> NAMES_CODEC = Codecs.ofList(Codecs.STRING);
+
+  private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
+
+  private final KeyTable table;
+  private final ColumnSet columns;
+  private final RowDeltas rowDeltas;
+  private final long writerId;
+  private final List<Runnable> continuations = new ArrayList<>();
+
+  /** Bit sets stay in the cache, and make a checkpoint read the rows in address order. */
+  private final BitSet selectedSlots = new BitSet();
+
+  /** The slots that may need a key update, or may have become empty. */
+  private final BitSet updatedSlots = new BitSet();
+
+  private final SlotSet boundSlots = new SlotSet();
+  private Encoder encoder = new Encoder();
+  private boolean isSnapshotComplete = true;
+  private int snapshotSlot;
+  private int snapshotSlotLimit;
+
+  SectionWriter(KeyTable table, ColumnSet columns, RowDeltas rowDeltas, long writerId) {
+    this.table = table;
+    this.columns = columns;
+    this.rowDeltas = rowDeltas;
+    this.writerId = writerId;
+  }
+
+  void markSelected(int slot) {
+    selectedSlots.set(slot);
+  }
+
+  void markCellChanged(int slot) {
+    selectedSlots.set(slot);
+    updatedSlots.set(slot);
+  }
+
+  boolean hasChanges() {
+    return !selectedSlots.isEmpty();
+  }
+
+  // Keys that are inserted later need no visit: their updates hold all of their state.
+  void beginSnapshot() {
+    isSnapshotComplete = false;
+    snapshotSlot = 0;
+    snapshotSlotLimit = table.getSlotLimit();
+  }
+
+  boolean isSnapshotComplete() {
+    return isSnapshotComplete;
+  }
+
+  /**
+   * Holds the pass at a partly written key, and runs {@code continuation} before the next section.
+   */
+  void continueSnapshotWith(Runnable continuation) {
+    continuations.add(continuation);
+  }
+
+  Bytes writeSection(int sliceBytes) {
+    if (encoder.getArray().length > MAX_RETAINED_BUFFER_BYTES) {
+      encoder = new Encoder();
+    }
+    encoder.reset();
+    encoder.writeUnsigned(FORMAT_VERSION);
+    encoder.writeUnsigned(writerId);
+    NAMES_CODEC.write(encoder, columns.getNames());
+    continuations.forEach(Runnable::run);
+    continuations.clear();
+    rowDeltas.ensureCapacity();
+    writeRowDeltas();
+    for (int slot = updatedSlots.nextSetBit(0);
+        slot >= 0;
+        slot = updatedSlots.nextSetBit(slot + 1)) {
+      writeKeyUpdate(slot, false);
+      if (columns.isEmpty(slot)) {
+        table.remove(slot);
+        boundSlots.remove(slot);
+      }
+    }
+    selectedSlots.clear();
+    updatedSlots.clear();
+    if (!isSnapshotComplete) {
+      // A slice at least as large as the changes bounds the log's growth during a pass.
+      writeSnapshotSlice((long) encoder.getLength() + Math.max(sliceBytes, encoder.getLength()));
+    }
+    return new Bytes(encoder.getArray(), 0, encoder.getLength());
+  }
+
+  private void writeRowDeltas() {
+    int previousSlot = -1;
+    for (int slot = selectedSlots.nextSetBit(0);
+        slot >= 0;
+        slot = selectedSlots.nextSetBit(slot + 1)) {
+      boolean hasRowState = false;
+      if (boundSlots.contains(slot) && rowDeltas.hasChanges(slot)) {
+        encoder.writeUnsigned(slot - previousSlot);
+        previousSlot = slot;
+        hasRowState = rowDeltas.writeDelta(slot, encoder);
+      }
+      if (!hasRowState) {
+        updatedSlots.set(slot);
+      }
+    }
+    encoder.writeUnsigned(0);
+  }
+
+  private void writeSnapshotSlice(long lengthLimit) {
+    while (snapshotSlot < snapshotSlotLimit
+        && continuations.isEmpty()
+        && encoder.getLength() < lengthLimit) {
+      if (table.isOccupied(snapshotSlot)) {
+        writeKeyUpdate(snapshotSlot, true);
+      }
+      snapshotSlot++;
+    }
+    isSnapshotComplete = snapshotSlot == snapshotSlotLimit && continuations.isEmpty();
+  }
+
+  private void writeKeyUpdate(int slot, boolean isFull) {
+    boolean bindsSlot = !columns.rowColumns.isEmpty() && (isFull || rowDeltas.hasChanges(slot));
+    if (!bindsSlot && !isFull && !columns.hasCellChanges(slot)) {
+      return;
+    }
+    Codecs.TEXT.write(encoder, table.getKey(slot));
+    encoder.writeUnsigned(bindsSlot ? slot + 1 : 0);
+    if (bindsSlot) {
+      boundSlots.add(slot);
+      rowDeltas.markCheckpointed(slot);
+      for (int index = 0; index < columns.rowColumns.size(); index++) {
+        encoder.writeUnsigned(index + 1L);
+        columns.rowColumns.get(index).writeUpdate(slot, true, encoder);
+      }
+    }
+    for (int index = 0; index < columns.cellColumns.size(); index++) {
+      CellColumn<?> column = columns.cellColumns.get(index);
+      if (isFull ? !column.isEmpty(slot) : column.hasChanges(slot)) {
+        encoder.writeUnsigned(index + 1L + columns.rowColumns.size());
+        column.writeUpdate(slot, isFull, encoder);
+      }
+    }
+    encoder.writeUnsigned(0);
+  }
+}
