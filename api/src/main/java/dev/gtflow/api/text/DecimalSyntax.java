@@ -36,7 +36,7 @@ record DecimalSyntax(int maxIntegerDigits, int scale, long unit) implements Fiel
   /** Covers decimals with exactly {@code scale} fraction digits. */
   @Override
   public int parseWords(Slot slot, int position, byte[] array, int lineEnd, long[] values) {
-    if (position < 0 || scale == 0) {
+    if (scale == 0) {
       return NO_MATCH;
     }
     long head = getWord(array, position);

@@ -73,7 +73,7 @@ public final class FieldReader {
       }
       FieldSyntax.Slot slot = new FieldSyntax.Slot(index, delimiter, index == values.length - 1);
       int next = syntaxes.get(index).parseWords(slot, position, array, lineEnd, values);
-      position = next != FieldSyntax.NO_MATCH ? next : parseScalar(index, position, lineEnd);
+      position = FieldSyntax.isMatch(next) ? next : parseScalar(index, position, lineEnd);
     }
     return position > lineEnd;
   }

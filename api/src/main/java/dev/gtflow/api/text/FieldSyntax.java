@@ -13,12 +13,16 @@ interface FieldSyntax {
   /** How far {@link #parseWords} may read beyond both its position and the line's end. */
   int MAX_OVERRUN_BYTES = 1 + 2 * Long.BYTES;
 
+  static boolean isMatch(int position) {
+    return position >= 0;
+  }
+
   /** Returns the value of a field without surrounding spaces, or {@link #INVALID}. */
   long parseScalar(Text field);
 
   /**
    * Parses the field at {@code position} eight bytes at a time, stores its value, and returns the
-   * next field's position. A {@code position} of {@link #NO_MATCH} is passed on.
+   * next field's position or {@link #NO_MATCH}.
    */
   int parseWords(Slot slot, int position, byte[] array, int lineEnd, long[] values);
 

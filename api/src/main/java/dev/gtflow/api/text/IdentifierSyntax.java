@@ -19,9 +19,7 @@ record IdentifierSyntax(int maxLength) implements FieldSyntax {
 
   @Override
   public int parseWords(Slot slot, int position, byte[] array, int lineEnd, long[] values) {
-    if (position < 0) {
-      return NO_MATCH;
-    }
+
     int length = countIdentifierCharacters(getWord(array, position));
     for (int lastCount = length; lastCount == Long.BYTES && position + length < lineEnd; ) {
       lastCount = countIdentifierCharacters(getWord(array, position + length));

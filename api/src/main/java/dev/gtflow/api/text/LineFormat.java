@@ -1,5 +1,7 @@
 package dev.gtflow.api.text;
 
+import static java.lang.invoke.MethodHandles.dropArguments;
+
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -93,22 +95,25 @@ public final class LineFormat {
     MethodType type =
         MethodType.methodType(
             int.class, FieldSyntax.Slot.class, int.class, byte[].class, int.class, long[].class);
-    MethodHandle parser =
-        MethodHandles.dropArguments(
-            MethodHandles.identity(int.class), 1, byte[].class, int.class, long[].class);
-    for (int index = syntaxes.size() - 1; index >= 0; index--) {
-      FieldSyntax.Slot slot = new FieldSyntax.Slot(index, delimiter, index == syntaxes.size() - 1);
-      try {
-        MethodHandle fieldParser =
-            MethodHandles.lookup().bind(syntaxes.get(index), "parseWords", type).bindTo(slot);
-        parser =
-            MethodHandles.foldArguments(
-                MethodHandles.dropArguments(parser, 1, int.class), fieldParser);
-      } catch (ReflectiveOperationException e) {
-        throw new LinkageError("FieldSyntax.parseWords is inaccessible", e);
+    MethodHandle returnPosition =
+        dropArguments(MethodHandles.identity(int.class), 1, byte[].class, int.class, long[].class);
+    MethodHandles.Lookup lookup = MethodHandles.lookup();
+    try {
+      MethodHandle isMatch =
+          lookup.findStatic(
+              FieldSyntax.class, "isMatch", MethodType.methodType(boolean.class, int.class));
+      MethodHandle parser = returnPosition;
+      for (int index = syntaxes.size() - 1; index >= 0; index--) {
+        FieldSyntax.Slot slot =
+            new FieldSyntax.Slot(index, delimiter, index == syntaxes.size() - 1);
+        MethodHandle field = lookup.bind(syntaxes.get(index), "parseWords", type).bindTo(slot);
+        MethodHandle laterFields = MethodHandles.guardWithTest(isMatch, parser, returnPosition);
+        parser = MethodHandles.foldArguments(dropArguments(laterFields, 1, int.class), field);
       }
+      return parser;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the methods of FieldSyntax are inaccessible", e);
     }
-    return parser;
   }
 
   private static void checkDigitCounts(int integerDigits, int scale) {

@@ -13,7 +13,7 @@ record OptionalSyntax(FieldSyntax syntax) implements FieldSyntax {
 
   @Override
   public int parseWords(Slot slot, int position, byte[] array, int lineEnd, long[] values) {
-    if (position >= 0 && slot.isFieldEnd(position, array, lineEnd)) {
+    if (slot.isFieldEnd(position, array, lineEnd)) {
       return slot.finishField(EMPTY, position, array, lineEnd, values);
     }
     return syntax.parseWords(slot, position, array, lineEnd, values);

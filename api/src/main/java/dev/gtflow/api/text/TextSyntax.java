@@ -35,9 +35,7 @@ record TextSyntax() implements FieldSyntax {
 
   @Override
   public int parseWords(Slot slot, int position, byte[] array, int lineEnd, long[] values) {
-    if (position < 0) {
-      return NO_MATCH;
-    }
+
     int end = findFieldEnd(array, position, lineEnd, slot.delimiter());
     return slot.finishField(
         parseScalar(trimSpaces(array, position, end)), end, array, lineEnd, values);

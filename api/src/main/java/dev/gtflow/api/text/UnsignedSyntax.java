@@ -22,9 +22,7 @@ record UnsignedSyntax(int maxDigits) implements FieldSyntax {
 
   @Override
   public int parseWords(Slot slot, int position, byte[] array, int lineEnd, long[] values) {
-    if (position < 0) {
-      return NO_MATCH;
-    }
+
     long head = getWord(array, position);
     int length = slot.clampLength(findNonDigit(head, 0), position, lineEnd);
     long value;
