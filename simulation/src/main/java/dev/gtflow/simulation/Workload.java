@@ -36,6 +36,10 @@ final class Workload {
     this.simulator = simulator;
     cluster = new SimulatedCluster(simulator, shape);
     administrator = new Administrator(cluster, simulator.createRandom());
+    // A founder that has never started is indistinguishable from one that lost its disk.
+    if (!simulator.runUntil(cluster::isRepaired, OPERATION_TIMEOUT)) {
+      throw new Violation("the cluster did not start" + cluster.describeNodes());
+    }
     administrator.deployJob();
     for (String producerId : List.of("http", "p0", "p1")) {
       inputs.add(new ProducerInput(producerId, history, simulator.createRandom()));
