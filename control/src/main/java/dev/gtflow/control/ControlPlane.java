@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.gtflow.control.failure.HeartbeatMonitor;
 import dev.gtflow.control.failure.Prober;
 import dev.gtflow.control.failure.ReachabilityTracker;
+import dev.gtflow.control.failure.StandbyConnector;
 import dev.gtflow.control.follower.Catalogs;
 import dev.gtflow.control.follower.CommandClient;
 import dev.gtflow.control.follower.LeaderChannel;
@@ -110,6 +111,7 @@ public final class ControlPlane {
     replica.addListener(() -> updateController(group));
     replica.addListener(
         new HeartbeatMonitor(context, group, feed, reachability, channel)::updateWatchedNodes);
+    new StandbyConnector(context, group, prober).start();
     return joinCluster(describeNode(incarnation));
   }
 

@@ -76,9 +76,18 @@ public final class HeartbeatMonitor {
     // Early enough for the probes to end with the timeout, and later than a worker's heartbeat.
     long thresholdNanos = failureNanos * 3 / 5;
     long delayNanos = thresholdNanos;
+    // If most servers are late, the leader is overloaded, and probing them all would add to that.
+    long serverHorizonNanos =
+        raft.isLeader()
+            ? raft.getQuorumResponseNanos() + context.timeouts().getHeartbeatNanos()
+            : loop.nowNanos();
     for (WatchedNode watched : watchedNodes.values()) {
       NodeInfo node = watched.node();
-      long silenceNanos = measureSilence(watched);
+      long endNanos =
+          node.role() == NodeRole.SERVER
+              ? Math.min(loop.nowNanos(), serverHorizonNanos)
+              : loop.nowNanos();
+      long silenceNanos = Math.max(0, endNanos - getHeardNanos(watched));
       if (silenceNanos >= thresholdNanos || reachability.isSuspected(node.id())) {
         // Capped, because a watcher that was itself paused has merely not been listening.
         channel.sendInput(
@@ -94,7 +103,7 @@ public final class HeartbeatMonitor {
   }
 
   /** Any traffic excuses late heartbeats, but only briefly: the node may send and not receive. */
-  private long measureSilence(WatchedNode watched) {
+  private long getHeardNanos(WatchedNode watched) {
     NodeInfo node = watched.node();
     long heartbeatNanos = Math.max(watched.sinceNanos(), feed.getHeartbeatNanos(node.id()));
     if (node.role() == NodeRole.SERVER) {
@@ -104,6 +113,6 @@ public final class HeartbeatMonitor {
         Math.min(
             context.messenger().getLastReceiveNanos(node.address()),
             heartbeatNanos + context.timeouts().getFailureNanos() / 2);
-    return loop.nowNanos() - Math.max(heartbeatNanos, trafficNanos);
+    return Math.max(heartbeatNanos, trafficNanos);
   }
 }

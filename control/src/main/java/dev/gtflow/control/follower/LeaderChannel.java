@@ -60,11 +60,13 @@ public final class LeaderChannel {
   /** Sends also through a random server, in case the shortest route loses messages one way. */
   public void resendInput(LeaderInput input) {
     sendInput(input);
-    List<NodeInfo> servers = context.listOtherRunningServers();
+    List<Peer> servers =
+        context.listOtherRunningServers().stream()
+            .map(NodeInfo::address)
+            .filter(server -> !leaderAddress.get().equals(Optional.of(server)))
+            .toList();
     if (!servers.isEmpty()) {
-      context
-          .messenger()
-          .send(servers.get(random.nextInt(servers.size())).address(), new ToLeader(true, input));
+      context.messenger().send(context.choosePeer(servers, random), new ToLeader(true, input));
     }
   }
 }

@@ -11,7 +11,6 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -126,7 +125,7 @@ public final class MetadataFollower {
     }
     candidates.remove(source);
     if (!candidates.isEmpty()) {
-      source = List.copyOf(candidates).get(random.nextInt(candidates.size()));
+      source = context.choosePeer(candidates, random);
     }
     hasSourceAnswered = false;
     loop.schedule(failureCount * BACKOFF_STEP_NANOS, this::fetchMetadata);

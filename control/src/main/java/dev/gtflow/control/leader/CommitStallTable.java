@@ -10,7 +10,7 @@ import java.util.Map;
 
 /** Decides when a task that keeps reporting that it cannot commit should try another node. */
 final class CommitStallTable {
-  private static final long MOVE_DELAY_NANOS = SECONDS.toNanos(5);
+  private static final long MOVE_DELAY_NANOS = SECONDS.toNanos(3);
   private static final long MAX_MOVE_DELAY_NANOS = SECONDS.toNanos(20);
 
   /** A longer gap between reports ends a stall. */
@@ -23,8 +23,11 @@ final class CommitStallTable {
   /** Ordered by the time of the last report. */
   private final Map<TaskId, Stall> stalls = new LinkedHashMap<>();
 
-  /** Returns whether the task should move now. Each move that does not help doubles the delay. */
-  boolean addReport(LeaderInput.CommitStall report, long nowNanos) {
+  /**
+   * Returns whether the task should move now. It waits one failure timeout, in which a failed log
+   * member would be replaced, and then a delay that doubles with each move.
+   */
+  boolean addReport(LeaderInput.CommitStall report, long nowNanos, long failureNanos) {
     Iterator<Stall> oldestFirst = stalls.values().iterator();
     while (oldestFirst.hasNext() && nowNanos - oldestFirst.next().reportedNanos() > MEMORY_NANOS) {
       oldestFirst.remove();
@@ -37,7 +40,7 @@ final class CommitStallTable {
                 && nowNanos - previous.reportedNanos() <= MAX_REPORT_GAP_NANOS
             ? previous.sinceNanos()
             : nowNanos;
-    boolean shouldMove = nowNanos - sinceNanos >= delayNanos;
+    boolean shouldMove = nowNanos - sinceNanos >= failureNanos + delayNanos;
     stalls.put(
         report.task(),
         shouldMove

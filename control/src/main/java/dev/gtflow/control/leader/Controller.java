@@ -1,6 +1,5 @@
 package dev.gtflow.control.leader;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.control.failure.Prober;
@@ -36,9 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
-
-  /** Every commit wakes every node, so larger clusters commit less often. */
-  private static final long COMMIT_GAP_NANOS_PER_NODE = MICROSECONDS.toNanos(200);
 
   /** After a restart of the whole cluster, nodes get this long after the last one that returned. */
   private static final long RESTART_GRACE_NANOS = SECONDS.toNanos(3);
@@ -181,7 +177,8 @@ public final class Controller {
 
   private void awaitCommit(CompletableFuture<?> commit) {
     isCommitting = true;
-    nextCommitNanos = loop.nowNanos() + replica.getNodes().size() * COMMIT_GAP_NANOS_PER_NODE;
+    nextCommitNanos =
+        loop.nowNanos() + context.timeouts().getCommitGapNanos(replica.getNodes().size());
     commit.whenComplete(
         (result, failure) -> {
           isCommitting = false;

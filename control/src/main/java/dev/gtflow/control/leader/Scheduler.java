@@ -44,7 +44,7 @@ final class Scheduler {
       context.metrics().countStaleEpochRejection(ControlContext.COMPONENT);
       return false;
     }
-    boolean shouldMove = commitStalls.addReport(report, now);
+    boolean shouldMove = commitStalls.addReport(report, now, context.timeouts().getFailureNanos());
     if (shouldMove) {
       stalledEpochs.put(report.task(), report.epoch());
       jobs.findAssignment(report.task())

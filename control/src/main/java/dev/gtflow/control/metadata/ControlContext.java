@@ -6,7 +6,11 @@ import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.net.Peer;
+import java.util.Collection;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * What every part of a node's control plane uses.
@@ -25,6 +29,23 @@ public record ControlContext(
 
   public EventLoop getLoop() {
     return environment.getMainLoop();
+  }
+
+  /** Chooses at random, among connected peers if possible: mass dialling slows a large cluster. */
+  public Peer choosePeer(Collection<Peer> peers, RandomGenerator random) {
+    List<Peer> connected =
+        peers.stream()
+            .filter(
+                peer ->
+                    !peer.equals(messenger.getLocalPeer())
+                        && messenger.getLastReceiveNanos(peer) != Network.NEVER)
+            .toList();
+    // A few connected peers may all be silently gone, or on this side of a partition.
+    List<Peer> candidates =
+        connected.isEmpty() || random.nextInt(2 + connected.size()) == 0
+            ? List.copyOf(peers)
+            : connected;
+    return candidates.get(random.nextInt(candidates.size()));
   }
 
   /** Returns the servers that the metadata shows as running, without this node. */

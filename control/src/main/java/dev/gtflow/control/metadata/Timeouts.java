@@ -14,6 +14,7 @@ public final class Timeouts {
   private static final long BROADCAST_NANOS_PER_SERVER = MICROSECONDS.toNanos(1500);
 
   private static final long MIN_ELECTION_SLOT_NANOS = MILLISECONDS.toNanos(80);
+  private static final long COMMIT_GAP_NANOS_PER_NODE = MICROSECONDS.toNanos(200);
   private static final int HEARTBEATS_PER_TIMEOUT = 4;
 
   private final long configuredFailureNanos;
@@ -40,6 +41,11 @@ public final class Timeouts {
   /** Returns the head start of the first candidate in an election over the second. */
   public long getElectionSlotNanos() {
     return MIN_ELECTION_SLOT_NANOS + getBroadcastNanos();
+  }
+
+  /** Returns the least time between commits. Each wakes all nodes, and takes two broadcasts. */
+  public long getCommitGapNanos(int nodeCount) {
+    return Math.max(nodeCount * COMMIT_GAP_NANOS_PER_NODE, getBroadcastNanos() / 2);
   }
 
   private long getBroadcastNanos() {

@@ -83,6 +83,19 @@ final class ElectionTimer {
     return responseNanosByNodeId.getOrDefault(nodeId, leaderSinceNanos);
   }
 
+  /** On the leader, returns the latest time since which a quorum has responded. */
+  long getQuorumResponseNanos() {
+    long[] responseNanos =
+        node.state().remoteVotingMembers().stream()
+            .mapToLong(voter -> getResponseNanos(((Voter) voter).nodeId()))
+            .sorted()
+            .toArray();
+    int followerCount = node.state().logReplicationQuorumSize() - 1;
+    return followerCount == 0
+        ? loop.nowNanos()
+        : responseNanos[responseNanos.length - followerCount];
+  }
+
   /** Precedes MicroRaft's handling of {@code envelope}. */
   void beforeMessage(RaftEnvelope envelope) {
     // The voters' timeouts expire moments apart; refusing the first candidate would cost a round.
@@ -113,8 +126,21 @@ final class ElectionTimer {
     }
   }
 
-  /** Gives the candidate that this voter has just supported time to win. */
-  void postponeCampaign() {
+  /** Follows the sending of {@code body}: a candidate that this voter supports gets time to win. */
+  void afterSend(Voter target, RaftEnvelope.Body body) {
+    if (body instanceof RaftEnvelope.PreVote preVote && preVote.isGranted()) {
+      postponeCampaign();
+      // Concurrent pre-votes all succeed, and would then split the vote.
+      if (node.state().preCandidateState() != null && standsEarlier(target)) {
+        node.toFollower(node.state().term());
+      }
+    } else if (body instanceof RaftEnvelope.RequestVote
+        || (body instanceof RaftEnvelope.Vote vote && vote.isGranted())) {
+      postponeCampaign();
+    }
+  }
+
+  private void postponeCampaign() {
     if (leader == null) {
       setTimer(computeRoundNanos() + computeCandidacyDelay());
     }
@@ -176,12 +202,7 @@ final class ElectionTimer {
 
   private void sendHeartbeats(long now) {
     // Twice the timeout: a leader that is merely overloaded would be replaced by an equal one.
-    long oldestNanos = now - 2 * timeouts.getFailureNanos();
-    long responsiveCount =
-        node.state().remoteVotingMembers().stream()
-            .filter(voter -> getResponseNanos(((Voter) voter).nodeId()) > oldestNanos)
-            .count();
-    if (responsiveCount + 1 < node.state().logReplicationQuorumSize()) {
+    if (now - getQuorumResponseNanos() > 2 * timeouts.getFailureNanos()) {
       node.toFollower(node.state().term());
       return;
     }
@@ -221,13 +242,8 @@ final class ElectionTimer {
    */
   private long computeCandidacyDelay() {
     long slotNanos = timeouts.getElectionSlotNanos();
-    long localOrder = computeOrder(node.getLocalEndpoint());
-    long rank =
-        hasCampaigned
-            ? node.state().votingMemberCount()
-            : node.state().remoteVotingMembers().stream()
-                .filter(voter -> computeOrder(voter) < localOrder && mayStand((Voter) voter))
-                .count();
+
+    long rank = hasCampaigned ? node.state().votingMemberCount() : computeCandidacyRank();
     long jitterNanos = hasCampaigned ? random.nextLong(SLOTS_PER_ROUND * slotNanos) : 0;
     // The first also waits a little, for the others to notice the leader's loss.
     return slotNanos / 4
@@ -235,8 +251,19 @@ final class ElectionTimer {
         + jitterNanos;
   }
 
+  /** Returns how many voters stand before this one. */
+  long computeCandidacyRank() {
+    return node.state().remoteVotingMembers().stream()
+        .filter(voter -> standsEarlier(voter) && mayStand((Voter) voter))
+        .count();
+  }
+
+  private boolean standsEarlier(RaftEndpoint voter) {
+    return computeOrder(voter) < computeOrder(node.getLocalEndpoint());
+  }
+
   private boolean mayStand(Voter voter) {
-    return !voter.equals(lostLeader)
+    return !voter.equals(leader == null ? lostLeader : leader)
         && view.findNode(voter.nodeId())
             .map(known -> known.isRunning() || known.startId() == 0)
             .orElse(true);

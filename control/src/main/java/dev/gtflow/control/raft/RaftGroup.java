@@ -147,6 +147,16 @@ public final class RaftGroup {
     return electionTimer.getResponseNanos(nodeId);
   }
 
+  /** On the leader, returns the latest time since which a quorum has responded. */
+  public long getQuorumResponseNanos() {
+    return electionTimer.getQuorumResponseNanos();
+  }
+
+  /** Returns how many voters would stand before this one in the next election. */
+  public long computeCandidacyRank() {
+    return electionTimer.computeCandidacyRank();
+  }
+
   /** Commits and applies an encoded batch. After a failure, the batch may still be committed. */
   public CompletableFuture<?> replicateBatch(Bytes batch) {
     return node.replicate(batch);
@@ -217,23 +227,15 @@ public final class RaftGroup {
           findLeader().map(Voter::nodeId).orElse("none"));
       replica.notifyListeners();
     }
-    boolean hasSupportedCandidate = false;
+
     for (Outbound outbound = outbox.poll(); outbound != null; outbound = outbox.poll()) {
       RaftEnvelope.Body body = RaftCodec.toBody(outbound.message());
-      hasSupportedCandidate |= supportsCandidate(body);
+
       if (electionTimer.hasCampaigned() || !(body instanceof RaftEnvelope.RequestPreVote)) {
         sendBody(outbound.target(), outbound.message().getTerm(), body);
+        electionTimer.afterSend(outbound.target(), body);
       }
     }
-    if (hasSupportedCandidate) {
-      electionTimer.postponeCampaign();
-    }
-  }
-
-  private static boolean supportsCandidate(RaftEnvelope.Body body) {
-    return body instanceof RaftEnvelope.RequestVote
-        || (body instanceof RaftEnvelope.PreVote preVote && preVote.isGranted())
-        || (body instanceof RaftEnvelope.Vote vote && vote.isGranted());
   }
 
   private void sendBody(Voter target, int term, RaftEnvelope.Body body) {

@@ -1,0 +1,49 @@
+package dev.gtflow.control.failure;
+
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.raft.RaftGroup;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import java.util.List;
+
+/**
+ * Keeps the first few candidates of the next election connected to every server. Opening a thousand
+ * connections takes a candidate so long that dozens of others would stand, and dial, meanwhile.
+ */
+public final class StandbyConnector {
+  /** In a smaller cluster, all servers exchange shards with one another anyway. */
+  private static final int MIN_SERVER_COUNT = 64;
+
+  /** With 45% of the machines lost, one of these survives with probability 96%. */
+  private static final int STANDBY_COUNT = 4;
+
+  private static final int STEPS_PER_ROUND = 12;
+
+  private final ControlContext context;
+  private final RaftGroup raft;
+  private final Prober prober;
+
+  public StandbyConnector(ControlContext context, RaftGroup raft, Prober prober) {
+    this.context = context;
+    this.raft = raft;
+    this.prober = prober;
+  }
+
+  public void start() {
+    pingServers(0);
+  }
+
+  private void pingServers(int step) {
+    boolean isLarge = context.replica().getServers().size() >= MIN_SERVER_COUNT;
+    if (isLarge
+        && !raft.isLeader()
+        && raft.findLeader().isPresent()
+        && raft.computeCandidacyRank() < STANDBY_COUNT) {
+      List<NodeInfo> servers = context.listOtherRunningServers();
+      for (int index = step; index < servers.size(); index += STEPS_PER_ROUND) {
+        prober.probeNode(servers.get(index), context.timeouts().getFailureNanos());
+      }
+    }
+    long delayNanos = context.timeouts().getHeartbeatNanos() * (isLarge ? 1 : STEPS_PER_ROUND);
+    context.getLoop().schedule(delayNanos, () -> pingServers((step + 1) % STEPS_PER_ROUND));
+  }
+}
