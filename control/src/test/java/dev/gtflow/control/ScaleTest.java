@@ -43,6 +43,10 @@ class ScaleTest {
     int voterCount = Integer.getInteger("voterCount", 300);
     TestCluster cluster = new TestCluster(Integer.getInteger("firstSeed", 0), voterCount, 0);
     cluster.simulator.getNetwork().setFrameCost(SEND_COST, RECEIVE_COST);
+    cluster
+        .simulator
+        .getNetwork()
+        .setConnectCost(Duration.ofMillis(3), Duration.ofMillis(3L * voterCount));
     RandomGenerator random = cluster.simulator.createRandom();
     cluster.nodes.forEach(
         node ->

@@ -73,6 +73,9 @@ final class SimulatedEndpoint implements Network {
     }
     boolean isEstablished = connections.containsKey(peer);
     Connection connection = connections.computeIfAbsent(peer, key -> new Connection(listener));
+    if (!isEstablished) {
+      connection.lastArrivalNanos = network.chargeConnection();
+    }
     WireWriter frame = new WireWriter((int) Bytes.sumLengths(parts));
     parts.forEach(frame::writeRaw);
     sentByteCount += frame.getSize();
@@ -154,6 +157,9 @@ final class SimulatedEndpoint implements Network {
       return;
     }
     Connection previous = connections.get(sender.address);
+    if (previous == null) {
+      network.chargeConnection();
+    }
     if (previous != null && previous.remote != sender && receiver != null) {
       connections.remove(sender.address);
       receiver.onDisconnect(sender.address, DisconnectCause.CLOSED, "the peer restarted");

@@ -25,6 +25,8 @@ public final class SimulatedNetwork {
   private long maxLatencyNanos = 700_000;
   private long sendCostNanos;
   private long receiveCostNanos;
+  private long connectCostNanos;
+  private long maxConnectDelayNanos;
   private long frameCount;
   private long byteCount;
 
@@ -47,6 +49,20 @@ public final class SimulatedNetwork {
   public void setFrameCost(Duration sendCost, Duration receiveCost) {
     sendCostNanos = sendCost.toNanos();
     receiveCostNanos = receiveCost.toNanos();
+  }
+
+  /** Makes each new connection cost both ends {@code cost}, and take up to {@code maxDelay}. */
+  public void setConnectCost(Duration cost, Duration maxDelay) {
+    connectCostNanos = cost.toNanos();
+    maxConnectDelayNanos = maxDelay.toNanos();
+  }
+
+  /** Charges one end of a new connection, and returns when the connection is usable. */
+  long chargeConnection() {
+    simulator.chargeTime(connectCostNanos);
+    return maxConnectDelayNanos == 0
+        ? 0
+        : simulator.nowNanos() + random.nextLong(maxConnectDelayNanos);
   }
 
   /** Silently drops what {@code source} sends to {@code target}; the reverse is unaffected. */
