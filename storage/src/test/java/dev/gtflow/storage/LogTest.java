@@ -1,6 +1,7 @@
 package dev.gtflow.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
@@ -168,6 +169,22 @@ class LogTest {
         .contains("the disk is old or truncated");
     cluster.awaitRepair(server);
     assertThat(server.getStorage().findProblem()).isEmpty();
+  }
+
+  @Test
+  void neverMistakesAnotherServersDiskForItsOwn() {
+    cluster = TestCluster.startCluster(1, 5, TestCluster.SMALL_FILES);
+    appendEntries(openLog(0), 5);
+    TestServer server = getServer(1);
+    server.replaceDisk(getServer(0).getDisk().copy());
+
+    assertThatThrownBy(() -> cluster.startServers(cluster.servers))
+        .hasMessageContaining("belongs to server \"s000\", not \"s001\"");
+
+    server.powerOff();
+    server.getDisk().delete("journal/positions");
+    cluster.startServers(cluster.servers);
+    assertThat(readEntries(openLog(1))).isEqualTo(appendedEntries);
   }
 
   @Test

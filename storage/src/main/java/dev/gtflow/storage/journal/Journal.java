@@ -157,7 +157,12 @@ public final class Journal {
       Bytes data = shard.data();
       committer.addShard(
           new ShardHeader(
-              segment, entryIndex, shard.entryLength(), data.length(), data.computeChecksum()),
+              segment,
+              entryIndex,
+              shard.shardIndex(),
+              shard.entryLength(),
+              data.length(),
+              data.computeChecksum()),
           data,
           true);
     }

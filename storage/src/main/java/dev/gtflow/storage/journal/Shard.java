@@ -2,5 +2,8 @@ package dev.gtflow.storage.journal;
 
 import dev.gtflow.protocol.wire.Bytes;
 
-/** One member's part of an entry of {@code entryLength} bytes. */
-public record Shard(int entryLength, Bytes data) {}
+/**
+ * The part of an entry of {@code entryLength} bytes that belongs to a segment's member {@code
+ * shardIndex}.
+ */
+public record Shard(int shardIndex, int entryLength, Bytes data) {}

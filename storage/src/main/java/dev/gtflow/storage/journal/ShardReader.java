@@ -66,7 +66,7 @@ final class ShardReader {
             if (!header.matchesData(data.get(i))) {
               recordCorruption(shards.get(i));
             } else if (intactPrefix.size() == i) {
-              intactPrefix.add(new Shard(header.entryLength(), data.get(i)));
+              intactPrefix.add(new Shard(header.shardIndex(), header.entryLength(), data.get(i)));
             }
           }
           callback.accept(intactPrefix);

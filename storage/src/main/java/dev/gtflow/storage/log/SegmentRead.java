@@ -116,7 +116,8 @@ final class SegmentRead {
       return;
     }
     awaitedMembers.remove(memberIndex);
-    if (!shards.isEmpty()) {
+    // Journal files that were copied from another server would decode to wrong entries.
+    if (!shards.isEmpty() && shards.stream().allMatch(shard -> shard.shardIndex() == memberIndex)) {
       shardsByMember.put(memberIndex, shards);
     }
     askMoreMembers(countMissingShards() - awaitedMembers.size());

@@ -3,8 +3,11 @@ package dev.gtflow.storage.log;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.shard.ShardMessages.AppendResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -19,6 +22,7 @@ final class SegmentRepair implements SegmentWriter.Listener {
   private final long endIndex;
   private final Runnable onEnd;
   private final SegmentWriter writer;
+  private final Deque<Bytes> unwrittenEntries = new ArrayDeque<>();
   private long nextIndex;
   private long unpublishedBytes;
   private Cancellable timer;
@@ -39,7 +43,7 @@ final class SegmentRepair implements SegmentWriter.Listener {
     this.onEnd = onEnd;
     nextIndex = target.firstIndex();
     writer = new SegmentWriter(context, target, log::getMarks, this);
-    timer = context.throttle().scheduleStep(this::readEntries);
+    timer = context.throttle().scheduleStep(this::runStep);
   }
 
   void handleResult(Member sender, AppendResult result) {
@@ -66,7 +70,7 @@ final class SegmentRepair implements SegmentWriter.Listener {
     if (nextIndex == endIndex) {
       endRepair();
     } else {
-      timer = context.throttle().scheduleStep(this::readEntries);
+      timer = context.throttle().scheduleStep(this::runStep);
     }
   }
 
@@ -80,31 +84,43 @@ final class SegmentRepair implements SegmentWriter.Listener {
     }
   }
 
-  private void readEntries() {
+  private void runStep() {
     if (nextIndex < log.getFirstIndex()) {
       endRepair();
+    } else if (unwrittenEntries.isEmpty()) {
+      chain.readEntries(nextIndex, endIndex, RepairThrottle.STEP_BYTES, this::handleEntries);
     } else {
-      chain.readEntries(nextIndex, endIndex, RepairThrottle.STEP_BYTES, this::writeEntries);
+      writeEntries();
     }
   }
 
-  private void writeEntries(List<Bytes> entries) {
+  private void handleEntries(List<Bytes> entries) {
     if (isCancelled) {
       return;
     }
     if (entries.isEmpty()) {
       endRepair();
-      return;
+    } else {
+      unwrittenEntries.addAll(entries);
+      writeEntries();
     }
-    long byteCount = Bytes.sumLengths(entries);
-    context.throttle().recordStep(byteCount);
-    context
-        .metrics()
-        .counter("gtflow_log_repaired_bytes_total", "Entry bytes re-encoded by repair.")
-        .add(byteCount);
-    unpublishedBytes += byteCount;
-    nextIndex += entries.size();
-    entries.forEach(writer::addEntry);
+  }
+
+  private void writeEntries() {
+    Counter repairedBytes =
+        context
+            .metrics()
+            .counter("gtflow_log_repaired_bytes_total", "Entry bytes re-encoded by repair.");
+    long cost = 0;
+    while (cost < RepairThrottle.STEP_BYTES && !unwrittenEntries.isEmpty()) {
+      Bytes entry = unwrittenEntries.remove();
+      cost += RepairThrottle.computeCost(entry, writer.getSegment());
+      repairedBytes.add(entry.length());
+      unpublishedBytes += entry.length();
+      nextIndex++;
+      writer.addEntry(entry);
+    }
+    context.throttle().recordStep(cost);
   }
 
   private void endRepair() {

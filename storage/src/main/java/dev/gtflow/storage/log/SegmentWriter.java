@@ -193,7 +193,7 @@ final class SegmentWriter {
       Peer address = context.findAddress(member).orElse(null);
       if (address != null && context.messenger().getQueuedBytes(address) < maxQueuedBytes) {
         entry.sentMask |= memberBit;
-        Shard shard = new Shard(entry.length, entry.shards.get(index));
+        Shard shard = new Shard(index, entry.length, entry.shards.get(index));
         context
             .messenger()
             .send(

@@ -2,6 +2,7 @@ package dev.gtflow.storage.witness;
 
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.RaftPositionWitness;
 import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.env.Environment;
@@ -42,12 +43,14 @@ public final class PositionWitness implements RaftPositionWitness {
   private final EventLoop loop;
   private final Messenger messenger;
   private final ClusterView view;
+  private final String localNodeId;
   private final Map<String, ServerPosition> positions = new TreeMap<>();
   private final List<Runnable> saveCallbacks = new ArrayList<>();
   private Set<Member> savedIncarnations = new HashSet<>();
   private WitnessSet witnesses = new WitnessSet(List.of(), 0);
   private @Nullable EventLoop diskLoop;
   private Optional<String> saveFailure = Optional.empty();
+  private List<NodeInfo> lastServers = List.of();
   private boolean isDirty;
   private boolean isSaving;
   private boolean isTimerScheduled;
@@ -58,24 +61,21 @@ public final class PositionWitness implements RaftPositionWitness {
     this.environment = environment;
     this.messenger = messenger;
     this.view = view;
+    localNodeId = view.getLocalNodeId();
     loop = environment.getMainLoop();
   }
 
   /** Loads the persisted positions and starts to answer peers. A worker never calls this. */
   public CompletableFuture<Void> start(List<ServerAddress> configuredServers) {
-    CompletableFuture<Void> result = new CompletableFuture<>();
     EventLoop fileLoop = environment.createLoop("journal-positions");
-    fileLoop.execute(
-        () -> {
-          Optional<WitnessFile> file = WitnessFile.readFrom(environment.getDisk());
-          loop.execute(
-              () -> {
-                diskLoop = fileLoop;
-                startServing(file, configuredServers);
-                result.complete(null);
-              });
-        });
-    return result;
+    return CompletableFuture.supplyAsync(
+            () -> WitnessFile.readFrom(environment.getDisk(), localNodeId), fileLoop)
+        .thenAcceptAsync(
+            file -> {
+              diskLoop = fileLoop;
+              startServing(file, configuredServers);
+            },
+            loop);
   }
 
   public void observePosition(ServerPosition position) {
@@ -86,7 +86,7 @@ public final class PositionWitness implements RaftPositionWitness {
     ServerPosition previous = positions.get(nodeId);
     if (!positions.merge(nodeId, position, ServerPosition::mergeWith).equals(previous)) {
       isDirty = true;
-      if (nodeId.equals(view.getLocalNodeId())) {
+      if (nodeId.equals(localNodeId)) {
         pendingReportCount = witnesses.peers().size();
       }
       scheduleTimer();
@@ -123,7 +123,7 @@ public final class PositionWitness implements RaftPositionWitness {
   private void startServing(Optional<WitnessFile> file, List<ServerAddress> configuredServers) {
     witnesses =
         file.map(content -> content.witnesses().withAddresses(configuredServers))
-            .orElseGet(() -> WitnessSet.select(view.getLocalNodeId(), configuredServers));
+            .orElseGet(() -> WitnessSet.select(localNodeId, configuredServers));
     for (ServerPosition position : file.map(WitnessFile::positions).orElse(List.of())) {
       positions.put(position.server().nodeId(), position);
       savedIncarnations.add(position.server());
@@ -136,11 +136,12 @@ public final class PositionWitness implements RaftPositionWitness {
   }
 
   private CompletableFuture<PositionReply> answerQuery(Peer peer, QueryPosition query) {
-    // The caller may have lost what it had seen of this server.
-    reportOwnPosition(peer);
-    query.claim().ifPresent(this::observePosition);
+    // A starting server may have lost what it had seen of this one.
+    query.claim().ifPresentOrElse(this::observePosition, () -> reportOwnPosition(peer));
     PositionReply reply =
-        new PositionReply(findPosition(query.nodeId()), selectWitnesses(query.nodeId()));
+        new PositionReply(
+            findPosition(query.nodeId()),
+            query.claim().isEmpty() ? selectWitnesses(query.nodeId()) : Optional.empty());
     if (query.claim().isEmpty() || savedIncarnations.contains(query.claim().get().server())) {
       return CompletableFuture.completedFuture(reply);
     }
@@ -169,12 +170,7 @@ public final class PositionWitness implements RaftPositionWitness {
 
   private void publishChanges() {
     isTimerScheduled = false;
-    WitnessSet current = selectWitnesses(view.getLocalNodeId()).orElse(witnesses);
-    if (!current.equals(witnesses)) {
-      witnesses = current;
-      pendingReportCount = current.peers().size();
-      isDirty = true;
-    }
+    refreshWitnesses();
     if (isDirty) {
       startSave();
     }
@@ -188,9 +184,22 @@ public final class PositionWitness implements RaftPositionWitness {
     }
   }
 
+  private void refreshWitnesses() {
+    List<NodeInfo> servers = view.getServers();
+    if (servers.equals(lastServers)) {
+      return;
+    }
+    lastServers = servers;
+    WitnessSet current = selectWitnesses(localNodeId).orElse(witnesses);
+    if (!current.equals(witnesses)) {
+      witnesses = current;
+      pendingReportCount = current.peers().size();
+      isDirty = true;
+    }
+  }
+
   private void reportOwnPosition(Peer peer) {
-    findPosition(view.getLocalNodeId())
-        .ifPresent(own -> messenger.send(peer, new ReportPosition(own)));
+    findPosition(localNodeId).ifPresent(own -> messenger.send(peer, new ReportPosition(own)));
   }
 
   private void startSave() {
@@ -199,7 +208,7 @@ public final class PositionWitness implements RaftPositionWitness {
     }
     isSaving = true;
     isDirty = false;
-    WitnessFile file = new WitnessFile(List.copyOf(positions.values()), witnesses);
+    WitnessFile file = new WitnessFile(localNodeId, List.copyOf(positions.values()), witnesses);
     int callbackCount = saveCallbacks.size();
     Objects.requireNonNull(diskLoop)
         .execute(

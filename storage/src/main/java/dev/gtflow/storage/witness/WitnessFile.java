@@ -11,12 +11,12 @@ import java.util.List;
 import java.util.Optional;
 
 /** The persisted positions of this server and its peers, and this server's last known witnesses. */
-record WitnessFile(List<ServerPosition> positions, WitnessSet witnesses) {
+record WitnessFile(String nodeId, List<ServerPosition> positions, WitnessSet witnesses) {
   private static final String PATH = "journal/positions";
   private static final int FORMAT_VERSION = 1;
 
   /** Returns the content, or empty if the file is missing or corrupt. */
-  static Optional<WitnessFile> readFrom(Disk disk) {
+  static Optional<WitnessFile> readFrom(Disk disk, String expectedNodeId) {
     Bytes content;
     try {
       content = disk.readFile(PATH).orElse(Bytes.EMPTY);
@@ -33,7 +33,13 @@ record WitnessFile(List<ServerPosition> positions, WitnessSet witnesses) {
           "%s has format version %d, but this release reads version %d"
               .formatted(PATH, version, FORMAT_VERSION));
     }
-    return Optional.of(WireFormat.of(WitnessFile.class).read(reader));
+    WitnessFile file = WireFormat.of(WitnessFile.class).read(reader);
+    if (!file.nodeId().equals(expectedNodeId)) {
+      throw new IllegalStateException(
+          "the data directory belongs to server \"%s\", not \"%s\"; use this server's own or an empty one"
+              .formatted(file.nodeId(), expectedNodeId));
+    }
+    return Optional.of(file);
   }
 
   void writeTo(Disk disk) throws IOException {

@@ -167,7 +167,7 @@ class JournalTest {
   private static Shard createShard(long index) {
     byte[] data = new byte[500 + (int) (index * 37 % 300)];
     new Random(index).nextBytes(data);
-    return new Shard(data.length, Bytes.wrap(data));
+    return new Shard(0, data.length, Bytes.wrap(data));
   }
 
   private static SegmentId createSegmentId(int partition) {
