@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.Job;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.library.LookupJoinOperator;
 import dev.gtflow.api.library.StateExpiry;
 import dev.gtflow.api.library.Window;
 import dev.gtflow.api.library.WindowAggregate;
@@ -22,8 +23,11 @@ import dev.gtflow.api.library.Windows;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.TwoInputOperator;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.testkit.TestJobs.Item;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +118,42 @@ class LibraryOperatorsTest {
           tester.advanceTime(ofMillis(1));
           sendValues(tester, 1);
           assertThat(readValues(tester)).containsExactly(7, 7, -7, 1);
+        });
+  }
+
+  @Test
+  void aLookupTableExpiresUnlessEitherInputRenewsIt() {
+    Function<KeyedContext<String>, TwoInputOperator<Item, Item>> join =
+        context ->
+            new LookupJoinOperator<>(
+                context,
+                context.getEmitter(ITEMS),
+                ITEMS.codec(),
+                (Item query, Optional<Item> row) -> row.orElse(query));
+    Job job =
+        createJob(
+            items -> {
+              var queries =
+                  items.filter("queries", item -> item.value() == 0).keyBy(KEY, Item::key);
+              var rows = items.filter("rows", item -> item.value() != 0).keyBy(KEY, Item::key);
+              return queries
+                  .coProcess(
+                      "join",
+                      rows,
+                      TestJobs.BY_KEY,
+                      new StateExpiry(ofMillis(100)).wrapTwoInput(join),
+                      ITEMS)
+                  .get(ITEMS);
+            });
+    JobTester.forEachSeed(
+        job,
+        tester -> {
+          sendValues(tester, 7);
+          for (long idleMillis : new long[] {99, 99, 100}) {
+            tester.advanceTime(ofMillis(idleMillis));
+            sendValues(tester, 0);
+          }
+          assertThat(readValues(tester)).containsExactly(7, 7, 0);
         });
   }
 

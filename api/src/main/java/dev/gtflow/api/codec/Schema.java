@@ -1,10 +1,5 @@
 package dev.gtflow.api.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -54,17 +49,6 @@ public record Schema(Kind kind, String name, List<Field> fields, List<String> co
 
   static Schema ofScalar(Kind kind) {
     return new Schema(kind, kind.name().toLowerCase(Locale.ROOT), List.of(), List.of());
-  }
-
-  /** Returns the first 64 bits of the SHA-256 hash of {@link #describeStructure}. */
-  public long computeFingerprint() {
-    try {
-      byte[] hash =
-          MessageDigest.getInstance("SHA-256").digest(describeStructure().getBytes(UTF_8));
-      return ByteBuffer.wrap(hash).getLong();
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the Java platform must provide SHA-256", e);
-    }
   }
 
   /** Returns the whole structure, such as {@code Alert(truckId: string, seq: long)}. */

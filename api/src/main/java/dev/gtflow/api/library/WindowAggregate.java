@@ -11,7 +11,7 @@ import java.util.function.BiFunction;
 public record WindowAggregate<K, T, A, R>(
     Codec<A> accumulatorCodec,
     A initialValue,
-    BiFunction<A, T, A> folder,
+    BiFunction<A, T, A> addFunction,
     Codec<R> resultCodec,
     ResultFunction<K, A, R> resultFunction) {
   /** Creates the result of a closed window. */

@@ -44,7 +44,7 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
     if (value != null && endMillis <= window.get(Field.START_MILLIS)) {
       emitResult(
           new Window(startMillis, endMillis, Window.Trigger.LATE_RECORD),
-          aggregate.folder().apply(aggregate.initialValue(), record));
+          aggregate.addFunction().apply(aggregate.initialValue(), record));
       return;
     }
     long idleDeadlineMillis =
@@ -59,7 +59,7 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
       startMillis = Math.min(startMillis, window.get(Field.START_MILLIS));
       endMillis = Math.max(endMillis, window.get(Field.END_MILLIS));
     }
-    accumulator.set(aggregate.folder().apply(value, record));
+    accumulator.set(aggregate.addFunction().apply(value, record));
     window.set(Field.START_MILLIS, startMillis);
     window.set(Field.END_MILLIS, endMillis);
     window.set(Field.IDLE_DEADLINE_MILLIS, idleDeadlineMillis);

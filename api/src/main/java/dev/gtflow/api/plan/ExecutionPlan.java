@@ -31,10 +31,6 @@ public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan>
         .orElseThrow();
   }
 
-  public Optional<Stage> findSource(String sourceName) {
-    return graph.findStage(sourceName).filter(stage -> stage.kind() == StageKind.SOURCE);
-  }
-
   public Optional<Stage> findSink(String sinkName) {
     return graph.findStage(sinkName).filter(stage -> stage.kind() == StageKind.SINK);
   }

@@ -22,7 +22,9 @@ public final class WordCountJob implements Job {
   }
 
   private static final Key<String> WORD = Key.ofString("word");
-  private static final Pattern WORD_PATTERN = Pattern.compile("[\\p{L}\\p{M}\\p{N}]+");
+
+  // The length limit keeps every record far below the maximum size.
+  private static final Pattern WORD_PATTERN = Pattern.compile("[\\p{L}\\p{M}\\p{N}]{1,1000}");
 
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
