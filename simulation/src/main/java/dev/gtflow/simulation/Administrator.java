@@ -64,8 +64,8 @@ final class Administrator {
     startCommand("deploy", () -> requestDeployment(ChannelTypesJob.NAME));
   }
 
-  void flushJob(Duration timeout) {
-    startCommand("flush", () -> admin.flushJob(ChannelTypesJob.NAME, timeout));
+  void flushJob(Duration timeout, Runnable onFlushed) {
+    startCommand("flush", () -> admin.flushJob(ChannelTypesJob.NAME, timeout).thenRun(onFlushed));
   }
 
   void deployAndDeleteJob() {

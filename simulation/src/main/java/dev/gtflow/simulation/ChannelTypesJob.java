@@ -57,6 +57,8 @@ final class ChannelTypesJob implements Job {
         .filter("forward", event -> true)
         .keyBy(KEY, StampedEvent::key)
         .deduplicate("deduplicate", StampedEvent::sequence)
+        .process("defer", byKey, Deferrer::new, StampedEvent.OUTPUT)
+        .get(StampedEvent.OUTPUT)
         .writeTo(Sink.DEDUPLICATED.getName(), byKey);
 
     stamped

@@ -101,6 +101,7 @@ final class FaultInjector {
       case CLOCK_STEP -> process.stepWallClock(Duration.ofHours(random.nextBoolean() ? 1 : -1));
       case REPLACED_PRODUCER -> workload.replaceProducer(random);
       case REPLACED_READER -> workload.replaceReader();
+      case FLUSH_AND_READ -> workload.flushAndRead();
       case STOP_AND_RESUME -> administrator.stopAndResumeJob();
       case UPGRADE -> administrator.upgradeJob();
       case REPARTITION -> administrator.repartitionJob();

@@ -23,9 +23,13 @@ final class ReaderClient {
   private final Map<Sink, Long> recordCounts = new EnumMap<>(Sink.class);
   private final Set<Sink> endedSinks = EnumSet.noneOf(Sink.class);
   private final ReaderOptions options;
+  private final long minRecordCount;
   private SimulatedProcess process;
 
-  ReaderClient(SimulatedCluster cluster, History history, ReaderOptions options) {
+  /** Starts reading. A sink must not end before {@code minRecordCount} records. */
+  ReaderClient(
+      SimulatedCluster cluster, History history, ReaderOptions options, long minRecordCount) {
+    this.minRecordCount = minRecordCount;
     this.cluster = cluster;
     this.history = history;
     this.options = options;
@@ -71,6 +75,11 @@ final class ReaderClient {
   private void handleBatch(
       EventLoop loop, Sink sink, AsyncReader reader, Optional<SinkBatch> batch) {
     if (batch.isEmpty()) {
+      if (getRecordCount(sink) < minRecordCount) {
+        throw new Violation(
+            "%s ends after %d of %d flushed records"
+                .formatted(sink, getRecordCount(sink), minRecordCount));
+      }
       endedSinks.add(sink);
       return;
     }

@@ -10,7 +10,7 @@ enum Sink {
   LEDGER,
   /** Behind an unordered, exactly-once channel. */
   UNORDERED,
-  /** Behind key-ordered, at-least-once channels. */
+  /** Behind key-ordered, at-least-once channels, a timer and a resumption. */
   DEDUPLICATED,
   /** Behind unordered, at-least-once channels. */
   REORDERED;

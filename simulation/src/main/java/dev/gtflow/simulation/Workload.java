@@ -115,6 +115,15 @@ final class Workload {
     waitUntilClear(administrator::findUnfinishedCommand, OPERATION_TIMEOUT);
   }
 
+  /** Starts a flush and then a new reader, which must get all input acknowledged by now. */
+  void flushAndRead() {
+    long acknowledgedCount = inputs.stream().mapToLong(ProducerInput::getAcknowledgedCount).sum();
+    Runnable startReader =
+        () -> new ReaderClient(cluster, history, ReaderOptions.TO_END, acknowledgedCount);
+    administrator.flushJob(
+        OPERATION_TIMEOUT.multipliedBy(3), () -> simulator.schedule(0, startReader));
+  }
+
   void resumeInput() {
     inputs.forEach(ProducerInput::resumeInput);
   }
@@ -137,9 +146,9 @@ final class Workload {
 
   /** Reads every sink again from its start, and returns the record count of one sink. */
   long verifyStoredOutput() {
-    administrator.flushJob(OPERATION_TIMEOUT);
+    administrator.flushJob(OPERATION_TIMEOUT, () -> {});
     awaitCommand();
-    ReaderClient finalReader = new ReaderClient(cluster, history, ReaderOptions.TO_END);
+    ReaderClient finalReader = new ReaderClient(cluster, history, ReaderOptions.TO_END, 0);
     waitUntil("the final read", finalReader::isAtEnd, OPERATION_TIMEOUT);
     for (Sink sink : Sink.values()) {
       if (finalReader.getRecordCount(sink) != history.getRecordCount(sink)) {
@@ -160,7 +169,7 @@ final class Workload {
     for (ProducerInput input : inputs.subList(1, inputs.size())) {
       producers.add(new ProducerClient(cluster, input, simulator.createRandom()));
     }
-    reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW);
+    reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW, 0);
   }
 
   private void checkTasks() {
