@@ -71,7 +71,8 @@ public final class ControlPlane {
     context =
         new ControlContext(environment, messenger, metrics, replica, timeouts, settings.servers());
     follower =
-        new MetadataFollower(context, describeNode(0), () -> findLeaderAddress().isPresent());
+        new MetadataFollower(
+            context, describeNode(0), () -> findLeaderAddress().isPresent(), this::getClusterId);
     channel =
         new LeaderChannel(context, this::findLeaderAddress, follower, this::handleLeaderInput);
     client = new CommandClient(context, channel);
@@ -192,6 +193,10 @@ public final class ControlPlane {
         settings.pid(),
         settings.dataDirectory(),
         settings.httpUrl());
+  }
+
+  private long getClusterId() {
+    return raft == null ? replica.getMetadata().getClusterId() : raft.getClusterId();
   }
 
   private int countServers() {

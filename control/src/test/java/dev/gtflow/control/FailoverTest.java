@@ -143,9 +143,10 @@ class FailoverTest {
     assertThat(cluster.getLeader().countStaleEpochs()).isPositive();
   }
 
-  @Test
-  void electsLeaderWhenEverySyncTakesUpToOneSecond() {
-    TestCluster cluster = TestCluster.startCluster(1, 5, 0);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void electsLeaderWhenEverySyncTakesUpToOneSecond(long seed) {
+    TestCluster cluster = TestCluster.startCluster(seed, 5, 0);
     JobInfo job = cluster.createJob("job", 5);
     cluster.nodes.forEach(node -> node.disk.setMaxSyncLatency(Duration.ofSeconds(1)));
     cluster.getLeader().getProcess().kill();

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,24 @@ class MembershipTest {
 
     followers.get(1).startProcess();
     cluster.waitUntil("admission", followers.get(0).getControl()::isVoter);
+  }
+
+  @Test
+  void survivorRefusesClusterThatWipedMajorityFormed() {
+    cluster.nodes.forEach(node -> node.getProcess().kill());
+    cluster.witnessedPositions.clear();
+    for (TestNode node : cluster.nodes.subList(0, 2)) {
+      node.disk = cluster.simulator.createDisk();
+      node.startProcess();
+    }
+    cluster.createJob("unrelated", 1);
+    List<Throwable> haltCauses = new ArrayList<>();
+    cluster.getLastNode().startProcess();
+    cluster.getLastNode().getProcess().setHaltHandler(haltCauses::add);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(haltCauses).singleElement().asString().contains("has since formed cluster");
+    assertThat(cluster.getLeader().getView().getNodes()).filteredOn(NodeInfo::isRunning).hasSize(2);
   }
 
   @Test

@@ -40,7 +40,7 @@ final class TestCluster {
   final Simulator simulator;
   final List<TestNode> nodes = new ArrayList<>();
   private final List<ServerAddress> founders;
-  private final Map<Member, Long> witnessedPositions = new HashMap<>();
+  final Map<Member, Long> witnessedPositions = new HashMap<>();
 
   /** Creates the nodes without starting them. */
   TestCluster(long seed, int serverCount, int workerCount) {

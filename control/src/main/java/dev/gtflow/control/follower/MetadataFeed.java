@@ -25,7 +25,7 @@ public final class MetadataFeed {
   record Fetch(String nodeId, long appliedIndex, long holdNanos) implements Message {}
 
   /** Without {@code hasLeader}, another server may have newer metadata. */
-  record FetchResult(MetadataUpdate update, boolean hasLeader) {}
+  record FetchResult(long clusterId, MetadataUpdate update, boolean hasLeader) {}
 
   private record HeldFetch(
       long appliedIndex, CompletableFuture<FetchResult> result, Cancellable timer) {}
@@ -89,6 +89,9 @@ public final class MetadataFeed {
   }
 
   private FetchResult createResult(long appliedIndex) {
-    return new FetchResult(replica.createUpdate(appliedIndex), hasLeader.getAsBoolean());
+    return new FetchResult(
+        replica.getMetadata().getClusterId(),
+        replica.createUpdate(appliedIndex),
+        hasLeader.getAsBoolean());
   }
 }

@@ -13,6 +13,7 @@ import dev.gtflow.protocol.net.Peer;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class MetadataFollower {
   private final Replica replica;
   private final NodeInfo localNode;
   private final BooleanSupplier isFedByRaft;
+  private final LongSupplier clusterId;
   private final RandomGenerator random;
   private Peer source;
   private boolean hasSourceAnswered;
@@ -37,12 +39,17 @@ public final class MetadataFollower {
   private long nextWatcherAttemptNanos;
   private long currentNanos = Network.NEVER;
 
-  public MetadataFollower(ControlContext context, NodeInfo localNode, BooleanSupplier isFedByRaft) {
+  public MetadataFollower(
+      ControlContext context,
+      NodeInfo localNode,
+      BooleanSupplier isFedByRaft,
+      LongSupplier clusterId) {
     this.context = context;
     this.loop = context.getLoop();
     this.replica = context.replica();
     this.localNode = localNode;
     this.isFedByRaft = isFedByRaft;
+    this.clusterId = clusterId;
     random = context.environment().createRandom();
     source = context.seeds().get(random.nextInt(context.seeds().size())).address();
   }
@@ -79,10 +86,17 @@ public final class MetadataFollower {
   }
 
   private void handleResult(MetadataFeed.Fetch fetch, MetadataFeed.@Nullable FetchResult result) {
-    if (result != null) {
+    if (result == null
+        || context.rejectForeignCluster(
+            clusterId.getAsLong(), result.clusterId(), result.hasLeader())) {
+      switchSource();
+      return;
+    }
+    // A server without a leader might be the remnant of an earlier cluster.
+    if (result.hasLeader() || clusterId.getAsLong() != 0) {
       replica.applyUpdate(result.update());
     }
-    if (result == null || (!result.hasLeader() && fetch.holdNanos() > 0)) {
+    if (!result.hasLeader() && fetch.holdNanos() > 0) {
       switchSource();
       return;
     }

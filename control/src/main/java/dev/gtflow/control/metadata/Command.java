@@ -11,8 +11,12 @@ public sealed interface Command {
   /** The content of one Raft entry. */
   record Batch(List<Command> commands) {}
 
-  /** Begins a Raft term. The first one also lists the {@code founders} as servers that are down. */
-  record BeginTerm(int term, String leaderId, List<ServerAddress> founders) implements Command {}
+  /**
+   * Begins a Raft term. The first one also sets {@code clusterId}, and lists the {@code founders}
+   * as servers that are down.
+   */
+  record BeginTerm(int term, String leaderId, long clusterId, List<ServerAddress> founders)
+      implements Command {}
 
   /**
    * Announces a running node. It is ignored if the node's record changed after {@code

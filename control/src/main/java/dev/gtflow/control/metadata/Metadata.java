@@ -15,6 +15,7 @@ public final class Metadata {
   private static final int MAX_FAILOVER_COUNT = 50;
 
   record Snapshot(
+      long clusterId,
       long index,
       int term,
       String leaderId,
@@ -24,6 +25,7 @@ public final class Metadata {
       List<Failover> failovers) {
     static final Snapshot EMPTY =
         new Snapshot(
+            0,
             0,
             0,
             "",
@@ -38,6 +40,7 @@ public final class Metadata {
   private final JobTable jobs;
   private final Map<String, Session> sessions;
   private final Deque<Failover> failovers;
+  private long clusterId;
   private long index;
   private int term;
   private String leaderId;
@@ -48,6 +51,7 @@ public final class Metadata {
 
   private Metadata(Snapshot snapshot, JobTable jobs) {
     this.jobs = jobs;
+    clusterId = snapshot.clusterId();
     index = snapshot.index();
     term = snapshot.term();
     leaderId = snapshot.leaderId();
@@ -71,7 +75,19 @@ public final class Metadata {
 
   private Snapshot toSnapshot(JobTable.Snapshot jobSnapshot) {
     return new Snapshot(
-        index, term, leaderId, nodes.toSnapshot(), jobSnapshot, sessions, getFailovers());
+        clusterId,
+        index,
+        term,
+        leaderId,
+        nodes.toSnapshot(),
+        jobSnapshot,
+        sessions,
+        getFailovers());
+  }
+
+  /** Returns a random number that identifies this bootstrap of the cluster, or 0 before it. */
+  public long getClusterId() {
+    return clusterId;
   }
 
   /** Returns the Raft index of the last applied batch, or 0. */
@@ -118,6 +134,7 @@ public final class Metadata {
     index = batchIndex;
     if (command instanceof Command.BeginTerm begin) {
       if (term == 0) {
+        clusterId = begin.clusterId();
         begin.founders().forEach(nodes::addFounder);
       }
       term = begin.term();

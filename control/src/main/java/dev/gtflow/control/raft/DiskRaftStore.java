@@ -43,6 +43,8 @@ public final class DiskRaftStore implements RaftStore {
   private int term;
   private Optional<Voter> votedFor = Optional.empty();
   private long position;
+  private long clusterId;
+  private long writeNanos;
   private boolean isDirty;
   private long firstChangedIndex = UNCHANGED;
 
@@ -82,6 +84,7 @@ public final class DiskRaftStore implements RaftStore {
 
   private void replayRecord(StoreRecord record) {
     position = record.position();
+    clusterId = record.clusterId();
     base = record.base().orElse(base);
     isVoting = record.isVoting();
     term = record.term();
@@ -96,7 +99,14 @@ public final class DiskRaftStore implements RaftStore {
       StoreRecord.Base empty = new StoreRecord.Base(local, founders, Optional.empty());
       replayRecord(
           new StoreRecord(
-              0, Optional.of(empty), founders.contains(local), 0, Optional.empty(), 0, List.of()));
+              0,
+              0,
+              Optional.of(empty),
+              founders.contains(local),
+              0,
+              Optional.empty(),
+              0,
+              List.of()));
       isDiscardNeeded = true;
     }
     StoreRecord.Base restored = requireNonNull(base);
@@ -133,6 +143,21 @@ public final class DiskRaftStore implements RaftStore {
     return position;
   }
 
+  /** Returns the cluster that this voter has seen a commit of, or 0. */
+  long getClusterId() {
+    return clusterId;
+  }
+
+  void setClusterId(long newId) {
+    isDirty |= clusterId != newId;
+    clusterId = newId;
+  }
+
+  /** Returns about the longest time that a recent write took. */
+  long getWriteNanos() {
+    return writeNanos;
+  }
+
   boolean hasChanges() {
     return isDirty;
   }
@@ -143,6 +168,7 @@ public final class DiskRaftStore implements RaftStore {
     StoreRecord record =
         new StoreRecord(
             position + 1,
+            clusterId,
             Optional.ofNullable(isRewriteNeeded ? base : null),
             isVoting,
             term,
@@ -154,8 +180,11 @@ public final class DiskRaftStore implements RaftStore {
     isRewriteNeeded = false;
     isDiscardNeeded = false;
     firstChangedIndex = UNCHANGED;
+    EventLoop loop = environment.getMainLoop();
+    long startNanos = loop.nowNanos();
     Runnable onWritten =
         () -> {
+          writeNanos = Math.max(writeNanos * 3 / 4, loop.nowNanos() - startNanos);
           position = record.position();
           onDurable.run();
         };

@@ -214,7 +214,11 @@ final class ElectionTimer {
   private void startCampaign() {
     hasCampaigned = true;
     postponeCampaign();
-    if (node.state().role() == RaftRole.LEARNER
+    // With an empty log it could win only among other empty voters, and bootstrap a second cluster.
+    boolean isLatecomer =
+        node.state().log().lastLogOrSnapshotIndex() == 0 && !view.getNodes().isEmpty();
+    if (isLatecomer
+        || node.state().role() == RaftRole.LEARNER
         || !node.state().isVotingMember(node.getLocalEndpoint())) {
       return;
     }
@@ -228,12 +232,15 @@ final class ElectionTimer {
     }
   }
 
-  /** Doubles with each term that elected nobody, as happens when syncing a vote takes long. */
+  /** Allows for syncing the votes, and doubles with each term that elected nobody. */
   private long computeRoundNanos() {
     long roundNanos = SLOTS_PER_ROUND * timeouts.getElectionSlotNanos();
     int doublings =
         Math.min(MAX_ROUND_DOUBLINGS, Math.max(0, node.state().term() - lastLeaderTerm - 1));
-    return Math.max(roundNanos, Math.min(MAX_EXTENDED_ROUND_NANOS, roundNanos << doublings));
+    return Math.max(
+        roundNanos,
+        Math.min(
+            MAX_EXTENDED_ROUND_NANOS, (roundNanos << doublings) + 4 * executor.getWriteNanos()));
   }
 
   /**

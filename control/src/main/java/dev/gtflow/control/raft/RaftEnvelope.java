@@ -12,7 +12,13 @@ import java.util.List;
  */
 @MessageType(id = 100, urgent = true)
 record RaftEnvelope(
-    Voter sender, long senderPosition, String targetId, long targetIncarnation, int term, Body body)
+    long clusterId,
+    Voter sender,
+    long senderPosition,
+    String targetId,
+    long targetIncarnation,
+    int term,
+    Body body)
     implements Message {
   sealed interface Body {}
 

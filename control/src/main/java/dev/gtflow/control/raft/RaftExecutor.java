@@ -40,6 +40,11 @@ final class RaftExecutor implements RaftNodeExecutor {
     return tasks.size() >= MAX_QUEUED_TASK_COUNT;
   }
 
+  /** Returns how long a task that changes the store may hold back its messages. */
+  long getWriteNanos() {
+    return store.getWriteNanos();
+  }
+
   @Override
   public void execute(Runnable task) {
     tasks.add(task);

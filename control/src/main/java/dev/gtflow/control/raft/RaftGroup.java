@@ -8,10 +8,8 @@ import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.RaftPositionWitness;
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
@@ -59,7 +57,7 @@ public final class RaftGroup {
 
   private final EventLoop loop;
   private final Messenger messenger;
-  private final Metrics metrics;
+  private final ControlContext context;
   private final Replica replica;
   private final Timeouts timeouts;
   private final DiskRaftStore store;
@@ -77,7 +75,7 @@ public final class RaftGroup {
     Environment environment = context.environment();
     this.loop = context.getLoop();
     this.messenger = context.messenger();
-    this.metrics = context.metrics();
+    this.context = context;
     this.replica = context.replica();
     this.timeouts = context.timeouts();
     this.store = store;
@@ -99,8 +97,7 @@ public final class RaftGroup {
                 .setStore(store)
                 .setTransport(new OutboxTransport())
                 .setStateMachine(
-                    new ReplicaStateMachine(
-                        environment, replica, () -> createBeginTerm(context.seeds())))
+                    new ReplicaStateMachine(environment, replica, this::createBeginTerm))
                 .setRandom(new Random(environment.createRandom().nextLong()))
                 .setClock(clock.withZone(ZoneOffset.UTC))
                 .build();
@@ -113,6 +110,9 @@ public final class RaftGroup {
               }
             });
     executor.execute(electionTimer::scheduleCampaign);
+    replica
+        .waitUntil(() -> getClusterId() != 0)
+        .thenRun(() -> executor.execute(() -> store.setClusterId(getClusterId())));
     messenger.subscribe(
         RaftEnvelope.class, Permission.NODE, (peer, envelope) -> receiveEnvelope(envelope));
     messenger.addDisconnectListener((peer, cause, detail) -> handleDisconnect(peer, cause));
@@ -184,13 +184,26 @@ public final class RaftGroup {
         });
   }
 
-  private Command createBeginTerm(List<ServerAddress> founders) {
+  private Command createBeginTerm() {
     boolean isBootstrapped = replica.getMetadata().getTerm() > 0;
+    long clusterId = context.environment().createRandom().nextLong(1, Long.MAX_VALUE);
     return new Command.BeginTerm(
-        node.state().term(), local.nodeId(), isBootstrapped ? List.of() : founders);
+        node.state().term(),
+        local.nodeId(),
+        clusterId,
+        isBootstrapped ? List.of() : context.seeds());
+  }
+
+  /** Returns the cluster that this server belongs to, even before its replica is restored; or 0. */
+  public long getClusterId() {
+    return store.getClusterId() != 0 ? store.getClusterId() : replica.getMetadata().getClusterId();
   }
 
   private void receiveEnvelope(RaftEnvelope envelope) {
+    if (context.rejectForeignCluster(
+        getClusterId(), envelope.clusterId(), envelope.body() instanceof RaftEnvelope.Append)) {
+      return;
+    }
 
     witness.observeRaftPosition(envelope.sender().toMember(), envelope.senderPosition());
     if (!envelope.targetId().equals(local.nodeId())
@@ -200,7 +213,7 @@ public final class RaftGroup {
       return;
     }
     if (envelope.body() instanceof RaftEnvelope.Append && envelope.term() < node.state().term()) {
-      metrics.countStaleEpochRejection(ControlContext.COMPONENT);
+      context.metrics().countStaleEpochRejection(ControlContext.COMPONENT);
     }
     executor.execute(() -> electionTimer.beforeMessage(envelope));
     node.handle(RaftCodec.toMessage(envelope));
@@ -242,7 +255,13 @@ public final class RaftGroup {
     messenger.send(
         target.address(),
         new RaftEnvelope(
-            local, store.getPosition(), target.nodeId(), target.incarnation(), term, body));
+            getClusterId(),
+            local,
+            store.getPosition(),
+            target.nodeId(),
+            target.incarnation(),
+            term,
+            body));
   }
 
   private final class OutboxTransport implements Transport {

@@ -12,6 +12,7 @@ import java.util.Optional;
  */
 record StoreRecord(
     long position,
+    long clusterId,
     Optional<Base> base,
     boolean isVoting,
     int term,
