@@ -12,6 +12,7 @@ import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Producer implements AutoCloseable {
   private static final int MAX_HANDOVER_BYTES = 4 << 20;
+  private static final int MAX_WIDE_HANDOVER_BYTES = 16 << 20;
+  private static final int MAX_NARROW_NODE_COUNT = 64;
 
   private final LoopBridge bridge;
   private final EventLoop loop;
   private final AsyncProducer producer;
   private final JobEndpoints.Endpoint source;
+  private final boolean isWide;
   private final int handoverBytes;
   private final long previouslyStoredCount;
   private final Object lock = new Object();
@@ -50,7 +54,9 @@ public final class Producer implements AutoCloseable {
     this.producer = producer;
     source = producer.getSource();
     previouslyStoredCount = producer.getOverlapCount();
-    handoverBytes = (int) Math.max(1, Math.min(MAX_HANDOVER_BYTES, options.bufferBytes() / 4));
+    isWide = producer.getNodeCount() > MAX_NARROW_NODE_COUNT;
+    int maxHandoverBytes = isWide ? MAX_WIDE_HANDOVER_BYTES : MAX_HANDOVER_BYTES;
+    handoverBytes = (int) Math.max(1, Math.min(maxHandoverBytes, options.bufferBytes() / 4));
     lingerNanos = producer.computeLingerNanos();
     producer.setCapacityListener(this::handOverIfDue);
     bridge
@@ -187,9 +193,17 @@ public final class Producer implements AutoCloseable {
       if (buffer.getByteCount() >= handoverBytes) {
         loop.execute(this::requestHandover);
       } else if (buffer.getRecordCount() == 1) {
-        lingerTimer = loop.schedule(lingerNanos, this::requestHandover);
+        lingerTimer = loop.schedule(computeHandoverDelayNanos(), this::requestHandover);
       }
     }
+  }
+
+  /** Producers that reach many nodes send at the same times, so they share the nodes' wake-ups. */
+  private long computeHandoverDelayNanos() {
+    if (!isWide || lingerNanos == 0) {
+      return lingerNanos;
+    }
+    return lingerNanos - TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) % lingerNanos;
   }
 
   private void waitForHandover() {

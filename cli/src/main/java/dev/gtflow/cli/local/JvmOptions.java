@@ -9,6 +9,9 @@ final class JvmOptions {
   /** Above this node count, memory and compilation per process matter more than peak speed. */
   private static final int MAX_SMALL_CLUSTER_NODES = 9;
 
+  /** Above this node count, workers trade latency for fewer wake-ups. */
+  private static final int MAX_UNCOALESCED_NODES = 64;
+
   private static final List<String> COMMON =
       List.of(
           "-XX:+UseSerialGC",
@@ -22,12 +25,16 @@ final class JvmOptions {
   private static final List<String> LEAN_WORKER =
       List.of(
           "-Xms24m",
-          "-Xmn12m",
+          "-Xmn6m",
           "-Xmx192m",
           "-XX:TieredStopAtLevel=1",
           "-XX:CICompilerCount=1",
           "-XX:ReservedCodeCacheSize=32m",
           "-XX:ActiveProcessorCount=2",
+          // Most code runs a few times a second, with cold caches; see journal/many-processes.md.
+          "-XX:CompileThresholdScaling=0.1",
+          "-XX:+IgnoreUnrecognizedVMOptions",
+          "-XX:+UseTransparentHugePages",
           // These stop the JVM's periodic wake-ups.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:GuaranteedSafepointInterval=0",
@@ -46,6 +53,9 @@ final class JvmOptions {
       options.addAll(role == NodeRole.SERVER ? LEAN_SERVER : LEAN_WORKER);
     } else {
       options.addAll(FULL_SIZE);
+    }
+    if (role == NodeRole.WORKER && nodeCount > MAX_UNCOALESCED_NODES) {
+      options.add("-Dgtflow.socketPollIntervalMillis=30");
     }
     // The JVM refuses to start with two collectors.
     if (overrides.stream().anyMatch(JvmOptions::selectsCollector)) {

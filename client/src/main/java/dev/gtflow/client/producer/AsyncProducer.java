@@ -122,6 +122,11 @@ public final class AsyncProducer {
         .orElseGet(() -> lingerPolicy.computeLingerNanos(routes.getNodeCount()));
   }
 
+  /** Returns the number of nodes that run the job. */
+  public int getNodeCount() {
+    return routes.getNodeCount();
+  }
+
   /** Sets the action that runs when {@link #hasCapacity} may have become true. */
   public void setCapacityListener(Runnable listener) {
     capacityListener = listener;

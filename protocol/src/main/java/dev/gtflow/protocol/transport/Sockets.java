@@ -10,6 +10,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -20,6 +21,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 
 /** Selects and configures Netty's transport: epoll where it is available, and NIO elsewhere. */
 public final class Sockets {
@@ -35,14 +37,25 @@ public final class Sockets {
   private static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(true, 1, 1, 8192, 7, 16, 4, false);
 
+  /**
+   * Off by default, because it adds up to this delay to every message. The launcher sets it for
+   * workers that share a machine by the hundred; journal/many-processes.md has the gain.
+   */
+  private static final long POLL_INTERVAL_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Long.getLong("gtflow.socketPollIntervalMillis", 0));
+
   private Sockets() {}
 
   /** Creates a loop with one daemon thread. */
   public static EventLoopGroup createLoop(String threadName) {
+    IoHandlerFactory direct =
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    IoHandlerFactory coalescing =
+        executor -> new CoalescingIoHandler(direct.newHandler(executor), POLL_INTERVAL_NANOS);
     return new MultiThreadIoEventLoopGroup(
         1,
         new DefaultThreadFactory(threadName, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        POLL_INTERVAL_NANOS > 0 ? coalescing : direct);
   }
 
   /** Returns a bootstrap for a listening socket that can reuse a killed process's port. */

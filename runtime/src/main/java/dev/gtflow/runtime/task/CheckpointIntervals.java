@@ -18,6 +18,14 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos) {
   private static final long BURST_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long BURST_NANOS_PER_SHARD = TimeUnit.MICROSECONDS.toNanos(300);
 
+  /**
+   * Returns how long after a multiple of the interval a tick falls. Producers that reach many nodes
+   * send at round wall-clock times, and their batches should arrive just before a tick.
+   */
+  long getPhaseNanos() {
+    return downstreamNanos * 2 / 3;
+  }
+
   static CheckpointIntervals scaleToCluster(TaskConfig config, int taskCount, int serverCount) {
     long stripeWidth = Math.min(serverCount, MAX_STRIPE_WIDTH);
     long shardsPerServer = taskCount * stripeWidth / Math.max(1, serverCount);

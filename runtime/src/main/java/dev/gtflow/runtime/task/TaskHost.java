@@ -145,7 +145,8 @@ public final class TaskHost {
         CheckpointIntervals.scaleToCluster(
             config, taskCount, services.cluster().getServers().size());
     long intervalNanos = spec.hasSource() ? intervals.sourceNanos() : intervals.downstreamNanos();
-    TickSchedule ticks = new TickSchedule(intervalNanos, wallClockOffsetNanos);
+    TickSchedule ticks =
+        new TickSchedule(intervalNanos, wallClockOffsetNanos - intervals.getPhaseNanos());
     TaskHandle handle = new TaskHandle(spec, services, stateMemory, ticks);
     tasks.add(handle);
     handle.start(codeLoader, plugins);

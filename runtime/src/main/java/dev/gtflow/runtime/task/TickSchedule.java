@@ -5,7 +5,8 @@ package dev.gtflow.runtime.task;
  * tick together share socket writes, fsyncs and their receivers' checkpoints. Clock skew between
  * nodes only reduces that saving.
  *
- * @param wallClockOffsetNanos the wall clock minus the monotonic clock, when the node started
+ * @param wallClockOffsetNanos the wall clock minus the monotonic clock, when the node started, less
+ *     the phase
  */
 record TickSchedule(long intervalNanos, long wallClockOffsetNanos) {
   long getDelayNanos(long nowNanos) {
