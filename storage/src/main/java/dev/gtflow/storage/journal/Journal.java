@@ -218,7 +218,8 @@ public final class Journal {
         || entryIndex < index.getMarks(segment.log()).deleteIndex();
   }
 
-  // A corrupt shard moves with its original checksum: dropping it would make it look absent.
+  // A corrupt shard becomes a tombstone: dropped it would look absent, and copied, like a torn
+  // write.
   private void compactFiles() {
     if (isCompacting) {
       return;
@@ -236,8 +237,13 @@ public final class Journal {
         shards,
         data -> {
           for (int i = 0; i < shards.size(); i++) {
+            ShardHeader header = shards.get(i).header();
+            boolean isIntact = header.matchesData(data.get(i));
             if (index.isLive(shards.get(i))) {
-              committer.addShard(shards.get(i).header(), data.get(i), false);
+              committer.addShard(
+                  isIntact ? header : header.toTombstone(),
+                  isIntact ? data.get(i) : Bytes.EMPTY,
+                  false);
             }
           }
           committer.awaitCommit(() -> isCompacting = false);

@@ -63,7 +63,7 @@ final class ShardReader {
           List<Shard> intactPrefix = new ArrayList<>();
           for (int i = 0; i < shards.size(); i++) {
             ShardHeader header = shards.get(i).header();
-            if (!header.matchesData(data.get(i))) {
+            if (header.isTombstone() || !header.matchesData(data.get(i))) {
               recordCorruption(shards.get(i));
             } else if (intactPrefix.size() == i) {
               intactPrefix.add(new Shard(header.shardIndex(), header.entryLength(), data.get(i)));

@@ -114,11 +114,11 @@ final class LogRecovery {
         READ_BYTES,
         entries -> {
           isReading = false;
-          if (entries.isEmpty()) {
-            finishIfAbsent(fromIndex, result);
-          } else if (!isCancelled) {
+          if (!entries.isEmpty() && !isCancelled) {
             result.tail().addAll(entries);
             readTail(result);
+          } else if (poll.getDelay().waitNanos() >= REPLY_TIMEOUT_NANOS) {
+            finishIfAbsent(fromIndex, result);
           }
         });
   }

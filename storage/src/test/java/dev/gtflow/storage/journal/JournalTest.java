@@ -137,6 +137,26 @@ class JournalTest {
   }
 
   @Test
+  void keepsReportingACorruptShardAfterCompaction() {
+    Machine machine = new Machine(1);
+    machine.writeKeptShards(1);
+    String path = machine.disk.listAllFiles().get(0);
+    machine.disk.flipBit(path, 300);
+    for (long index = 1; index < 1000 && machine.disk.exists(path); index++) {
+      machine.writeShard(TRIMMED, index, index);
+      if (index % 10 == 0) {
+        machine.writeShard(KEPT, index / 10, 0);
+      }
+    }
+    machine.restartProcess();
+
+    assertThat(machine.disk.exists(path)).isFalse();
+    assertThat(machine.journal.listIndexes(KEPT, 0)).startsWith(0, 1);
+    assertThat(machine.readKeptShards()).isEmpty();
+    assertThat(machine.journal.listCorruptSegments()).containsExactly(KEPT);
+  }
+
+  @Test
   void keepsASealAfterItsFileIsRecycled() {
     Machine machine = new Machine(1);
     LogMarks seal = new LogMarks(9, 1L << 32, 1L << 31, 0);
