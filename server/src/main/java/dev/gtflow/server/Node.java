@@ -3,7 +3,6 @@ package dev.gtflow.server;
 import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.admin.ClusterStatus;
-import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -20,6 +19,7 @@ import dev.gtflow.runtime.task.TaskHost;
 import dev.gtflow.runtime.task.TaskStatus;
 import dev.gtflow.server.admin.AdminContext;
 import dev.gtflow.server.admin.AdminService;
+import dev.gtflow.server.admin.NodeDrain;
 import dev.gtflow.server.artifact.ArtifactClient;
 import dev.gtflow.server.artifact.ArtifactHost;
 import dev.gtflow.server.artifact.ArtifactLoader;
@@ -32,7 +32,6 @@ import dev.gtflow.storage.Storage;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -50,6 +49,7 @@ public final class Node {
   private final ArtifactHost artifactHost;
   private final TaskHost taskHost;
   private final StatusService statusService;
+  private final AdminContext adminContext;
   private final AdminService adminService;
   private Set<String> jobNames = Set.of();
 
@@ -98,9 +98,8 @@ public final class Node {
             services,
             () -> new StatusCollector.NodeReport(getTaskStatuses(), storage.findProblem()));
     statusService = new StatusService(services, control, storage, statuses);
-    adminService =
-        new AdminService(
-            new AdminContext(services, control, artifacts, builder, statuses), taskHost);
+    adminContext = new AdminContext(services, control, artifacts, builder, statuses);
+    adminService = new AdminService(adminContext, taskHost);
     cluster.addListener(this::removeMetricsOfDeletedJobs);
   }
 
@@ -129,22 +128,7 @@ public final class Node {
 
   /** Moves this node's tasks, and the controller's leadership, to other nodes. */
   public CompletableFuture<Void> drain() {
-    String nodeId = settings.control().nodeId();
-    Supplier<CompletableFuture<Void>> requireOtherLeader =
-        () ->
-            control.findLeaderId().orElse(nodeId).equals(nodeId)
-                ? CompletableFuture.failedFuture(
-                    Retries.createUnavailable("no other node is the controller"))
-                : CompletableFuture.completedFuture(null);
-    return control
-        .getNodeCatalog()
-        .drainNode(nodeId)
-        .thenCompose(
-            drained ->
-                Retries.retryWhile(
-                    services.getMainLoop(),
-                    () -> services.cluster().getServers().size() > 1,
-                    requireOtherLeader));
+    return NodeDrain.drainNode(adminContext, settings.control().nodeId(), () -> true);
   }
 
   public ControlPlane getControl() {

@@ -52,7 +52,11 @@ public record NodeConfig(
 
   /** Reads and validates a file; entries of {@code overrides} replace those of the file. */
   public static NodeConfig load(Path path, Map<String, String> overrides) throws IOException {
-    ConfigFile file = ConfigFile.load(path, overrides);
+    return parse(ConfigFile.load(path, overrides));
+  }
+
+  /** Throws {@link IllegalArgumentException} for the first invalid or unknown entry. */
+  public static NodeConfig parse(ConfigFile file) {
     String nodeId = file.getValue("node.id", Names::checkName);
     List<ServerAddress> servers = file.getValue("servers", NodeConfig::parseServers);
     NodeRole role = file.findChoice("role", List.of(NodeRole.values())).orElse(NodeRole.SERVER);

@@ -136,6 +136,8 @@ public final class NodeProcess {
     } catch (CompletionException e) {
       LOG.warn("{} stops without moving its tasks away: {}", config, e.getMessage());
     }
+    // An exiting JVM stops answering some 300 ms before its sockets close; peers would wait.
+    environment.close();
   }
 
   private <T> CompletableFuture<T> callOnMainLoop(Supplier<CompletableFuture<T>> action) {

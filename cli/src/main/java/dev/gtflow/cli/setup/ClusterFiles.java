@@ -43,36 +43,52 @@ public final class ClusterFiles {
       Path directory, List<ServerAddress> servers, Map<String, String> extraProperties)
       throws IOException {
     requireNoCredentials(directory);
-    Map<String, String> node = new TreeMap<>(extraProperties);
-    Map<String, String> client = new TreeMap<>();
-    node.put("servers", joinServers(servers, server -> server.nodeId() + "@" + server.address()));
-    client.put("servers", joinServers(servers, server -> server.address().toString()));
+    Map<String, String> entries = createNodeEntries(servers, extraProperties);
+    Path nodeFile = directory.resolve(NODE_CONFIG_FILE);
+    // Parsed first, so that an invalid entry leaves no files behind.
+    Map<String, String> firstServer =
+        new TreeMap<>(Map.of("node.id", servers.get(0).nodeId(), "data.directory", "."));
+    firstServer.putAll(entries);
+    NodeConfig config = NodeConfig.parse(ConfigFile.of(nodeFile, firstServer));
+
+    Files.createDirectories(directory);
+    if (config.tls().isPresent()) {
+      ClusterCertificate.generate(
+          config.tls().get().certificate(),
+          config.tls().get().key(),
+          servers.stream().map(server -> server.address().host()).toList());
+    }
+    writeClientFiles(directory, config);
+    ConfigFile.write(nodeFile, "Shared by all nodes. Keep it secret.", entries);
+  }
+
+  private static Map<String, String> createNodeEntries(
+      List<ServerAddress> servers, Map<String, String> extraProperties) {
+    Map<String, String> entries = new TreeMap<>(extraProperties);
+    entries.put(
+        "servers", joinServers(servers, server -> server.nodeId() + "@" + server.address()));
+    NodeConfig.TOKEN_PERMISSIONS.forEach(
+        permission -> entries.put(NodeConfig.getTokenKey(permission), generateToken()));
     boolean isLoopback =
         servers.stream().allMatch(server -> NodeConfig.isLoopback(server.address().host()));
-    Files.createDirectories(directory);
-    if (Boolean.parseBoolean(node.computeIfAbsent("tls", key -> Boolean.toString(!isLoopback)))) {
-      ClusterCertificate.generate(
-          directory.resolve(CERTIFICATE_FILE),
-          directory.resolve(KEY_FILE),
-          servers.stream().map(server -> server.address().host()).toList());
-      node.put("tls.certificate", CERTIFICATE_FILE);
-      node.put("tls.key", KEY_FILE);
-      client.put("tls.authority", CERTIFICATE_FILE);
+    if (Boolean.parseBoolean(entries.getOrDefault("tls", Boolean.toString(!isLoopback)))) {
+      entries.put("tls.certificate", CERTIFICATE_FILE);
+      entries.put("tls.key", KEY_FILE);
     }
-    for (Permission permission : NodeConfig.TOKEN_PERMISSIONS) {
-      String token = generateToken();
-      node.put(NodeConfig.getTokenKey(permission), token);
-      String clientFile = CLIENT_FILES.get(permission);
-      if (clientFile != null) {
-        client.put("token", token);
-        ConfigFile.write(
-            directory.resolve(clientFile),
-            "A gtflow client with permission " + permission + ".",
-            client);
-      }
+    return entries;
+  }
+
+  private static void writeClientFiles(Path directory, NodeConfig config) throws IOException {
+    Map<String, String> entries = new TreeMap<>();
+    entries.put("servers", joinServers(config.servers(), server -> server.address().toString()));
+    config.tls().ifPresent(files -> entries.put("tls.authority", CERTIFICATE_FILE));
+    for (Map.Entry<Permission, String> file : CLIENT_FILES.entrySet()) {
+      entries.put("token", config.tokens().get(file.getKey()));
+      ConfigFile.write(
+          directory.resolve(file.getValue()),
+          "A gtflow client with permission " + file.getKey() + ".",
+          entries);
     }
-    ConfigFile.write(
-        directory.resolve(NODE_CONFIG_FILE), "Shared by all nodes. Keep it secret.", node);
   }
 
   static String generateToken() {

@@ -92,7 +92,9 @@ final class ServerCaller {
           .whenComplete(
               (value, cause) -> {
                 if (cause != null && RequestException.from(cause).isTransient()) {
-                  lastProblem = RequestException.from(cause).getMessage();
+                  lastProblem =
+                      "no server could serve the request; the last error was: "
+                          + RequestException.from(cause).getMessage();
                   serverIndex = (index + 1) % servers.size();
                 }
               });

@@ -39,9 +39,15 @@ public final class ConfigFile {
     String text = new String(Files.readAllBytes(path), StandardCharsets.UTF_8);
     Properties properties = new Properties();
     properties.load(new StringReader(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
-    ConfigFile file = new ConfigFile(path);
-    properties.forEach((key, value) -> file.putValue(key.toString(), value.toString()));
+    ConfigFile file = of(path, properties);
     overrides.forEach(file::putValue);
+    return file;
+  }
+
+  /** Returns entries as if they had been read from {@code path}. */
+  public static ConfigFile of(Path path, Map<?, ?> entries) {
+    ConfigFile file = new ConfigFile(path);
+    entries.forEach((key, value) -> file.putValue(key.toString(), value.toString()));
     return file;
   }
 

@@ -18,11 +18,13 @@ import dev.gtflow.runtime.task.TaskStatus;
 import dev.gtflow.server.artifact.ArtifactClient;
 import dev.gtflow.server.artifact.JobBuilder;
 import dev.gtflow.server.status.StatusCollector;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -111,32 +113,47 @@ public record AdminContext(
 
   /** Completes when every task of the job has started in its present epoch or a later one. */
   CompletableFuture<Void> waitUntilStarted(long jobId, BooleanSupplier isActive) {
-    Set<TaskId> pendingTasks = new TreeSet<>(getJob(jobId).listTasks());
+    return waitUntilRestored(getJob(jobId).listTasks(), isActive, AdminContext::requireNotSuspended)
+        // Fails if the tasks are gone because the job was deleted.
+        .thenRun(() -> getJob(jobId));
+  }
+
+  /**
+   * Polls the owners of {@code tasks} until each is restored or deleted, or {@code check} throws.
+   */
+  CompletableFuture<Void> waitUntilRestored(
+      Collection<TaskId> tasks, BooleanSupplier isActive, Consumer<TaskStatus> check) {
+    Set<TaskId> pendingTasks = new TreeSet<>(tasks);
+    Consumer<Map<TaskId, TaskStatus>> removeRestoredTasks =
+        statuses -> {
+          statuses.values().forEach(check);
+          statuses
+              .values()
+              .removeIf(
+                  status ->
+                      status.state() == TaskState.RESTORING || status.state() == TaskState.FENCED);
+          pendingTasks.removeIf(task -> statuses.containsKey(task) || !containsTask(task));
+          if (!pendingTasks.isEmpty()) {
+            throw Retries.createUnavailable(pendingTasks.size() + " tasks are still starting");
+          }
+        };
     return Retries.retryWhile(
         services.getMainLoop(),
         isActive,
-        () -> {
-          pendingTasks.retainAll(new TreeSet<>(getJob(jobId).listTasks()));
-          return taskStatuses
-              .collectStatuses(pendingTasks)
-              .thenAccept(statuses -> removeStartedTasks(pendingTasks, statuses));
-        });
+        () -> taskStatuses.collectStatuses(pendingTasks).thenAccept(removeRestoredTasks));
   }
 
-  private static void removeStartedTasks(
-      Set<TaskId> pendingTasks, Map<TaskId, TaskStatus> statuses) {
-    for (TaskStatus status : statuses.values()) {
-      if (status.state() == TaskState.SUSPENDED) {
-        throw new RequestException(
-            AdminErrors.TASK_SUSPENDED,
-            "a task of the job is suspended: " + status.stallCause().orElse("see the node's log"));
-      }
-      if (status.state() == TaskState.RUNNING || status.state() == TaskState.READ_ONLY) {
-        pendingTasks.remove(status.task());
-      }
-    }
-    if (!pendingTasks.isEmpty()) {
-      throw Retries.createUnavailable(pendingTasks.size() + " tasks are still starting");
+  private boolean containsTask(TaskId task) {
+    return getCluster().findJob(task.jobId()).stream()
+        .flatMap(job -> job.groups().stream())
+        .anyMatch(group -> group.id() == task.groupId());
+  }
+
+  private static void requireNotSuspended(TaskStatus status) {
+    if (status.state() == TaskState.SUSPENDED) {
+      throw new RequestException(
+          AdminErrors.TASK_SUSPENDED,
+          "a task of the job is suspended: " + status.stallCause().orElse("see the node's log"));
     }
   }
 }

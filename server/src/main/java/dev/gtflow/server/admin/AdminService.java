@@ -14,7 +14,6 @@ import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.admin.UploadChunk;
 import dev.gtflow.protocol.cluster.JobInfo;
-import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Messenger;
@@ -72,7 +71,7 @@ public final class AdminService {
         (request, isActive) ->
             new Upgrade(context, request, uploads.getJar(request.operationId()), isActive).start());
     serveOperation(ChangeJob.class, Permission.ADMIN, new JobLifecycle(context)::changeJob);
-    serveOperation(ChangeNode.class, Permission.ADMIN, (request, isActive) -> changeNode(request));
+    serveOperation(ChangeNode.class, Permission.ADMIN, this::changeNode);
     serveOperation(FlushJob.class, Permission.ANY, this::flushJob);
     serveOperation(
         RepartitionJob.class,
@@ -135,11 +134,10 @@ public final class AdminService {
         job.id(), job.version(), JobDefinitions.decodeDefinition(job).deploymentId());
   }
 
-  private CompletableFuture<Void> changeNode(ChangeNode request) {
-    NodeCatalog nodes = context.control().getNodeCatalog();
+  private CompletableFuture<Void> changeNode(ChangeNode request, BooleanSupplier isActive) {
     return switch (request.action()) {
-      case DRAIN -> nodes.drainNode(request.nodeId());
-      case REMOVE -> nodes.removeNode(request.nodeId());
+      case DRAIN -> NodeDrain.drainNode(context, request.nodeId(), isActive);
+      case REMOVE -> context.control().getNodeCatalog().removeNode(request.nodeId());
     };
   }
 

@@ -15,10 +15,12 @@ import dev.gtflow.runtime.task.TaskStatus;
 import dev.gtflow.storage.Storage;
 import dev.gtflow.storage.Tolerance;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Builds the cluster's status from the local metadata and the nodes' reports. Main loop only. */
@@ -58,6 +60,7 @@ public final class StatusService {
     Tolerance tolerance = storage.getTolerance();
     List<String> warnings = new ArrayList<>();
     findClusterProblem(tolerance).ifPresent(warnings::add);
+    findSharedMachine().ifPresent(warnings::add);
     reports.forEach(
         (nodeId, report) ->
             report.problem().ifPresent(problem -> warnings.add(nodeId + ": " + problem)));
@@ -99,6 +102,20 @@ public final class StatusService {
               .formatted(tolerance.present(), tolerance.configured()));
     }
     return Optional.empty();
+  }
+
+  private Optional<String> findSharedMachine() {
+    Set<String> machines = new HashSet<>();
+    return services.cluster().getServers().stream()
+        .filter(NodeInfo::isRunning)
+        .map(NodeInfo::machine)
+        .filter(machine -> !machines.add(machine))
+        .findFirst()
+        .map(
+            machine ->
+                "machine "
+                    + machine
+                    + " runs several servers, so its failure counts several times; set role=worker on all but one");
   }
 
   private static NodeSummary summarizeNode(NodeInfo node, String leaderId) {

@@ -1,0 +1,51 @@
+package dev.gtflow.server.admin;
+
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Takes all work off a node, so that its exit stalls nothing. */
+public final class NodeDrain {
+  private NodeDrain() {}
+
+  /** Completes when the node's tasks run elsewhere and it is not the controller. */
+  public static CompletableFuture<Void> drainNode(
+      AdminContext context, String nodeId, BooleanSupplier isActive) {
+    ClusterView cluster = context.getCluster();
+    List<TaskId> tasks =
+        cluster.getJobs().stream()
+            .flatMap(job -> job.listTasks().stream())
+            .filter(
+                task ->
+                    cluster
+                        .findAssignment(task)
+                        .filter(owner -> owner.nodeId().equals(nodeId))
+                        .isPresent())
+            .toList();
+    return context
+        .control()
+        .getNodeCatalog()
+        .drainNode(nodeId)
+        .thenCompose(reassigned -> context.waitUntilRestored(tasks, isActive, status -> {}))
+        .thenCompose(
+            restored ->
+                Retries.retryWhile(
+                    context.services().getMainLoop(),
+                    isActive,
+                    () -> requireOtherLeader(context, nodeId)));
+  }
+
+  private static CompletableFuture<Void> requireOtherLeader(AdminContext context, String nodeId) {
+    boolean hasSuccessor =
+        context.getCluster().getServers().stream()
+            .anyMatch(server -> server.state() == NodeState.UP && !server.id().equals(nodeId));
+    if (hasSuccessor && context.control().findLeaderId().orElse(nodeId).equals(nodeId)) {
+      throw Retries.createUnavailable("no other node is the controller yet");
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+}
