@@ -54,8 +54,8 @@ public final class ClusterConnection {
 
   /** Returns the shared watcher of a job's routes. It runs while it has listeners. */
   public RouteWatcher watchRoutes(String jobName) {
-    return watchers.computeIfAbsent(
-        jobName, name -> new RouteWatcher(this, servers, name, () -> watchers.remove(name)));
+    watchers.values().removeIf(watcher -> !watcher.isReusable());
+    return watchers.computeIfAbsent(jobName, name -> new RouteWatcher(this, servers, name));
   }
 
   /** Delivers the statuses that are addressed to one producer instance. */

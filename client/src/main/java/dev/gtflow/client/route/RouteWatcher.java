@@ -41,7 +41,7 @@ public final class RouteWatcher {
   private final EventLoop loop;
   private final List<Peer> servers;
   private final String jobName;
-  private final Runnable onStop;
+
   private final Set<Runnable> listeners = new LinkedHashSet<>();
   private final Set<Peer> polledServers = new HashSet<>();
   private final Set<Peer> refusingServers = new HashSet<>();
@@ -56,12 +56,11 @@ public final class RouteWatcher {
   private @Nullable JobEndpoints endpoints;
   private @Nullable RequestException failure;
 
-  public RouteWatcher(
-      ClusterConnection connection, List<Peer> servers, String jobName, Runnable onStop) {
+  public RouteWatcher(ClusterConnection connection, List<Peer> servers, String jobName) {
     this.connection = connection;
     this.servers = servers;
     this.jobName = jobName;
-    this.onStop = onStop;
+
     loop = connection.getLoop();
     nextServerIndex = connection.getRandom().nextInt(servers.size());
     loop.execute(this::startPolls);
@@ -72,6 +71,11 @@ public final class RouteWatcher {
   public Cancellable addListener(Runnable listener) {
     listeners.add(listener);
     return () -> listeners.remove(listener);
+  }
+
+  /** Returns false if the watcher has ended or its job may have been deleted. */
+  public boolean isReusable() {
+    return !isStopped && (endpoints == null || refusingServers.isEmpty());
   }
 
   /** Returns whether the first routes have arrived or the watcher has failed. */
@@ -182,7 +186,7 @@ public final class RouteWatcher {
   private void renewPoll(Peer previousServer) {
     polledServers.remove(previousServer);
     if (listeners.isEmpty()) {
-      stop();
+      isStopped = true;
     }
     startPolls();
   }
@@ -250,15 +254,8 @@ public final class RouteWatcher {
 
   private void fail(RequestException cause) {
     failure = cause;
-    stop();
+    isStopped = true;
     notifyListeners();
-  }
-
-  private void stop() {
-    if (!isStopped) {
-      isStopped = true;
-      onStop.run();
-    }
   }
 
   private void notifyListeners() {
