@@ -1,6 +1,7 @@
 package dev.gtflow.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
@@ -26,6 +27,8 @@ public final class Producer implements AutoCloseable {
   private static final int MAX_HANDOVER_BYTES = 4 << 20;
   private static final int MAX_WIDE_HANDOVER_BYTES = 16 << 20;
   private static final int MAX_NARROW_NODE_COUNT = 64;
+  private static final long HANDOVER_GRID_NANOS = MILLISECONDS.toNanos(25);
+private static final long HANDOVER_LEAD_MILLIS = 10;
 
   private final LoopBridge bridge;
   private final EventLoop loop;
@@ -198,12 +201,14 @@ public final class Producer implements AutoCloseable {
     }
   }
 
-  /** Producers that reach many nodes send at the same times, so they share the nodes' wake-ups. */
-  private long computeHandoverDelayNanos() {
-    if (!isWide || lingerNanos == 0) {
-      return lingerNanos;
-    }
-    return lingerNanos - TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) % lingerNanos;
+/**
+ * Rounds the linger down to a grid on the wall clock, so that producers share socket writes and the
+ * nodes' wake-ups. The grid leads the tasks' checkpoints, which fall on round times.
+ */
+private long computeHandoverDelayNanos() {
+long gridNanos = Math.max(1, isWide ? lingerNanos : Math.min(lingerNanos, HANDOVER_GRID_NANOS));
+long nowNanos = MILLISECONDS.toNanos(System.currentTimeMillis() + HANDOVER_LEAD_MILLIS);
+return lingerNanos - (nowNanos + lingerNanos) % gridNanos;
   }
 
   private void waitForHandover() {

@@ -116,10 +116,11 @@ public final class AsyncProducer {
 
   /** Returns how long the caller should collect records before the next append. */
   public long computeLingerNanos() {
+    int nodeCount = Math.min(routes.getNodeCount(), sequence.getCurrentStreams().size());
     return options
         .linger()
         .map(Duration::toNanos)
-        .orElseGet(() -> lingerPolicy.computeLingerNanos(routes.getNodeCount()));
+        .orElseGet(() -> lingerPolicy.computeLingerNanos(nodeCount));
   }
 
   /** Returns the number of nodes that run the job. */
@@ -273,6 +274,7 @@ public final class AsyncProducer {
     }
     PartitionSender sender = sequence.getCurrentStreams().get(status.task().partition()).sender;
     sender.handleStatus(status);
+    lingerPolicy.setSenderCount(status.senderCount());
     sender.sendBatches();
     reportAcknowledgments();
     capacityListener.run();

@@ -3,32 +3,40 @@ package dev.gtflow.client.producer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Chooses how long records wait for a batch. Every handover costs the cluster one wake-up for each
- * node that it reaches, whatever its size, so thin batches wait longer than full ones.
+ * Chooses how long records wait for a batch. Every append costs one message for each node that it
+ * reaches, whatever its size. So small batches wait longer than full ones, and the limit on that
+ * wait grows with the producer's fan-out and with the tasks' fan-in.
  */
 final class LingerPolicy {
   private static final long MIN_LINGER_NANOS = MILLISECONDS.toNanos(25);
-  private static final long SMALL_CLUSTER_MAX_NANOS = MILLISECONDS.toNanos(100);
-  private static final long LARGE_CLUSTER_MAX_NANOS = MILLISECONDS.toNanos(250);
-  private static final long MAX_NANOS_PER_NODE = MILLISECONDS.toNanos(1);
+  private static final long MIN_LIMIT_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_LIMIT_NANOS = MILLISECONDS.toNanos(500);
+  private static final long LIMIT_NANOS_PER_NODE = 600_000;
+  private static final long LIMIT_NANOS_PER_SENDER = 200_000;
 
   /** At this size a message costs less than processing its records. */
   private static final double TARGET_BYTES_PER_NODE = 64 << 10;
 
-  private long lastAppendNanos;
+  private long lastAppendNanos = -1;
   private double bytesPerNano = Double.MAX_VALUE;
+  private int senderCount;
 
   void recordAppend(long nowNanos, int byteCount) {
-    bytesPerNano = byteCount / (double) Math.max(1, nowNanos - lastAppendNanos);
+    if (lastAppendNanos >= 0) {
+      bytesPerNano = byteCount / (double) Math.max(1, nowNanos - lastAppendNanos);
+    }
     lastAppendNanos = nowNanos;
   }
 
+  void setSenderCount(int count) {
+    senderCount = count;
+  }
+
   long computeLingerNanos(int nodeCount) {
-    long maxNanos =
-        Math.max(
-            SMALL_CLUSTER_MAX_NANOS,
-            Math.min(nodeCount * MAX_NANOS_PER_NODE, LARGE_CLUSTER_MAX_NANOS));
+    long scaledNanos =
+        Math.max(nodeCount * LIMIT_NANOS_PER_NODE, senderCount * LIMIT_NANOS_PER_SENDER);
+    long limitNanos = Math.max(MIN_LIMIT_NANOS, Math.min(scaledNanos, MAX_LIMIT_NANOS));
     double fillNanos = nodeCount * TARGET_BYTES_PER_NODE / bytesPerNano;
-    return Math.max(MIN_LINGER_NANOS, Math.min((long) fillNanos, maxNanos));
+    return Math.max(MIN_LINGER_NANOS, Math.min((long) fillNanos, limitNanos));
   }
 }

@@ -10,6 +10,7 @@ import dev.gtflow.protocol.net.MessageType;
  * @param attempt for a refusal, that of the refused batch
  * @param durableCount the acknowledgment: records covered by a durable checkpoint
  * @param windowBytes how much the producer may send beyond {@code processedCount}
+ * @param senderCount about how many producers are sending to the task
  */
 @MessageType(id = 413)
 public record ProduceStatus(
@@ -21,7 +22,8 @@ public record ProduceStatus(
     long receivedCount,
     long processedCount,
     long durableCount,
-    int windowBytes)
+    int windowBytes,
+    int senderCount)
     implements Message {
   /** Why the status was sent. The counts are valid for the first three codes only. */
   public enum Code {
@@ -46,6 +48,7 @@ public record ProduceStatus(
         message.instanceId(),
         code,
         message.attempt(),
+        0,
         0,
         0,
         0,

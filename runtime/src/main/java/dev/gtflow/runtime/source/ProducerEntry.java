@@ -31,6 +31,9 @@ final class ProducerEntry {
   /** Checkpoints that contain this entry and are not durable yet. */
   int pendingWriteCount;
 
+  /** The last period in which the {@link SenderCounter} counted this producer. */
+  long countedPeriod = -1;
+
   /** Bytes processed since the last status. */
   long unreportedBytes;
 

@@ -39,7 +39,6 @@ final class ProducerTable implements CheckpointParticipant {
   private final Set<ProducerEntry> changedEntries = new LinkedHashSet<>();
   private final Deque<String> snapshotIds = new ArrayDeque<>();
   private int retiredCount;
-  private int lastChangedCount;
 
   ProducerTable(int maxActiveCount, Consumer<ProducerEntry> durabilityListener) {
     this.maxActiveCount = maxActiveCount;
@@ -73,11 +72,6 @@ final class ProducerTable implements CheckpointParticipant {
         && !changedEntries.contains(entry);
   }
 
-  /** Returns about how many producers are sending. */
-  int getSendingCount() {
-    return Math.max(lastChangedCount, changedEntries.size());
-  }
-
   @Override
   public boolean hasChanges() {
     return !changedEntries.isEmpty();
@@ -87,7 +81,7 @@ final class ProducerTable implements CheckpointParticipant {
   public CheckpointSection writeSection() {
     List<ProducerEntry> written = List.copyOf(changedEntries);
     changedEntries.clear();
-    lastChangedCount = written.size();
+
     List<Row> rows = new ArrayList<>();
     for (ProducerEntry entry : written) {
       entry.pendingWriteCount++;

@@ -33,6 +33,7 @@ final class SourceReceiver {
   private final SourceConfig config;
   private final ProducerTable table;
   private final ProducerRegistrar registrar;
+  private final SenderCounter senders = new SenderCounter();
   private final Counter staleEpochCounter;
   private final Counter recordCounter;
   private final Counter refusalCounter;
@@ -76,6 +77,7 @@ final class SourceReceiver {
       return;
     }
     entry.address = sender;
+    senders.recordBatch(entry, context.getLoop().nowNanos());
     if (message.isFlush()) {
       context.requestCheckpoint();
     }
@@ -153,7 +155,7 @@ final class SourceReceiver {
 
   private int computeWindowBytes() {
     return config.queueBytes()
-        / Math.min(Math.max(table.getSendingCount(), MIN_WINDOW_SHARES), MAX_WINDOW_SHARES);
+        / Math.min(Math.max(senders.getCount(), MIN_WINDOW_SHARES), MAX_WINDOW_SHARES);
   }
 
   private void sendStatus(ProducerEntry entry, Code code, int attempt) {
@@ -170,7 +172,8 @@ final class SourceReceiver {
               entry.received.recordCount(),
               entry.processed.recordCount(),
               entry.durable.recordCount(),
-              computeWindowBytes()));
+              computeWindowBytes(),
+              senders.getCount()));
     }
   }
 

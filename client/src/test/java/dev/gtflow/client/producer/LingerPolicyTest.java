@@ -1,0 +1,30 @@
+package dev.gtflow.client.producer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LingerPolicyTest {
+  @ParameterizedTest
+  @CsvSource({
+    "15000000, 3, 8, 25",
+    "15000000, 3, 10000, 25",
+    "12000, 3, 8, 100",
+    "12000, 3, 10000, 500",
+    "15000000, 300, 8, 180",
+    "1000000, 1000, 100, 500"
+  })
+  void onlySmallBatchesWaitLonger(
+      int bytesPerSecond, int nodeCount, int senderCount, long expectedMillis) {
+    LingerPolicy policy = new LingerPolicy();
+    policy.recordAppend(0, 1);
+    policy.recordAppend(SECONDS.toNanos(1), bytesPerSecond);
+    policy.setSenderCount(senderCount);
+
+    assertThat(policy.computeLingerNanos(nodeCount))
+        .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
+}
