@@ -28,10 +28,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-    </dependency>
-    <dependency>
       <groupId>dev.gtflow</groupId>
       <artifactId>gtflow-simulator</artifactId>
       <version>${project.version}</version>

@@ -12,8 +12,10 @@ import java.util.Optional;
  *
  * @param servers the nodes to contact first; any one that is up suffices
  * @param tlsAuthority a PEM file of the certificates to trust; empty for plain TCP
+ * @param isCompressed whether all producers use {@link ProducerOptions#withCompression}
  */
-public record ClientConfig(List<Peer> servers, String token, Optional<Path> tlsAuthority) {
+public record ClientConfig(
+    List<Peer> servers, String token, Optional<Path> tlsAuthority, boolean isCompressed) {
   public ClientConfig {
     servers = List.copyOf(servers);
     if (servers.isEmpty()) {
@@ -21,14 +23,18 @@ public record ClientConfig(List<Peer> servers, String token, Optional<Path> tlsA
     }
   }
 
-  /** Reads a properties file with the keys servers, token and optionally tls.authority. */
+  /**
+   * Reads a properties file with the keys servers, token, and optionally tls.authority and
+   * compression.
+   */
   public static ClientConfig load(Path path) throws IOException {
     ConfigFile file = ConfigFile.load(path);
     ClientConfig config =
         new ClientConfig(
             file.getValue("servers", text -> ConfigFile.parseList(text, Peer::parse)),
             file.getText("token"),
-            file.findValue("tls.authority", file::resolvePath));
+            file.findValue("tls.authority", file::resolvePath),
+            file.findChoice("compression", List.of(true, false)).orElse(false));
     file.rejectUnknownKeys();
     return config;
   }

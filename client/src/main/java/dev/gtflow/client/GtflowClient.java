@@ -11,7 +11,6 @@ import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.RetireProducerRequest;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.net.Messenger;
-import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.TrimRequest;
 import dev.gtflow.protocol.system.SystemEnvironment;
@@ -30,20 +29,21 @@ import java.util.function.Function;
 public final class GtflowClient implements AutoCloseable {
   private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(60);
 
-  private final List<Peer> servers;
+  private final ClientConfig config;
   private final SystemEnvironment environment;
   private final LoopBridge bridge;
   private final EventLoop loop;
   private final ClusterConnection connection;
 
-  private GtflowClient(List<Peer> servers, SystemEnvironment environment, LoopBridge bridge) {
-    this.servers = servers;
+  private GtflowClient(ClientConfig config, SystemEnvironment environment, LoopBridge bridge) {
+    this.config = config;
     this.environment = environment;
     this.bridge = bridge;
     loop = environment.getMainLoop();
     connection =
         bridge.compute(
-            loop, () -> new ClusterConnection(environment, new Messenger(environment), servers));
+            loop,
+            () -> new ClusterConnection(environment, new Messenger(environment), config.servers()));
   }
 
   /**
@@ -58,7 +58,7 @@ public final class GtflowClient implements AutoCloseable {
         SystemEnvironment.createForClient(
             NetworkSettings.forClient(config.token(), tls),
             cause -> bridge.failAll(RequestException.from(cause)));
-    return new GtflowClient(config.servers(), environment, bridge);
+    return new GtflowClient(config, environment, bridge);
   }
 
   /**
@@ -69,7 +69,12 @@ public final class GtflowClient implements AutoCloseable {
     return callWithRoutes(
         jobName,
         routes -> {
-          AsyncProducer producer = new AsyncProducer(connection, jobName, sourceName, options);
+          AsyncProducer producer =
+              new AsyncProducer(
+                  connection,
+                  jobName,
+                  sourceName,
+                  config.isCompressed() ? options.withCompression() : options);
           return producer
               .whenOpen()
               .thenApply(unused -> new Producer(bridge, loop, producer, options));
@@ -151,7 +156,8 @@ public final class GtflowClient implements AutoCloseable {
                           new RequestException(
                               RequestException.TIMEOUT,
                               "none of the servers %s found job \"%s\" within %s s; is the cluster running?"
-                                  .formatted(servers, jobName, LOOKUP_TIMEOUT.toSeconds()))));
+                                  .formatted(
+                                      config.servers(), jobName, LOOKUP_TIMEOUT.toSeconds()))));
           return lookup.thenCompose(
               routes -> {
                 timeout.cancel();

@@ -22,7 +22,8 @@ public record ProducerOptions(
     Optional<ResumeToken> resumeToken,
     Optional<Duration> linger,
     long bufferBytes,
-    LongConsumer acknowledgmentListener) {
+    LongConsumer acknowledgmentListener,
+    boolean isCompressed) {
   /** No producer id, and a buffer of 256 MiB or a quarter of the heap, whichever is less. */
   public static final ProducerOptions DEFAULT =
       new ProducerOptions(
@@ -30,7 +31,8 @@ public record ProducerOptions(
           Optional.empty(),
           Optional.empty(),
           Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4),
-          count -> {});
+          count -> {},
+          false);
 
   public ProducerOptions {
     producerId.ifPresent(ProducerRequest::checkProducerId);
@@ -47,7 +49,7 @@ public record ProducerOptions(
 
   public ProducerOptions withProducerId(String id) {
     return new ProducerOptions(
-        Optional.of(id), resumeToken, linger, bufferBytes, acknowledgmentListener);
+        Optional.of(id), resumeToken, linger, bufferBytes, acknowledgmentListener, isCompressed);
   }
 
   /** Also sets the producer id to the token's, if none is set. */
@@ -57,19 +59,37 @@ public record ProducerOptions(
         Optional.of(token),
         linger,
         bufferBytes,
-        acknowledgmentListener);
+        acknowledgmentListener,
+        isCompressed);
   }
 
   public ProducerOptions withLinger(Duration duration) {
     return new ProducerOptions(
-        producerId, resumeToken, Optional.of(duration), bufferBytes, acknowledgmentListener);
+        producerId,
+        resumeToken,
+        Optional.of(duration),
+        bufferBytes,
+        acknowledgmentListener,
+        isCompressed);
   }
 
   public ProducerOptions withBufferBytes(long byteCount) {
-    return new ProducerOptions(producerId, resumeToken, linger, byteCount, acknowledgmentListener);
+    return new ProducerOptions(
+        producerId, resumeToken, linger, byteCount, acknowledgmentListener, isCompressed);
   }
 
   public ProducerOptions withAcknowledgmentListener(LongConsumer listener) {
-    return new ProducerOptions(producerId, resumeToken, linger, bufferBytes, listener);
+    return new ProducerOptions(
+        producerId, resumeToken, linger, bufferBytes, listener, isCompressed);
+  }
+
+  /**
+   * Compresses batches, which cuts the network bytes of telemetry lines to about 40%. It is off by
+   * default because on a fast network it costs more CPU than it saves; turn it on for slow or
+   * metered links. See journal/producer-protocol.md.
+   */
+  public ProducerOptions withCompression() {
+    return new ProducerOptions(
+        producerId, resumeToken, linger, bufferBytes, acknowledgmentListener, true);
   }
 }

@@ -2,31 +2,32 @@ package dev.gtflow.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import dev.gtflow.client.ClientConfig;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gtflow.cli.local.ClusterLayout;
-import java.time.Duration;
-import java.nio.file.Files;
+import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkReader;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gtflow.systemtests.InstalledProduct.Result;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Sends and reads through the commands, the Java client and HTTP on a real cluster. The lines are
@@ -34,7 +35,8 @@ import java.net.http.HttpResponse;
  */
 class RecordInterfacesTest {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private static final String SOURCE = "fleet/sources/telemetry/records";
   private static final String SINK = "fleet/sinks/rejects/records";
 
@@ -52,7 +54,9 @@ class RecordInterfacesTest {
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
     product = new InstalledProduct(directory);
-    product.runCommand("cluster start --data-dir data --base-port " + ClusterLayout.withFreePorts(3, 3).basePort());
+    product.runCommand(
+        "cluster start --data-dir data --base-port "
+            + ClusterLayout.withFreePorts(3, 3).basePort());
     product.runCommand("deploy --name fleet gtflow/examples/fleet/target/fleet.jar");
     configFile = product.resolvePath("data/client.properties");
     httpUrls = JSON.readTree(product.runCommand("status --json")).findValuesAsText("httpUrl");
@@ -67,7 +71,11 @@ class RecordInterfacesTest {
   void sendCompletesInterruptedInputAndRefusesDifferentInput() throws Exception {
     List<String> lines = IntStream.range(0, 20_000).mapToObj(index -> "send," + index).toList();
     try (GtflowClient client = GtflowClient.connect(ClientConfig.load(configFile))) {
-      Producer interrupted = client.openProducer("fleet", "telemetry", ProducerOptions.DEFAULT.withProducerId("file").withBufferBytes(20_000));
+      Producer interrupted =
+          client.openProducer(
+              "fleet",
+              "telemetry",
+              ProducerOptions.DEFAULT.withProducerId("file").withBufferBytes(20_000));
       lines.subList(0, 5_000).forEach(interrupted::sendLine);
     }
     Files.writeString(product.resolvePath("input"), "\uFEFF" + String.join("\r\n\n", lines));
@@ -78,13 +86,17 @@ class RecordInterfacesTest {
 
     assertThat(different.exitCode()).isEqualTo(1);
     assertThat(different.errors()).contains("use a new producer id");
-    assertThat(selectLines(product.runCommand("read fleet rejects --cursor cursor").lines().toList(), "send,")).isEqualTo(lines);
+    assertThat(
+            selectLines(
+                product.runCommand("read fleet rejects --cursor cursor").lines().toList(), "send,"))
+        .isEqualTo(lines);
     assertThat(product.runCommand("read fleet rejects --cursor cursor")).isEmpty();
   }
 
   @Test
   void sendStopsAtAnOversizedLine() throws Exception {
-    Files.write(product.resolvePath("input"), List.of("long,1", "long," + "x".repeat(1 << 20), "long,3"));
+    Files.write(
+        product.resolvePath("input"), List.of("long,1", "long," + "x".repeat(1 << 20), "long,3"));
 
     Result result = product.tryCommand("send fleet telemetry input");
 
@@ -121,15 +133,23 @@ class RecordInterfacesTest {
     assertThat(callApi(path + 0, "http,1\r\nhttp,2").describe()).isEqualTo("200 2");
     assertThat(callApi(path + 1, "http,2\nhttp,3").describe()).isEqualTo("200 3");
     assertThat(callApi(path + 0, "http,1\nhttp,x").describe()).isEqualTo("409 input_mismatch");
-    assertThat(callApi(path + 3, "http,4\n" + "x".repeat(2 << 20)).describe()).isEqualTo("413 record_too_large");
+    assertThat(callApi(path + 3, "http,4\n" + "x".repeat(2 << 20)).describe())
+        .isEqualTo("413 record_too_large");
     Reply gap = callApi(path + 4, "http,5");
     assertThat(gap.describe()).isEqualTo("409 sequence_gap");
     assertThat(gap.body().get("expectedSequence").asLong()).isEqualTo(3);
     try (GtflowClient client = GtflowClient.connect(ClientConfig.load(configFile))) {
-      assertThatThrownBy(() -> client.openProducer("fleet", "telemetry", ProducerOptions.DEFAULT.withProducerId("web"))).hasMessageContaining("sends through HTTP");
-      client.openProducer("fleet", "telemetry", ProducerOptions.DEFAULT.withProducerId("direct")).close();
+      assertThatThrownBy(
+              () ->
+                  client.openProducer(
+                      "fleet", "telemetry", ProducerOptions.DEFAULT.withProducerId("web")))
+          .hasMessageContaining("sends through HTTP");
+      client
+          .openProducer("fleet", "telemetry", ProducerOptions.DEFAULT.withProducerId("direct"))
+          .close();
     }
-    assertThat(callApi(SOURCE + "?producer=direct&sequence=0", "http,6").describe()).isEqualTo("409 producer_wrong_path");
+    assertThat(callApi(SOURCE + "?producer=direct&sequence=0", "http,6").describe())
+        .isEqualTo("409 producer_wrong_path");
     product.runCommand("retire-producer fleet telemetry web");
     assertThat(callApi(path + 3, "http,4").describe()).isEqualTo("410 producer_retired");
 
@@ -139,7 +159,8 @@ class RecordInterfacesTest {
   @Test
   void httpRefusesInvalidRequestsWithStableCodes() throws Exception {
     assertThat(callApi(SOURCE + "?sequence=0", "a").describe()).isEqualTo("400 bad_request");
-    assertThat(callApi(SOURCE + "?producer=p&sequence=-1", "a").describe()).isEqualTo("400 bad_request");
+    assertThat(callApi(SOURCE + "?producer=p&sequence=-1", "a").describe())
+        .isEqualTo("400 bad_request");
     assertThat(callApi(SINK + "?cursor=abc", "").describe()).isEqualTo("400 invalid_cursor");
     assertThat(callApi("fleet/sinks/other/records", "").describe()).isEqualTo("404 unknown_sink");
     assertThat(callApi("other/sinks/rejects/records", "").describe()).isEqualTo("404 unknown_job");
@@ -147,7 +168,9 @@ class RecordInterfacesTest {
 
   private List<String> readOverHttp(String prefix) throws Exception {
     List<String> records = new ArrayList<>();
-    for (JsonNode page = callApi(SINK, "").body(); !page.get("records").isEmpty(); page = callApi(SINK + "?cursor=" + page.get("cursor").asText(), "").body()) {
+    for (JsonNode page = callApi(SINK, "").body();
+        !page.get("records").isEmpty();
+        page = callApi(SINK + "?cursor=" + page.get("cursor").asText(), "").body()) {
       page.get("records").forEach(record -> records.add(record.toString()));
     }
     return selectLines(records, prefix);
@@ -155,14 +178,19 @@ class RecordInterfacesTest {
 
   /** Sends a POST, or a GET if {@code body} is empty, to each node in turn. */
   private Reply callApi(String path, String body) throws Exception {
-    HttpRequest request = HttpRequest.newBuilder(URI.create(httpUrls.get(requestCount++ % httpUrls.size()) + "/v1/jobs/" + path))
-        .header("Authorization", "Bearer " + ClientConfig.load(configFile).token())
-        .method(body.isEmpty() ? "GET" : "POST", HttpRequest.BodyPublishers.ofString(body)).build();
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(httpUrls.get(requestCount++ % httpUrls.size()) + "/v1/jobs/" + path))
+            .header("Authorization", "Bearer " + ClientConfig.load(configFile).token())
+            .method(body.isEmpty() ? "GET" : "POST", HttpRequest.BodyPublishers.ofString(body))
+            .build();
     HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
     return new Reply(response.statusCode(), JSON.readTree(response.body()));
   }
 
   private static List<String> selectLines(List<String> records, String prefix) throws IOException {
-    return JSON.readTree(records.toString()).findValuesAsText("line").stream().filter(line -> line.startsWith(prefix)).toList();
+    return JSON.readTree(records.toString()).findValuesAsText("line").stream()
+        .filter(line -> line.startsWith(prefix))
+        .toList();
   }
 }

@@ -78,7 +78,7 @@ public final class AsyncProducer {
     this.options = options;
     loop = connection.getLoop();
     routes = connection.watchRoutes(jobName);
-    session = new ProducerSession(routes, sourceName, options.producerId(), epoch);
+    session = new ProducerSession(routes, sourceName, options, epoch);
     sequence = new ProducerSequence(session, options);
     Runnable routeListener = () -> runGuarded(this::followRoutes);
     subscriptions =

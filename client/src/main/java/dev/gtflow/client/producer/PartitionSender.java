@@ -266,7 +266,13 @@ final class PartitionSender {
       messenger.send(
           address,
           new ProduceBatch(
-              partition, session.producerId, session.instanceId, grantId, attempt, isFlush, batch));
+              partition,
+              session.producerId,
+              session.instanceId,
+              grantId,
+              attempt,
+              isFlush,
+              session.isCompressed ? batch.compress() : batch));
     }
   }
 

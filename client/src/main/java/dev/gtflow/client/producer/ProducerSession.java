@@ -2,6 +2,7 @@ package dev.gtflow.client.producer;
 
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -13,7 +14,6 @@ import dev.gtflow.protocol.net.RequestException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The identity of one producer instance, and the handshake by which it takes an epoch. */
@@ -23,6 +23,7 @@ final class ProducerSession {
   final String sourceName;
   final String producerId;
   final long instanceId;
+  final boolean isCompressed;
 
   /** The size of the unacknowledged batches of all partitions. */
   long batchBytes;
@@ -32,13 +33,14 @@ final class ProducerSession {
 
   private CompletableFuture<?> pendingCalls = CompletableFuture.completedFuture(null);
 
-  ProducerSession(RouteWatcher routes, String sourceName, Optional<String> producerId, long epoch) {
+  ProducerSession(RouteWatcher routes, String sourceName, ProducerOptions options, long epoch) {
     this.routes = routes;
     this.sourceName = sourceName;
     this.epoch = epoch;
     connection = routes.getConnection();
     instanceId = connection.getRandom().nextLong();
-    this.producerId = producerId.orElse("~" + Long.toHexString(instanceId));
+    isCompressed = options.isCompressed();
+    producerId = options.producerId().orElse("~" + Long.toHexString(instanceId));
   }
 
   /**

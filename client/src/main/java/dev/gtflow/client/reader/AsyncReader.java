@@ -1,6 +1,7 @@
 package dev.gtflow.client.reader;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.ClusterConnection;
@@ -15,6 +16,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.SinkChunk;
+import dev.gtflow.protocol.route.JobRoutes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -34,12 +36,15 @@ public final class AsyncReader {
   private static final int POLL_MILLIS = 5_000;
   private static final int PREFETCH_BYTES = 16 << 20;
   private static final int MAX_FETCH_BYTES = 1 << 20;
+  private static final long POLL_PERIOD_NANOS_PER_NODE = 250_000;
+  private static final long MAX_POLL_PERIOD_NANOS = MILLISECONDS.toNanos(150);
   private static final long UNKNOWN_END = Long.MAX_VALUE;
 
   private static final class Partition {
     final TaskId task;
     final Deque<SinkChunk> chunks = new ArrayDeque<>();
     long endOffset = UNKNOWN_END;
+    long committedOffset;
     CompletableFuture<?> call = CompletableFuture.completedFuture(null);
 
     Partition(TaskId task) {
@@ -169,7 +174,7 @@ public final class AsyncReader {
     if (!partition.chunks.isEmpty()) {
       readyPartitions.add(partition);
     } else if (offsets.getOrDefault(partition.task, 0L) < partition.endOffset) {
-      fetchRecords(partition);
+      scheduleFetch(partition);
     } else {
       unfinishedPartitions.remove(partition);
       if (unfinishedPartitions.isEmpty()) {
@@ -177,6 +182,29 @@ public final class AsyncReader {
         startGeneration();
       }
     }
+  }
+
+  /**
+   * A partition that has caught up polls again at its node's next slot, which all readers of this
+   * process share, so that their requests take one socket write. Slots are further apart in larger
+   * clusters, and staggered among the nodes.
+   */
+  private void scheduleFetch(Partition partition) {
+    JobRoutes.Owner owner = routes.findOwner(partition.task);
+    if (owner == null || offsets.getOrDefault(partition.task, 0L) < partition.committedOffset) {
+      fetchRecords(partition);
+      return;
+    }
+    long periodNanos =
+        Math.min(routes.getNodeCount() * POLL_PERIOD_NANOS_PER_NODE, MAX_POLL_PERIOD_NANOS);
+    long phaseNanos = owner.address().hashCode() * POLL_PERIOD_NANOS_PER_NODE;
+    loop.schedule(
+        Math.floorMod(phaseNanos - loop.nowNanos(), periodNanos),
+        () -> {
+          if (unfinishedPartitions.contains(partition)) {
+            fetchRecords(partition);
+          }
+        });
   }
 
   private void fetchRecords(Partition partition) {
@@ -212,6 +240,7 @@ public final class AsyncReader {
       stop(RequestException.from(cause));
       return;
     }
+    partition.committedOffset = response.endOffset();
     if (request.confirmsEnd()) {
       partition.endOffset = response.endOffset();
     }

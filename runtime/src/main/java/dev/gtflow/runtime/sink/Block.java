@@ -1,8 +1,8 @@
 package dev.gtflow.runtime.sink;
 
-import com.github.luben.zstd.Zstd;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.Compression;
 import dev.gtflow.protocol.wire.MalformedDataException;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
@@ -12,7 +12,7 @@ import java.util.List;
 /** One entry of a sink's output log: consecutive records, compressed with zstd. */
 record Block(Header header, int uncompressedBytes, Bytes compressedRecords) {
   private static final int FORMAT_VERSION = 1;
-  private static final int COMPRESSION_LEVEL = 1;
+
   private static final WireFormat<Block> FORMAT = WireFormat.of(Block.class);
 
   /** What a search of the log compares. */
@@ -26,22 +26,12 @@ record Block(Header header, int uncompressedBytes, Bytes compressedRecords) {
       chunks.forEach(chunk -> writer.writeRaw(chunk.records()));
       records = writer.toBytes();
     }
-    byte[] target = new byte[(int) Zstd.compressBound(records.length())];
-    long length =
-        Zstd.compressByteArray(
-            target,
-            0,
-            target.length,
-            records.array(),
-            records.offset(),
-            records.length(),
-            COMPRESSION_LEVEL);
     Header header =
         new Header(
             chunks.get(0).firstOffset(),
             chunks.get(chunks.size() - 1).getEndOffset(),
             createdMillis);
-    return new Block(header, records.length(), new Bytes(target, 0, (int) length));
+    return new Block(header, records.length(), Compression.compress(records));
   }
 
   static Block decode(Bytes entry) {
@@ -62,17 +52,9 @@ record Block(Header header, int uncompressedBytes, Bytes compressedRecords) {
   }
 
   SinkChunk decompress() {
-    byte[] records = new byte[uncompressedBytes];
-    Zstd.decompressByteArray(
-        records,
-        0,
-        records.length,
-        compressedRecords.array(),
-        compressedRecords.offset(),
-        compressedRecords.length());
     return new SinkChunk(
         header.firstOffset(),
         (int) (header.endOffset() - header.firstOffset()),
-        Bytes.wrap(records));
+        Compression.decompress(compressedRecords, uncompressedBytes));
   }
 }

@@ -88,7 +88,8 @@ public final class SourcePlugin implements TaskPlugin {
             receiver.handleBatch(sender, message);
           }
         };
-    int byteCount = message.batch().records().length();
+    int byteCount =
+        Math.max(message.batch().records().length(), message.batch().uncompressedBytes());
     boolean isAccepted =
         (byteCount == 0 || message.isFlush())
             ? router.execute(task, Sources.class, action)

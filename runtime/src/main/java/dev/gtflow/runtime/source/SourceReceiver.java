@@ -99,11 +99,14 @@ final class SourceReceiver {
       refusalCounter.increment();
       return Optional.of(Code.QUEUE_FULL);
     }
-    if (!isWellFormed(batch)) {
+    Bytes records;
+    try {
+      records = batch.decodeRecords();
+    } catch (MalformedDataException e) {
       return Optional.of(Code.MISMATCH);
     }
-    Bytes newRecords = RecordCursor.skipRecords(batch.records(), overlapCount);
-    Bytes overlap = batch.records().slice(0, batch.records().length() - newRecords.length());
+    Bytes newRecords = RecordCursor.skipRecords(records, overlapCount);
+    Bytes overlap = records.slice(0, records.length() - newRecords.length());
     StreamPosition predecessor =
         overlapCount == 0 ? batch.start() : batch.start().advance(overlap, (int) overlapCount);
     if (!predecessor.equals(entry.received)) {
@@ -118,21 +121,6 @@ final class SourceReceiver {
           recordProgress(entry, slice.length(), recordCount);
         });
     return Optional.empty();
-  }
-
-  private static boolean isWellFormed(StreamBatch batch) {
-    RecordCursor cursor = new RecordCursor(batch.records());
-    int recordCount = 0;
-    try {
-      for (; cursor.advance(); recordCount++) {
-        if (cursor.getLength() > RecordCursor.MAX_RECORD_BYTES) {
-          return false;
-        }
-      }
-    } catch (MalformedDataException e) {
-      return false;
-    }
-    return batch.start().recordCount() + recordCount == batch.end().recordCount();
   }
 
   private void recordProgress(ProducerEntry entry, int byteCount, int recordCount) {

@@ -50,12 +50,12 @@ class ProducerProtocolTest {
         .hasSizeBetween(101, 199);
     client.process().kill();
 
-    cluster.sendLines(cluster.openProducer(GATEWAY), createLines(0, 300));
+    cluster.sendLines(cluster.openProducer(GATEWAY.withCompression()), createLines(0, 1_000));
     cluster.sendLines(
         cluster.openProducer(GATEWAY.withResumeToken(killed.getResumeToken())),
-        createLines(100, 400));
+        createLines(100, 1_100));
 
-    cluster.verifyOutput(createLines(0, 400));
+    cluster.verifyOutput(createLines(0, 1_100));
   }
 
   @Test
