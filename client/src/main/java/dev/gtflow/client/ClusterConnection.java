@@ -8,9 +8,13 @@ import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -30,9 +34,12 @@ public final class ClusterConnection {
   /** Creates a connection that asks {@code servers} for routes; any one that is up suffices. */
   public ClusterConnection(Environment environment, Messenger messenger, List<Peer> servers) {
     this.messenger = messenger;
-    this.servers = servers.stream().distinct().toList();
+
     loop = environment.getMainLoop();
     random = environment.createRandom();
+    // Neighbors in the configured list tend to fail together.
+    this.servers = new ArrayList<>(new LinkedHashSet<>(servers));
+    Collections.shuffle(this.servers, new Random(random.nextLong()));
     messenger.subscribe(
         ProduceStatus.class,
         Permission.NODE,

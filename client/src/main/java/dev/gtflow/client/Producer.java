@@ -13,7 +13,6 @@ import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,7 @@ public final class Producer implements AutoCloseable {
   private static final int MAX_WIDE_HANDOVER_BYTES = 16 << 20;
   private static final int MAX_NARROW_NODE_COUNT = 64;
   private static final long HANDOVER_GRID_NANOS = MILLISECONDS.toNanos(25);
-private static final long HANDOVER_LEAD_MILLIS = 10;
+  private static final long HANDOVER_LEAD_MILLIS = 10;
 
   private final LoopBridge bridge;
   private final EventLoop loop;
@@ -201,14 +200,14 @@ private static final long HANDOVER_LEAD_MILLIS = 10;
     }
   }
 
-/**
- * Rounds the linger down to a grid on the wall clock, so that producers share socket writes and the
- * nodes' wake-ups. The grid leads the tasks' checkpoints, which fall on round times.
- */
-private long computeHandoverDelayNanos() {
-long gridNanos = Math.max(1, isWide ? lingerNanos : Math.min(lingerNanos, HANDOVER_GRID_NANOS));
-long nowNanos = MILLISECONDS.toNanos(System.currentTimeMillis() + HANDOVER_LEAD_MILLIS);
-return lingerNanos - (nowNanos + lingerNanos) % gridNanos;
+  /**
+   * Rounds the linger down to a grid on the wall clock, so that producers share socket writes and
+   * the nodes' wake-ups. The grid leads the tasks' checkpoints, which fall on round times.
+   */
+  private long computeHandoverDelayNanos() {
+    long gridNanos = Math.max(1, isWide ? lingerNanos : Math.min(lingerNanos, HANDOVER_GRID_NANOS));
+    long nowNanos = MILLISECONDS.toNanos(System.currentTimeMillis() + HANDOVER_LEAD_MILLIS);
+    return lingerNanos - (nowNanos + lingerNanos) % gridNanos;
   }
 
   private void waitForHandover() {

@@ -119,7 +119,11 @@ public final class Node {
         () -> {
           artifactHost.start();
           taskHost.start();
-          new RouteService(services.getMainLoop(), services.messenger(), services.cluster())
+          new RouteService(
+                  services.getMainLoop(),
+                  services.messenger(),
+                  services.cluster(),
+                  control::isConnected)
               .start();
           adminService.start();
         },

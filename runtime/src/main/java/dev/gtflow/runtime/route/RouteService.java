@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.route;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.api.plan.JobEndpoints;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells clients where a job's tasks run. Clients keep a request waiting here, so they learn of a
@@ -35,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class RouteService {
   private static final int MAX_WAIT_MILLIS = 60_000;
+  private static final long VIEW_CHECK_NANOS = SECONDS.toNanos(1);
   private static final int MAX_WAITER_COUNT = 100_000;
 
   private static final class Waiter {
@@ -50,10 +53,16 @@ public final class RouteService {
   private final EventLoop loop;
   private final Messenger messenger;
   private final ClusterView cluster;
+  private final BooleanSupplier isViewCurrent;
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private final Map<Long, JobRoutes> cachedRoutes = new HashMap<>();
 
-  public RouteService(EventLoop loop, Messenger messenger, ClusterView cluster) {
+  private boolean isCheckScheduled;
+
+  /** Creates the service. {@code isViewCurrent} is false while the node has no controller. */
+  public RouteService(
+      EventLoop loop, Messenger messenger, ClusterView cluster, BooleanSupplier isViewCurrent) {
+    this.isViewCurrent = isViewCurrent;
     this.loop = loop;
     this.messenger = messenger;
     this.cluster = cluster;
@@ -76,23 +85,14 @@ public final class RouteService {
   }
 
   private CompletableFuture<RouteRequest.Response> handleRequest(RouteRequest request) {
-    // Until its view shows this run of the node, the view may predate every job.
-    boolean hasJoined =
-        cluster
-            .findNode(cluster.getLocalNodeId())
-            .filter(node -> node.startId() == cluster.getLocalStartId())
-            .isPresent();
-    if (!hasJoined || waiters.size() >= MAX_WAITER_COUNT) {
-      throw new RequestException(
-          RequestException.UNAVAILABLE,
-          "node "
-              + cluster.getLocalNodeId()
-              + (hasJoined ? " has too many waiting clients" : " is starting"));
+    if (waiters.size() >= MAX_WAITER_COUNT) {
+      throw createUnavailableError("has " + MAX_WAITER_COUNT + " clients waiting");
     }
     Waiter waiter = new Waiter(request);
     respondIfChanged(waiter);
     if (!waiter.response.isDone()) {
       waiters.add(waiter);
+      scheduleViewCheck();
       long waitMillis = Math.max(0, Math.min(request.waitMillis(), MAX_WAIT_MILLIS));
       waiter.timeout =
           loop.schedule(
@@ -102,20 +102,46 @@ public final class RouteService {
     return waiter.response;
   }
 
+  private void scheduleViewCheck() {
+    if (isCheckScheduled || waiters.isEmpty()) {
+      return;
+    }
+    isCheckScheduled = true;
+    loop.schedule(
+        VIEW_CHECK_NANOS,
+        () -> {
+          isCheckScheduled = false;
+          if (!isViewCurrent.getAsBoolean()) {
+            List.copyOf(waiters).forEach(this::respondIfChanged);
+          }
+          scheduleViewCheck();
+        });
+  }
+
   private void respondIfChanged(Waiter waiter) {
     String jobName = waiter.request.jobName();
     JobInfo job = cluster.findJob(jobName).orElse(null);
-    if (job == null) {
+    JobRoutes routes =
+        (job == null || job.state() == JobState.DEPLOYING)
+            ? null
+            : cachedRoutes.computeIfAbsent(job.id(), jobId -> createRoutes(job));
+    if (routes != null && routes.version().isNewerThan(waiter.request.knownVersion())) {
+      removeWaiter(waiter).complete(new RouteRequest.Response(Optional.of(routes)));
+    } else if (!isViewCurrent.getAsBoolean()) {
+      // A node in a minority would otherwise hide the majority's reassignments from the client.
+      removeWaiter(waiter)
+          .completeExceptionally(createUnavailableError("has no contact with the controller"));
+    } else if (job == null) {
       removeWaiter(waiter)
           .completeExceptionally(
               new RequestException(
                   RouteRequest.UNKNOWN_JOB, "there is no job \"" + jobName + "\""));
-    } else if (job.state() != JobState.DEPLOYING) {
-      JobRoutes routes = cachedRoutes.computeIfAbsent(job.id(), jobId -> createRoutes(job));
-      if (routes.version().isNewerThan(waiter.request.knownVersion())) {
-        removeWaiter(waiter).complete(new RouteRequest.Response(Optional.of(routes)));
-      }
     }
+  }
+
+  private RequestException createUnavailableError(String reason) {
+    return new RequestException(
+        RequestException.UNAVAILABLE, "node " + cluster.getLocalNodeId() + " " + reason);
   }
 
   private CompletableFuture<RouteRequest.Response> removeWaiter(Waiter waiter) {

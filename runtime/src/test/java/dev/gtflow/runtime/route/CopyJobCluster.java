@@ -50,9 +50,11 @@ import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -124,6 +126,7 @@ public final class CopyJobCluster {
   private final List<ExecutionPlan> plans = new ArrayList<>();
   private final Map<String, Long> retentionMillis = new TreeMap<>();
   private final Function<TaskPlugin, TaskPlugin> pluginDecorator;
+  private final Set<String> isolatedNodeIds = new HashSet<>();
   private JobInfo job;
   private long metadataVersion;
 
@@ -230,6 +233,11 @@ public final class CopyJobCluster {
     publishMetadata(nodeId -> !nodeId.equals(previousId));
   }
 
+  /** Cuts a node off from the controller, but not from clients. */
+  public void isolateNode(SimulatedProcess process) {
+    isolatedNodeIds.add(process.getAddress().host());
+  }
+
   /** Kills a node, moves its tasks and starts it again. */
   public void restartNode(SimulatedProcess process) {
     process.kill();
@@ -315,7 +323,9 @@ public final class CopyJobCluster {
             .toList();
     new TaskHost(services, unused -> CompletableFuture.completedFuture(CODE), plugins, TASK_CONFIG)
         .start();
-    new RouteService(process.getMainLoop(), messenger, view).start();
+    new RouteService(
+            process.getMainLoop(), messenger, view, () -> !isolatedNodeIds.contains(nodeId))
+        .start();
     nodes.put(nodeId, new Node(process, view));
   }
 
@@ -325,7 +335,7 @@ public final class CopyJobCluster {
     Map<TaskId, TaskAssignment> currentAssignments = new TreeMap<>(assignments);
     nodes.forEach(
         (nodeId, node) -> {
-          if (isInformed.test(nodeId)) {
+          if (isInformed.test(nodeId) && !isolatedNodeIds.contains(nodeId)) {
             node.process()
                 .getMainLoop()
                 .schedule(

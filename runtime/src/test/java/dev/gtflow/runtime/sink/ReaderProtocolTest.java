@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReaderProtocolTest {
@@ -97,6 +98,26 @@ class ReaderProtocolTest {
     assertThat(
             cluster.simulator.await(next, Duration.ofMillis(5)).orElseThrow().decode(Codecs.STRING))
         .isEqualTo(createLines(0, 3));
+  }
+
+  @Test
+  void followersLeaveNodesThatHaveNoController() {
+    List<CompletableFuture<Optional<SinkBatch>>> reads =
+        Stream.generate(
+                () -> cluster.startClient().createReader(SINK, ReaderOptions.FOLLOW).readNext())
+            .limit(10)
+            .toList();
+    cluster.repartitionJob(3);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    cluster.isolateNode(cluster.getOwner(0));
+    cluster.isolateNode(cluster.getOwner(1));
+    cluster.moveTasks(cluster.getOwner(0));
+    cluster.moveTasks(cluster.getOwner(1));
+
+    CopyJobCluster.appendLines(producer, createLines(0, 1));
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(reads).allMatch(CompletableFuture::isDone);
   }
 
   @Test
