@@ -11,12 +11,17 @@
   <artifactId>gtflow-system-tests</artifactId>
   <description>Fault tests on real processes.</description>
 
+  <properties>
+    <excludedGroups>slow</excludedGroups>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.gtflow</groupId>
       <artifactId>gtflow-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Orders the build: the tests use the archive and the example jars. -->
     <dependency>
       <groupId>dev.gtflow</groupId>
       <artifactId>gtflow-distribution</artifactId>
@@ -24,5 +29,21 @@
       <type>pom</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Adds the slow fault scenarios; see docs/fault-tests.md. -->
+    <profile>
+      <id>faults</id>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class OutputChecker {
   private final LedgerChecker ledger = new LedgerChecker(violations);
   private final Set<String> ownTruckIds = ConcurrentHashMap.newKeySet();
   private final List<ArchiveDigest> inputDigests = new CopyOnWriteArrayList<>();
+  private final List<AtomicLong> inputTimes = new CopyOnWriteArrayList<>();
   private final ArchiveDigest archiveDigest = new ArchiveDigest();
 
   /**
@@ -49,7 +51,15 @@ public final class OutputChecker {
 
   /** Returns the consumer of one gateway's lines. */
   public LineConsumer createInput() {
-    ReferenceModel model = new ReferenceModel(windowMillis, this::expectRecord);
+    AtomicLong inputTime = new AtomicLong();
+    inputTimes.add(inputTime);
+    ReferenceModel model =
+        new ReferenceModel(
+            windowMillis,
+            (sink, expected) -> {
+              expectRecord(sink, expected);
+              inputTime.set(expected.triggerNanos());
+            });
     ArchiveDigest digest = new ArchiveDigest();
     inputDigests.add(digest);
     return (source, scheduledNanos, bytes, offset, length) -> {
@@ -106,6 +116,12 @@ public final class OutputChecker {
   /** Returns the number of records that are expected and have not been read. */
   public long getOutstandingCount() {
     return sinks.values().stream().mapToLong(SinkChecker::getOutstandingCount).sum();
+  }
+
+  /** Returns whether all records triggered until {@code triggerNanos} have been read. */
+  public boolean isCompleteUntil(long triggerNanos) {
+    return inputTimes.stream().allMatch(time -> time.get() > triggerNanos)
+        && sinks.values().stream().allMatch(sink -> sink.isCompleteUntil(triggerNanos));
   }
 
   private void expectRecord(Sink sink, ExpectedRecord expected) {

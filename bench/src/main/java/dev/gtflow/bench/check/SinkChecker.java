@@ -67,6 +67,11 @@ final class SinkChecker {
     return expectedCount - matchedCount;
   }
 
+  synchronized boolean isCompleteUntil(long triggerNanos) {
+    return queues.values().stream()
+        .allMatch(queue -> queue.element().triggerNanos() > triggerNanos);
+  }
+
   synchronized void reportMissingRecords() {
     if (!queues.isEmpty()) {
       violations.add(

@@ -55,11 +55,7 @@ public final class Recording implements LineStream {
               throw new UncheckedIOException(e);
             }
           };
-      long lineCount = 0;
-      while (stream.readLine(writer)) {
-        lineCount++;
-      }
-      return lineCount;
+return stream.readAllLines(writer);
     }
   }
 

@@ -1,0 +1,81 @@
+package dev.gtflow.systemtests;
+
+import static dev.gtflow.api.Guarantee.orderedBy;
+
+import dev.gtflow.api.Job;
+import dev.gtflow.api.JobParameters;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Output;
+import dev.gtflow.api.state.RowState;
+import dev.gtflow.protocol.wire.Bytes;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+
+/**
+ * Numbers each key's lines. After counting a line {@code KEY,throw,FILE} or {@code KEY,block,FILE},
+ * the operator throws or never returns if the file exists. With {@code copy=true} the job only
+ * copies its lines to the sink {@code copies}.
+ */
+public final class CountingJob implements Job {
+  record Count(String key, long count) {}
+
+  private enum Field { COUNT }
+
+  private static final Key<Text> KEY = Key.ofText("key");
+  private static final Output<Count> COUNTS = Output.of("counts", Count.class);
+
+  @Override
+  public void define(Pipeline pipeline, JobParameters parameters) {
+    var byKey = orderedBy(KEY).exactlyOnce();
+    var lines = pipeline.readLines("lines", KEY, ',', 0);
+    if (parameters.getBoolean("copy", false)) {
+      lines.writeTo("copies", byKey);
+    } else {
+      lines.keyBy(KEY, line -> Text.of(line.toString().split(",")[0]))
+          .process("count", byKey, CountingJob::createCounter, COUNTS).get(COUNTS).writeTo("counts", byKey);
+    }
+  }
+
+  private static OneInputOperator<Text> createCounter(KeyedContext<Text> context) {
+    RowState<Field> state = context.getRowState("count", Field.class);
+    Emitter<Count> counts = context.getEmitter(COUNTS);
+    return line -> {
+      String[] fields = line.toString().split(",", 3);
+      counts.emit(new Count(fields[0], state.add(Field.COUNT, 1)));
+      if (fields.length == 3 && Files.exists(Path.of(fields[2]))) {
+        if (fields[1].equals("block")) {
+          new Semaphore(0).acquireUninterruptibly();
+        }
+        throw new IllegalStateException("injected failure");
+      }
+    };
+  }
+
+  static Bytes buildJar() throws IOException {
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    try (JarOutputStream jar = new JarOutputStream(content)) {
+      jar.putNextEntry(new JarEntry("META-INF/services/" + Job.class.getName()));
+      jar.write(CountingJob.class.getName().getBytes(StandardCharsets.UTF_8));
+      for (Class<?> type : CountingJob.class.getNestMembers()) {
+        String name = type.getName().replace('.', '/') + ".class";
+        jar.putNextEntry(new JarEntry(name));
+        try (InputStream classFile = type.getResourceAsStream("/" + name)) {
+          classFile.transferTo(jar);
+        }
+      }
+    }
+    return Bytes.wrap(content.toByteArray());
+  }
+}

@@ -1,0 +1,52 @@
+package dev.gtflow.systemtests;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which packages each module may use. Maven alone would also allow transitive dependencies. */
+class ModuleDependencyTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          api                  | api         | ''
+          protocol             | protocol    | ''
+          client               | client      | api protocol
+          storage              | storage     | protocol
+          control              | control     | protocol
+          runtime              | runtime     | api protocol storage
+          server               | server      | api protocol client storage control runtime
+          cli                  | cli         | api protocol client server
+          testkit              | testkit     | api protocol runtime
+          bench                | bench       | api protocol client cli
+          bench                | bench.check | bench.workload
+          examples/fleet       | examples    | api
+          examples/word-count  | examples    | api
+          examples/miswired    | examples    | api
+          examples/clickstream | examples    | api
+          """)
+  void usesOnlyAllowedPackages(String moduleDirectory, String packageName, String allowedNames) {
+    JavaClasses classes =
+        new ClassFileImporter()
+            .importPath(Path.of(System.getProperty("gtflow.projectDirectory"), moduleDirectory, "target", "classes"));
+    String[] allowedPackages =
+        Arrays.stream((packageName + " " + allowedNames).split(" "))
+            .map(name -> "dev.gtflow." + name + "..")
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage(allowedPackages[0])
+        .should()
+        .dependOnClassesThat(resideInAPackage("dev.gtflow..").and(resideOutsideOfPackages(allowedPackages)))
+        .check(classes);
+  }
+}
