@@ -15,11 +15,11 @@ import org.HdrHistogram.Histogram;
 record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
   void printProgress() {
     output.printf(
-        "%5.0f s %,11.0f events/s, max latency %5d ms, %,7d records outstanding",
+        "%5.0f s %,11.0f events/s, max latency %5d ms, oldest unread record %5d ms",
         (double) last.elapsedNanos() / 1e9,
         computeEventRate(),
         run.getLatencies().takeRecentMaxMillis(),
-        run.getChecker().getOutstandingCount());
+        Math.max(0, last.elapsedNanos() - run.getChecker().findOldestTriggerNanos()) / 1_000_000);
     Usage usage = last.cluster();
     if (hasClusterUsage()) {
       output.printf(
@@ -52,6 +52,10 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
   }
 
   private void printLatency(String name, Histogram millis) {
+    if (millis.getTotalCount() == 0) {
+      output.printf("latency of %-15s no samples%n", name + ":");
+      return;
+    }
     output.printf(
         "latency of %-15s p50 %5d ms, p99 %5d ms, max %5d ms (%d samples)%n",
         name + ":",

@@ -31,7 +31,9 @@ import java.util.jar.JarOutputStream;
 public final class CountingJob implements Job {
   record Count(String key, long count) {}
 
-  private enum Field { COUNT }
+  private enum Field {
+    COUNT
+  }
 
   private static final Key<Text> KEY = Key.ofText("key");
   private static final Output<Count> COUNTS = Output.of("counts", Count.class);
@@ -43,8 +45,11 @@ public final class CountingJob implements Job {
     if (parameters.getBoolean("copy", false)) {
       lines.writeTo("copies", byKey);
     } else {
-      lines.keyBy(KEY, line -> Text.of(line.toString().split(",")[0]))
-          .process("count", byKey, CountingJob::createCounter, COUNTS).get(COUNTS).writeTo("counts", byKey);
+      lines
+          .keyBy(KEY, line -> Text.of(line.toString().split(",")[0]))
+          .process("count", byKey, CountingJob::createCounter, COUNTS)
+          .get(COUNTS)
+          .writeTo("counts", byKey);
     }
   }
 

@@ -3,72 +3,25 @@ package dev.gtflow.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gtflow.bench.fault.FaultSchedule;
-import dev.gtflow.bench.fault.FaultTarget;
-import dev.gtflow.bench.check.Sink;
-import dev.gtflow.bench.check.OutputChecker;
 import dev.gtflow.bench.load.JobHandle;
-import dev.gtflow.bench.measure.StallWindow;
-import dev.gtflow.bench.workload.LineConsumer;
-import dev.gtflow.bench.workload.LineStream;
-import dev.gtflow.bench.workload.Source;
-import dev.gtflow.cli.local.ClusterLayout;
 import dev.gtflow.cli.local.LocalNode;
+import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
-import dev.gtflow.client.ReaderOptions;
-import dev.gtflow.client.SinkBatch;
-import dev.gtflow.client.SinkReader;
-import dev.gtflow.protocol.admin.ChangeJob;
-import dev.gtflow.protocol.admin.ChangeNode;
-import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DeployOptions;
-import dev.gtflow.protocol.admin.TaskSummary;
-import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireFormat;
-import dev.gtflow.protocol.wire.WireReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.RandomAccessFile;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import org.agrona.CloseHelper;
-import org.agrona.IoUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.gtflow.client.ClientConfig;
 
 /** HTTP producers that repeat and overlap requests while nodes fail, and invalid requests. */
 class HttpRecoveryTest {
@@ -140,17 +93,24 @@ class HttpRecoveryTest {
     Path readerConfig = scenario.cluster.getClientConfigFile().resolveSibling("reader.properties");
 
     assertStatus(new HttpGateway("wrong").postLines(node, "telemetry", 0, lines), 401);
-    assertStatus(new HttpGateway(ClientConfig.load(readerConfig).token()).postLines(node, "telemetry", 0, lines), 403);
+    assertStatus(
+        new HttpGateway(ClientConfig.load(readerConfig).token())
+            .postLines(node, "telemetry", 0, lines),
+        403);
     assertStatus(gateway.postLines(node, "unknown", 0, lines), 404);
     assertStatus(gateway.postLines(node, "telemetry", -1, lines), 400);
     assertStatus(gateway.postLines(node, "telemetry", 1, lines), 409);
-    assertStatus(gateway.postLines(node, "telemetry", 0, List.of(lines.get(0), oversizedLine)), 413);
-    assertThat(gateway.getPath(node, "sinks/billing/records?cursor=invalid").statusCode()).isEqualTo(400);
-    try (Producer producer = scenario.job.getClient().openProducer("fleet", "telemetry", ProducerOptions.DEFAULT)) {
+    assertStatus(
+        gateway.postLines(node, "telemetry", 0, List.of(lines.get(0), oversizedLine)), 413);
+    assertThat(gateway.getPath(node, "sinks/billing/records?cursor=invalid").statusCode())
+        .isEqualTo(400);
+    try (Producer producer =
+        scenario.job.getClient().openProducer("fleet", "telemetry", ProducerOptions.DEFAULT)) {
       assertThatThrownBy(() -> producer.sendLine(oversizedLine)).hasMessageContaining("1048576");
     }
     try (JobHandle reader = new JobHandle(readerConfig, "other")) {
-      assertThatThrownBy(() -> reader.deployJar(Scenario.FLEET_JAR, DeployOptions.DEFAULT)).hasMessageContaining("token");
+      assertThatThrownBy(() -> reader.deployJar(Scenario.FLEET_JAR, DeployOptions.DEFAULT))
+          .hasMessageContaining("token");
     }
     sendMalformedBytes(node.port());
     sendMalformedBytes(node.httpPort());
@@ -164,7 +124,9 @@ class HttpRecoveryTest {
   private static void sendMalformedBytes(int port) throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       socket.setSoTimeout(5000);
-      socket.getOutputStream().write("neither a frame nor a request\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      socket
+          .getOutputStream()
+          .write("neither a frame nor a request\r\n\r\n".getBytes(StandardCharsets.UTF_8));
       socket.getInputStream().readAllBytes();
     }
   }
@@ -176,7 +138,8 @@ class HttpRecoveryTest {
   }
 
   private void postUntilSaved(int start, int end) throws Exception {
-    scenario.waitUntil("status 200", Scenario.PROGRESS_LIMIT, () -> postRange(selectNode(), start, end).join());
+    scenario.waitUntil(
+        "status 200", Scenario.PROGRESS_LIMIT, () -> postRange(selectNode(), start, end).join());
   }
 
   /** Completes with whether the range of telemetry lines was acknowledged. */

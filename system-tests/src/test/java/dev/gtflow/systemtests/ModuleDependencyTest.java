@@ -37,7 +37,12 @@ class ModuleDependencyTest {
   void usesOnlyAllowedPackages(String moduleDirectory, String packageName, String allowedNames) {
     JavaClasses classes =
         new ClassFileImporter()
-            .importPath(Path.of(System.getProperty("gtflow.projectDirectory"), moduleDirectory, "target", "classes"));
+            .importPath(
+                Path.of(
+                    System.getProperty("gtflow.projectDirectory"),
+                    moduleDirectory,
+                    "target",
+                    "classes"));
     String[] allowedPackages =
         Arrays.stream((packageName + " " + allowedNames).split(" "))
             .map(name -> "dev.gtflow." + name + "..")
@@ -46,7 +51,8 @@ class ModuleDependencyTest {
         .that()
         .resideInAPackage(allowedPackages[0])
         .should()
-        .dependOnClassesThat(resideInAPackage("dev.gtflow..").and(resideOutsideOfPackages(allowedPackages)))
+        .dependOnClassesThat(
+            resideInAPackage("dev.gtflow..").and(resideOutsideOfPackages(allowedPackages)))
         .check(classes);
   }
 }

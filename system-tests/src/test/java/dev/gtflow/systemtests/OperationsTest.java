@@ -1,74 +1,21 @@
 package dev.gtflow.systemtests;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import dev.gtflow.bench.fault.FaultSchedule;
 import dev.gtflow.bench.fault.FaultTarget;
-import dev.gtflow.bench.check.Sink;
-import dev.gtflow.bench.check.OutputChecker;
-import dev.gtflow.bench.load.JobHandle;
 import dev.gtflow.bench.measure.StallWindow;
-import dev.gtflow.bench.workload.LineConsumer;
-import dev.gtflow.bench.workload.LineStream;
-import dev.gtflow.bench.workload.Source;
-import dev.gtflow.cli.local.ClusterLayout;
 import dev.gtflow.cli.local.LocalNode;
-import dev.gtflow.client.Producer;
-import dev.gtflow.client.ProducerOptions;
-import dev.gtflow.client.ReaderOptions;
-import dev.gtflow.client.SinkBatch;
-import dev.gtflow.client.SinkReader;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
-import dev.gtflow.protocol.admin.ClusterStatus;
-import dev.gtflow.protocol.admin.DeployOptions;
-import dev.gtflow.protocol.admin.TaskSummary;
-import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireFormat;
-import dev.gtflow.protocol.wire.WireReader;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.RandomAccessFile;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.EnumMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import org.agrona.CloseHelper;
-import org.agrona.IoUtil;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.wire.Bytes;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes that an operator makes under load, with and without a failure in the middle. */
 @SlowTest
@@ -83,11 +30,13 @@ class OperationsTest {
     scenario.startSteadyLoad(isFusionEnabled);
     Bytes jar = Bytes.wrap(Files.readAllBytes(Scenario.FLEET_JAR));
     for (FaultTarget target : List.of(FaultTarget.CONTROLLER, FaultTarget.WINDOW)) {
-      completeThroughKill(scenario.job.getAdmin().upgradeJob("fleet", jar, UpgradeOptions.DEFAULT), target);
+      completeThroughKill(
+          scenario.job.getAdmin().upgradeJob("fleet", jar, UpgradeOptions.DEFAULT), target);
     }
     scenario.job.getAdmin().changeJob("fleet", ChangeJob.Action.STOP).join();
     scenario.faults.restartNodes(scenario.cluster.getNodes());
-    completeThroughKill(scenario.job.getAdmin().changeJob("fleet", ChangeJob.Action.RESUME), FaultTarget.ANY);
+    completeThroughKill(
+        scenario.job.getAdmin().changeJob("fleet", ChangeJob.Action.RESUME), FaultTarget.ANY);
     scenario.assertExactHistory();
   }
 
@@ -123,11 +72,16 @@ class OperationsTest {
 
   private void removeNode(LocalNode node) throws Exception {
     StallWindow window = scenario.faults.openWindow("remove", node.id());
-    scenario.job.getAdmin().changeNode(node.id(), ChangeNode.Action.REMOVE, Scenario.REPAIR_TIMEOUT).join();
+    scenario
+        .job
+        .getAdmin()
+        .changeNode(node.id(), ChangeNode.Action.REMOVE, Scenario.REPAIR_TIMEOUT)
+        .join();
     scenario.assertProgress(window);
   }
 
-  private void completeThroughKill(CompletableFuture<Void> operation, FaultTarget target) throws Exception {
+  private void completeThroughKill(CompletableFuture<Void> operation, FaultTarget target)
+      throws Exception {
     List<LocalNode> nodes = scenario.faults.selectNodes(target, 1);
     Thread.sleep(random.nextInt(700));
     StallWindow window = scenario.faults.killNodes(nodes);

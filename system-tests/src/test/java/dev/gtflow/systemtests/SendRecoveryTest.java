@@ -1,75 +1,20 @@
 package dev.gtflow.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gtflow.bench.fault.FaultSchedule;
-import dev.gtflow.bench.fault.FaultTarget;
-import dev.gtflow.bench.check.Sink;
-import dev.gtflow.bench.check.OutputChecker;
-import dev.gtflow.bench.load.JobHandle;
-import dev.gtflow.bench.measure.StallWindow;
-import dev.gtflow.bench.workload.LineConsumer;
-import dev.gtflow.bench.workload.LineStream;
-import dev.gtflow.bench.workload.Source;
-import dev.gtflow.cli.local.ClusterLayout;
-import dev.gtflow.cli.local.LocalNode;
-import dev.gtflow.client.Producer;
-import dev.gtflow.client.ProducerOptions;
-import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.cli.Main;
 import dev.gtflow.client.SinkBatch;
-import dev.gtflow.client.SinkReader;
-import dev.gtflow.protocol.admin.ChangeJob;
-import dev.gtflow.protocol.admin.ChangeNode;
-import dev.gtflow.protocol.admin.ClusterStatus;
-import dev.gtflow.protocol.admin.DeployOptions;
-import dev.gtflow.protocol.admin.TaskSummary;
-import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireFormat;
-import dev.gtflow.protocol.wire.WireReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.RandomAccessFile;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import org.agrona.CloseHelper;
-import org.agrona.IoUtil;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.gtflow.cli.Main;
-import org.junit.jupiter.api.AfterEach;
 
 /** The {@code send} command as a producer process that is killed, paused and repeated. */
 class SendRecoveryTest {
@@ -116,7 +61,8 @@ class SendRecoveryTest {
   private void waitForMoreInput() throws Exception {
     scenario.job.flushJob(Scenario.PROGRESS_LIMIT);
     long minimumCount = countArchivedLines() + 8000;
-    scenario.waitUntil("more input", Scenario.PROGRESS_LIMIT, () -> countArchivedLines() > minimumCount);
+    scenario.waitUntil(
+        "more input", Scenario.PROGRESS_LIMIT, () -> countArchivedLines() > minimumCount);
   }
 
   private long countArchivedLines() {
@@ -126,14 +72,21 @@ class SendRecoveryTest {
   private List<String> runCommand(String arguments) throws Exception {
     Process process = startCommand(arguments);
     List<String> lines = process.inputReader(StandardCharsets.UTF_8).lines().toList();
-    assertThat(process.waitFor()).as("%s: %s", arguments, process.errorReader().lines().toList()).isZero();
+    assertThat(process.waitFor())
+        .as("%s: %s", arguments, process.errorReader().lines().toList())
+        .isZero();
     return lines;
   }
 
   private Process startCommand(String arguments) throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     ProcessBuilder builder =
-        new ProcessBuilder(java, "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path"), Main.class.getName());
+        new ProcessBuilder(
+            java,
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName());
     builder.command().addAll(List.of(arguments.split(" ")));
     builder.environment().put("GTFLOW_CONFIG", scenario.cluster.getClientConfigFile().toString());
     Process process = builder.directory(directory.toFile()).start();

@@ -1,73 +1,23 @@
 package dev.gtflow.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gtflow.bench.fault.FaultSchedule;
-import dev.gtflow.bench.fault.FaultTarget;
-import dev.gtflow.bench.check.Sink;
-import dev.gtflow.bench.check.OutputChecker;
-import dev.gtflow.bench.load.JobHandle;
-import dev.gtflow.bench.measure.StallWindow;
-import dev.gtflow.bench.workload.LineConsumer;
-import dev.gtflow.bench.workload.LineStream;
-import dev.gtflow.bench.workload.Source;
-import dev.gtflow.cli.local.ClusterLayout;
-import dev.gtflow.cli.local.LocalNode;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.SinkReader;
-import dev.gtflow.protocol.admin.ChangeJob;
-import dev.gtflow.protocol.admin.ChangeNode;
-import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DeployOptions;
-import dev.gtflow.protocol.admin.TaskSummary;
-import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.RandomAccessFile;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import org.agrona.CloseHelper;
-import org.agrona.IoUtil;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Takes a producer's sequence, a channel's sequence and a sink's offset past 2^31 and 2^32. */
 @SlowTest
@@ -82,12 +32,14 @@ class SequenceOverflowTest {
   @Timeout(value = 1, unit = TimeUnit.HOURS)
   void copiesMoreRecordsThan32BitsCanCount() throws Exception {
     scenario.startCluster(1);
-    DeployOptions options = new DeployOptions(Map.of("copy", "true"), Optional.of(1), Map.of(), false, Map.of());
+    DeployOptions options =
+        new DeployOptions(Map.of("copy", "true"), Optional.of(1), Map.of(), false, Map.of());
     scenario.job.getAdmin().deployJob("copy", CountingJob.buildJar(), options).join();
     CompletableFuture<Void> sending = CompletableFuture.runAsync(this::sendRecords);
     long readCount = 0;
     long restartCount = 1L << 31;
-    try (SinkReader reader = scenario.job.getClient().openReader("copy", "copies", ReaderOptions.FOLLOW)) {
+    try (SinkReader reader =
+        scenario.job.getClient().openReader("copy", "copies", ReaderOptions.FOLLOW)) {
       while (readCount < RECORD_COUNT) {
         SinkBatch batch = reader.poll(Scenario.PROGRESS_LIMIT).orElseThrow();
         assertThat(batch.firstOffset()).isEqualTo(readCount);
@@ -107,7 +59,8 @@ class SequenceOverflowTest {
   }
 
   private void sendRecords() {
-    try (Producer producer = scenario.job.getClient().openProducer("copy", "lines", ProducerOptions.DEFAULT)) {
+    try (Producer producer =
+        scenario.job.getClient().openProducer("copy", "lines", ProducerOptions.DEFAULT)) {
       for (long index = 0; index < RECORD_COUNT; index++) {
         producer.send(LETTERS, (int) (index % LETTERS.length), 1);
       }

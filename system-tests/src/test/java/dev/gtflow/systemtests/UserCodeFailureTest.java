@@ -1,76 +1,24 @@
 package dev.gtflow.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gtflow.bench.fault.FaultSchedule;
-import dev.gtflow.bench.fault.FaultTarget;
-import dev.gtflow.bench.check.Sink;
-import dev.gtflow.bench.check.OutputChecker;
-import dev.gtflow.bench.load.JobHandle;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.bench.measure.StallWindow;
-import dev.gtflow.bench.workload.LineConsumer;
-import dev.gtflow.bench.workload.LineStream;
-import dev.gtflow.bench.workload.Source;
-import dev.gtflow.cli.local.ClusterLayout;
-import dev.gtflow.cli.local.LocalNode;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
-import dev.gtflow.client.ReaderOptions;
-import dev.gtflow.client.SinkBatch;
-import dev.gtflow.client.SinkReader;
 import dev.gtflow.protocol.admin.ChangeJob;
-import dev.gtflow.protocol.admin.ChangeNode;
-import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DeployOptions;
-import dev.gtflow.protocol.admin.TaskSummary;
-import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireFormat;
-import dev.gtflow.protocol.wire.WireReader;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.RandomAccessFile;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import org.agrona.CloseHelper;
-import org.agrona.IoUtil;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.codec.Partitioner;
-import java.util.stream.IntStream;
 
 /** User code that fails on one record, next to a fleet job under load. */
 @SlowTest
@@ -89,7 +37,8 @@ class UserCodeFailureTest {
     Path trigger = Files.createFile(directory.resolve("trigger"));
     String failingKey = findKey(0);
     String otherKey = findKey(1);
-    try (Producer failing = openProducer(); Producer other = openProducer()) {
+    try (Producer failing = openProducer();
+        Producer other = openProducer()) {
       failing.sendLine(failingKey);
       failing.flush();
       StallWindow window = scenario.faults.openWindow("user code failure", action);
@@ -132,7 +81,11 @@ class UserCodeFailureTest {
     int partitionCount = scenario.listTasks(JOB).size();
     return IntStream.range(0, 1000)
         .mapToObj(index -> "key" + index)
-        .filter(key -> Partitioner.computePartition(key.getBytes(StandardCharsets.UTF_8), 0, key.length(), partitionCount) == partition)
+        .filter(
+            key ->
+                Partitioner.computePartition(
+                        key.getBytes(StandardCharsets.UTF_8), 0, key.length(), partitionCount)
+                    == partition)
         .findFirst()
         .orElseThrow();
   }

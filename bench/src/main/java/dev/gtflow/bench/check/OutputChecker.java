@@ -113,15 +113,18 @@ public final class OutputChecker {
     return getChecker(sink).getMatchedCount();
   }
 
-  /** Returns the number of records that are expected and have not been read. */
-  public long getOutstandingCount() {
-    return sinks.values().stream().mapToLong(SinkChecker::getOutstandingCount).sum();
-  }
-
   /** Returns whether all records triggered until {@code triggerNanos} have been read. */
   public boolean isCompleteUntil(long triggerNanos) {
     return inputTimes.stream().allMatch(time -> time.get() > triggerNanos)
-        && sinks.values().stream().allMatch(sink -> sink.isCompleteUntil(triggerNanos));
+        && findOldestTriggerNanos() > triggerNanos;
+  }
+
+  /** Returns the earliest trigger of an outstanding record, or {@link Long#MAX_VALUE}. */
+  public long findOldestTriggerNanos() {
+    return sinks.values().stream()
+        .mapToLong(SinkChecker::findOldestTriggerNanos)
+        .min()
+        .orElseThrow();
   }
 
   private void expectRecord(Sink sink, ExpectedRecord expected) {

@@ -63,13 +63,11 @@ final class SinkChecker {
     return matchedCount;
   }
 
-  synchronized long getOutstandingCount() {
-    return expectedCount - matchedCount;
-  }
-
-  synchronized boolean isCompleteUntil(long triggerNanos) {
+  synchronized long findOldestTriggerNanos() {
     return queues.values().stream()
-        .allMatch(queue -> queue.element().triggerNanos() > triggerNanos);
+        .mapToLong(queue -> queue.element().triggerNanos())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   synchronized void reportMissingRecords() {
@@ -78,7 +76,7 @@ final class SinkChecker {
           "%s: %d records are missing, such as %s"
               .formatted(
                   sink.getName(),
-                  getOutstandingCount(),
+                  expectedCount - matchedCount,
                   queues.values().iterator().next().element()));
     }
   }

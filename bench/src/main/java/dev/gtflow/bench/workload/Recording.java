@@ -55,7 +55,7 @@ public final class Recording implements LineStream {
               throw new UncheckedIOException(e);
             }
           };
-return stream.readAllLines(writer);
+      return stream.readAllLines(writer);
     }
   }
 

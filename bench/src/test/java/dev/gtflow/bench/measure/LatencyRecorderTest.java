@@ -1,0 +1,30 @@
+package dev.gtflow.bench.measure;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.bench.check.Sink;
+import dev.gtflow.bench.measure.StallWindow.Stall;
+import org.junit.jupiter.api.Test;
+
+class LatencyRecorderTest {
+  private final LatencyRecorder recorder =
+      new LatencyRecorder(MILLISECONDS.toNanos(1000), MILLISECONDS.toNanos(20_000));
+
+  @Test
+  void separatesAffectedKeysAndIgnoresWarmUpAndCoolDown() {
+    recordLine("healthy", 0, 4000);
+    recordLine("healthy", 4000, 4200);
+    recorder.openWindow(
+        "kill", "", MILLISECONDS.toNanos(5000), record -> record.truckId().equals("failed"));
+    recordLine("healthy", 5000, 5300);
+    recordLine("failed", 4900, 7500);
+    recordLine("failed", 7000, 8000);
+    recordLine("failed", 8800, 9000);
+    recordLine("healthy", 20_000, 29_000);
+
+    assertThat(recorder.listStalls())
+        .containsExactly(new Stall("kill", "", 5000, 4, 2600, 300, 2500, 2500, 3000));
+    assertThat(recorder.copyOutputLatencies(Sink.BILLING).getTotalCount()).isEqualTo(5);
+  }
+}
