@@ -26,7 +26,7 @@ final class Benchmark {
   private static final Duration COOL_DOWN = Duration.ofSeconds(1);
 
   @Option(names = "--warmup", description = "Seconds of load before the measurement.")
-  private int warmupSeconds = 30;
+  private int warmupSeconds = 90;
 
   @Option(names = "--duration", description = "Seconds of measurement.")
   private int durationSeconds = 30;
@@ -61,6 +61,8 @@ final class Benchmark {
     long startNanos = TimeUnit.SECONDS.toNanos(warmupSeconds);
     long endNanos = startNanos + TimeUnit.SECONDS.toNanos(durationSeconds);
     ResourceMeter meter = cluster == null ? null : new ResourceMeter(cluster);
+    // The first scrape loads classes in the nodes, which must not be measured.
+    fetchNetworkBytes(job, meter);
     LatencyRecorder latencies = new LatencyRecorder(startNanos, endNanos);
     try (LoadRun run = new LoadRun(job, load, COOL_DOWN.plusNanos(endNanos), latencies)) {
       System.err.println(

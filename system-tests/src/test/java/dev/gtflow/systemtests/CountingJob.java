@@ -12,16 +12,9 @@ import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.state.RowState;
-import dev.gtflow.protocol.wire.Bytes;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 
 /**
  * Numbers each key's lines. After counting a line {@code KEY,throw,FILE} or {@code KEY,block,FILE},
@@ -66,21 +59,5 @@ public final class CountingJob implements Job {
         throw new IllegalStateException("injected failure");
       }
     };
-  }
-
-  static Bytes buildJar() throws IOException {
-    ByteArrayOutputStream content = new ByteArrayOutputStream();
-    try (JarOutputStream jar = new JarOutputStream(content)) {
-      jar.putNextEntry(new JarEntry("META-INF/services/" + Job.class.getName()));
-      jar.write(CountingJob.class.getName().getBytes(StandardCharsets.UTF_8));
-      for (Class<?> type : CountingJob.class.getNestMembers()) {
-        String name = type.getName().replace('.', '/') + ".class";
-        jar.putNextEntry(new JarEntry(name));
-        try (InputStream classFile = type.getResourceAsStream("/" + name)) {
-          classFile.transferTo(jar);
-        }
-      }
-    }
-    return Bytes.wrap(content.toByteArray());
   }
 }

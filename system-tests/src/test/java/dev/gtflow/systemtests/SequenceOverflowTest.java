@@ -34,7 +34,7 @@ class SequenceOverflowTest {
     scenario.startCluster(1);
     DeployOptions options =
         new DeployOptions(Map.of("copy", "true"), Optional.of(1), Map.of(), false, Map.of());
-    scenario.job.getAdmin().deployJob("copy", CountingJob.buildJar(), options).join();
+    scenario.job.getAdmin().deployJob("copy", JobJars.buildJar(CountingJob.class), options).join();
     CompletableFuture<Void> sending = CompletableFuture.runAsync(this::sendRecords);
     long readCount = 0;
     long restartCount = 1L << 31;

@@ -33,7 +33,11 @@ class UserCodeFailureTest {
   void stopsOnlyThatTaskUntilOperatorResumesIt(String action) throws Exception {
     scenario.startCluster(3);
     scenario.startSteadyLoad(true);
-    scenario.job.getAdmin().deployJob(JOB, CountingJob.buildJar(), DeployOptions.DEFAULT).join();
+    scenario
+        .job
+        .getAdmin()
+        .deployJob(JOB, JobJars.buildJar(CountingJob.class), DeployOptions.DEFAULT)
+        .join();
     Path trigger = Files.createFile(directory.resolve("trigger"));
     String failingKey = findKey(0);
     String otherKey = findKey(1);

@@ -3,6 +3,8 @@ package dev.gtflow.bench.measure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.bench.check.ExpectedRecord;
+import dev.gtflow.bench.check.OutputRecord.BillingLine;
 import dev.gtflow.bench.check.Sink;
 import dev.gtflow.bench.measure.StallWindow.Stall;
 import org.junit.jupiter.api.Test;
@@ -26,5 +28,13 @@ class LatencyRecorderTest {
     assertThat(recorder.listStalls())
         .containsExactly(new Stall("kill", "", 5000, 4, 2600, 300, 2500, 2500, 3000));
     assertThat(recorder.copyOutputLatencies(Sink.BILLING).getTotalCount()).isEqualTo(5);
+  }
+
+  private void recordLine(String truckId, long triggerMillis, long receiveMillis) {
+    BillingLine line = new BillingLine("C1", 0, truckId, 1, 1, 0);
+    recorder.recordOutput(
+        Sink.BILLING,
+        new ExpectedRecord(line, MILLISECONDS.toNanos(triggerMillis)),
+        MILLISECONDS.toNanos(receiveMillis));
   }
 }
