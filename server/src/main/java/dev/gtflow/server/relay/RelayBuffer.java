@@ -196,11 +196,14 @@ final class RelayBuffer implements CheckpointParticipant {
                 start,
                 epoch,
                 acknowledged -> taskLoop.execute(() -> advanceToken(acknowledged)),
-                failure ->
-                    taskLoop.execute(
-                        () ->
-                            context.suspend(
-                                "cannot forward HTTP records: " + failure.getMessage()))));
+                failure -> taskLoop.execute(() -> suspendIfOwner(failure))));
+  }
+
+  /** A superseded relay's producer is fenced by its successor's, which is not an error. */
+  private void suspendIfOwner(RequestException failure) {
+    context
+        .confirmOwnership()
+        .thenRun(() -> context.suspend("cannot forward HTTP records: " + failure.getMessage()));
   }
 
   private void addPending(RelayedRecords request) {
