@@ -5,6 +5,7 @@ import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,22 +100,17 @@ final class Administrator {
         () ->
             admin
                 .repartitionJob(ChannelTypesJob.NAME, Optional.of(random.nextInt(1, 5)), Map.of())
-                .exceptionally(
-                    cause -> {
-                      RequestException failure = RequestException.from(cause);
-                      if (!failure.getCode().equals(AdminErrors.REPARTITION_FAILED)) {
-                        throw failure;
-                      }
-                      return null;
-                    }));
+                .exceptionally(cause -> tolerateRefusal(cause, AdminErrors.REPARTITION_FAILED)));
   }
 
+  /** The cluster refuses if faults have left no other node to take the tasks. */
   void drainNode(SimulatedNode node, Runnable onDrained) {
     startCommand(
         "the drain of " + node,
         () ->
             admin
                 .changeNode(node.getId(), ChangeNode.Action.DRAIN, NODE_CHANGE_TIMEOUT)
+                .exceptionally(cause -> tolerateRefusal(cause, NodeCatalog.NODE_CONFLICT))
                 .thenRun(onDrained));
   }
 
@@ -139,6 +136,14 @@ final class Administrator {
 
   private CompletableFuture<Void> requestDeployment(String jobName) {
     return admin.deployJob(jobName, JAR, cluster.getShape().createDeployOptions(random));
+  }
+
+  private static @Nullable Void tolerateRefusal(Throwable cause, String code) {
+    RequestException failure = RequestException.from(cause);
+    if (!failure.getCode().equals(code)) {
+      throw failure;
+    }
+    return null;
   }
 
   private void startCommand(String name, Supplier<CompletableFuture<?>> starter) {

@@ -49,6 +49,7 @@ final class ChannelTypesJob implements Job {
 
     stamped
         .unordered()
+        .filter("pass", event -> true)
         .filter("spread", event -> true)
         .writeTo(Sink.UNORDERED.getName(), unordered().exactlyOnce());
 

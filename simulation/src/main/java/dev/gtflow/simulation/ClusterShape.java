@@ -40,6 +40,11 @@ record ClusterShape(
         SinkConfig.DEFAULT);
   }
 
+  /** Returns the first, smallest choice of every size, without fusion. */
+  static ClusterShape createSmallest(int machineCount) {
+    return drawShape(() -> 0, machineCount);
+  }
+
   static ClusterShape drawShape(RandomGenerator random) {
     return drawShape(random, choose(random, 3, 3, 3, 3, 4, 5, 5, 5, 7, 9));
   }
@@ -49,7 +54,7 @@ record ClusterShape(
         new TaskConfig(
             Duration.ofMillis(choose(random, 50, 200)),
             Duration.ofMillis(20),
-            choose(random, 16 << 10, 64 << 20),
+            choose(random, 2 << 10, 16 << 10, 64 << 20),
             choose(random, 4 << 10, 8 << 20),
             choose(random, 256, 2 << 20),
             choose(random, 200, 1 << 20),
@@ -68,12 +73,12 @@ record ClusterShape(
         storage,
         tasks,
         random.nextBoolean() ? SourceConfig.DEFAULT : new SourceConfig(8 << 10, 100),
-        random.nextInt(4) == 0 ? SinkConfig.DEFAULT : new SinkConfig(1024, 16 << 10, 2048));
+        random.nextInt(4) == 3 ? SinkConfig.DEFAULT : new SinkConfig(1024, 16 << 10, 2048));
   }
 
   DeployOptions createDeployOptions(RandomGenerator random) {
     Map<String, Integer> stageCounts =
-        Map.of("number", random.nextInt(1, 4), "scatter", random.nextInt(1, 3));
+        Map.of("number", random.nextInt(1, 4), "pass", 1, "scatter", random.nextInt(1, 3));
     return new DeployOptions(
         Map.of(), Optional.of(partitionCount), stageCounts, isFusionEnabled, Map.of());
   }

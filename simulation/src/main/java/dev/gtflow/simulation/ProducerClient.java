@@ -19,11 +19,16 @@ final class ProducerClient {
   private final ProducerInput input;
   private final RandomGenerator random;
   private final List<SimulatedProcess> replacedProcesses = new ArrayList<>();
-  private Optional<ResumeToken> savedToken = Optional.empty();
+  private Optional<ResumeToken> savedToken;
   private SimulatedProcess process;
   private boolean hasEpoch;
 
-  ProducerClient(SimulatedCluster cluster, ProducerInput input, RandomGenerator random) {
+  ProducerClient(
+      SimulatedCluster cluster,
+      ProducerInput input,
+      RandomGenerator random,
+      Optional<ResumeToken> savedToken) {
+    this.savedToken = savedToken;
     this.cluster = cluster;
     this.input = input;
     this.random = random;
@@ -42,6 +47,10 @@ final class ProducerClient {
       replacedProcesses.add(process);
     }
     startInstance();
+  }
+
+  Optional<ResumeToken> findSavedToken() {
+    return savedToken;
   }
 
   private void startInstance() {

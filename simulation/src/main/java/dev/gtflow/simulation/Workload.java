@@ -167,7 +167,7 @@ final class Workload {
   private void attachClients() {
     new HttpProducerClient(simulator, cluster, inputs.get(0)).startSending();
     for (ProducerInput input : inputs.subList(1, inputs.size())) {
-      producers.add(new ProducerClient(cluster, input, simulator.createRandom()));
+      producers.add(new ProducerClient(cluster, input, simulator.createRandom(), Optional.empty()));
     }
     reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW, 0);
   }

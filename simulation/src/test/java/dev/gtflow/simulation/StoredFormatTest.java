@@ -1,0 +1,179 @@
+package dev.gtflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.client.Cursor;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.ResumeToken;
+import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.SimulatedDisk;
+import dev.gtflow.simulator.Simulator;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reopens the disks, cursor and resume token that an earlier release left after a power loss. */
+class StoredFormatTest {
+  private static final String WRITE_PROPERTY = "gtflow.newFixture";
+  private static final Path FIXTURE_DIRECTORY = Path.of("src/test/resources/stored-formats");
+  private static final String CLIENT_FILE = "clients.properties";
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private record LedgerRead(long stampSum, Cursor cursor) {}
+
+  private final History history = new History();
+  private final ProducerInput directInput =
+      new ProducerInput("direct", history, new SplittableRandom(1));
+  private final ProducerInput httpInput =
+      new ProducerInput("http", history, new SplittableRandom(2));
+  private final List<ProducerInput> inputs = List.of(directInput, httpInput);
+  private final Properties clients = new Properties();
+  private Simulator simulator;
+  private SimulatedCluster cluster;
+
+  @ParameterizedTest
+  @ValueSource(strings = "version-1.zip")
+  void continuesExactlyFromFixture(String fileName) throws IOException {
+    startCluster(2);
+    try (FileSystem fixture = FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve(fileName));
+        var clientFile = Files.newInputStream(fixture.getPath(CLIENT_FILE))) {
+      clients.load(clientFile);
+      for (SimulatedNode server : cluster.getServers()) {
+        server.replaceDisk(readDisk(fixture.getPath(server.getId())));
+      }
+    }
+    cluster.getServers().forEach(SimulatedNode::ensureRunning);
+    inputs.forEach(this::regenerateInput);
+    new ReaderClient(cluster, history, ReaderOptions.FOLLOW, 0);
+    // Before any producer can send it again.
+    awaitAcknowledgedOutput();
+
+    startProducers(Optional.of(ResumeToken.decode(clients.getProperty("token"))));
+    simulator.runFor(Duration.ofSeconds(5));
+    inputs.forEach(ProducerInput::finishInput);
+    for (ProducerInput input : inputs) {
+      simulator.runUntil(() -> input.findUnacknowledgedInput().isEmpty(), TIMEOUT);
+      assertThat(input.findUnacknowledgedInput()).isEmpty();
+    }
+    awaitAcknowledgedOutput();
+    Cursor cursor = Cursor.decode(clients.getProperty("cursor"));
+    assertThat(readLedger(ReaderOptions.TO_END).stampSum())
+        .isEqualTo(
+            getNumber("stampSum") + readLedger(ReaderOptions.TO_END.withCursor(cursor)).stampSum());
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = WRITE_PROPERTY, matches = ".+")
+  void writeFixture() throws IOException {
+    startCluster(1);
+    AdminClient admin = cluster.startAdminClient();
+    DeployOptions options = cluster.getShape().createDeployOptions(simulator.createRandom());
+    simulator.await(
+        admin.deployJob(ChannelTypesJob.NAME, Bytes.encodeUtf8("jar"), options), TIMEOUT);
+    ProducerClient producer = startProducers(Optional.empty());
+    simulator.runFor(Duration.ofSeconds(5));
+    simulator.await(admin.repartitionJob(ChannelTypesJob.NAME, Optional.of(2), Map.of()), TIMEOUT);
+    simulator.runFor(Duration.ofSeconds(4));
+    LedgerRead read = readLedger(ReaderOptions.TO_END);
+    clients.setProperty("cursor", read.cursor().encode());
+    clients.setProperty("stampSum", Long.toString(read.stampSum()));
+    clients.setProperty("token", producer.findSavedToken().orElseThrow().encode());
+    simulator.runFor(Duration.ofSeconds(2));
+    cluster.getServers().forEach(server -> server.getProcess().losePower());
+    for (ProducerInput input : inputs) {
+      assertThat(input.getAcknowledgedCount()).isPositive();
+      clients.setProperty(input.getProducerId() + ".sent", Integer.toString(input.getLineCount()));
+      clients.setProperty(
+          input.getProducerId() + ".acknowledged", Integer.toString(input.getAcknowledgedCount()));
+    }
+
+    Path path = FIXTURE_DIRECTORY.resolve(System.getProperty(WRITE_PROPERTY));
+    assertThat(path).doesNotExist();
+    try (FileSystem fixture = FileSystems.newFileSystem(path, Map.of("create", true));
+        var clientFile = Files.newOutputStream(fixture.getPath(CLIENT_FILE))) {
+      clients.store(clientFile, null);
+      for (SimulatedNode server : cluster.getServers()) {
+        writeDisk(server.getDisk().copy(), fixture.getPath(server.getId()));
+      }
+    }
+  }
+
+  /** Small limits put snapshots, fragments, sink blocks and several journal files on each disk. */
+  private void startCluster(long seed) {
+    simulator = new Simulator(seed);
+    cluster = new SimulatedCluster(simulator, ClusterShape.createSmallest(5));
+  }
+
+  private ProducerClient startProducers(Optional<ResumeToken> token) {
+    new HttpProducerClient(simulator, cluster, httpInput).startSending();
+    return new ProducerClient(cluster, directInput, simulator.createRandom(), token);
+  }
+
+  private void regenerateInput(ProducerInput input) {
+    while (input.getLineCount() < getNumber(input.getProducerId() + ".sent")) {
+      input.generateLines();
+      input.recordAcknowledgments(
+          Math.min(input.getLineCount(), getNumber(input.getProducerId() + ".acknowledged")));
+    }
+  }
+
+  private void awaitAcknowledgedOutput() {
+    simulator.runUntil(() -> history.findMissingOutput().isEmpty(), TIMEOUT);
+    assertThat(history.findMissingOutput()).as(cluster.describeNodes()).isEmpty();
+  }
+
+  private LedgerRead readLedger(ReaderOptions options) {
+    AsyncReader reader =
+        new AsyncReader(
+            cluster.connect(cluster.startClient(Permission.READ)),
+            ChannelTypesJob.NAME,
+            Sink.LEDGER.getName(),
+            options);
+    long stampSum =
+        Stream.generate(() -> simulator.await(reader.readNext(), TIMEOUT))
+            .takeWhile(Optional::isPresent)
+            .flatMap(batch -> batch.get().decode(StampedEvent.OUTPUT.codec()).stream())
+            .mapToLong(StampedEvent::stamp)
+            .sum();
+    return new LedgerRead(stampSum, reader.getCursor());
+  }
+
+  private long getNumber(String name) {
+    return Long.parseLong(clients.getProperty(name));
+  }
+
+  private SimulatedDisk readDisk(Path directory) throws IOException {
+    SimulatedDisk disk = simulator.createDisk();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        disk.replaceFile(
+            directory.relativize(file).toString(), Bytes.wrap(Files.readAllBytes(file)));
+      }
+    }
+    return disk;
+  }
+
+  private static void writeDisk(SimulatedDisk disk, Path directory) throws IOException {
+    for (String name : disk.listAllFiles()) {
+      Files.createDirectories(directory.resolve(name).getParent());
+      Files.write(directory.resolve(name), disk.readFile(name).orElseThrow().toArray());
+    }
+  }
+}
