@@ -44,11 +44,11 @@ public final class KeyPrefetcher {
     }
     long[] rows = table.rows;
     int lastWord = table.getRowOffset(1) - 1;
-    for (int word = 0; word < lastWord + WORDS_PER_CACHE_LINE; word += WORDS_PER_CACHE_LINE) {
-      int wordInRow = Math.min(word, lastWord);
-      for (int index = 0; index < keyCount; index++) {
-        bits += rows[table.getRowOffset(slots[index]) + wordInRow];
-      }
+    int stride = Math.min(lastWord, WORDS_PER_CACHE_LINE);
+    for (int index = 0; index < keyCount; index++) {
+      // Four evenly spaced loads reach every cache line of a row of up to 25 words.
+      int row = table.getRowOffset(slots[index]);
+      bits += rows[row] + rows[row + stride] + rows[row + lastWord - stride] + rows[row + lastWord];
     }
     loadedBits = bits;
   }
