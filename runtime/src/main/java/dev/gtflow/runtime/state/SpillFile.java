@@ -34,14 +34,21 @@ public final class SpillFile {
   private long endPosition;
   private long permittedSize;
   private long blockCount;
+  private volatile boolean isAccessingDisk;
 
   public SpillFile(Disk disk, String path) {
     this.disk = disk;
     this.path = path;
   }
 
+  /** Returns whether the task's thread is in a file operation. Any thread may ask. */
+  public boolean isAccessingDisk() {
+    return isAccessingDisk;
+  }
+
   /** Returns the position of a new block, or -1 if the disk cannot take it. */
   long writeBlock(Bytes content) {
+    isAccessingDisk = true;
     try {
       long position = allocateBlock(content.length());
       if (position >= 0) {
@@ -55,11 +62,14 @@ public final class SpillFile {
     } catch (IOException e) {
       LOG.debug("cannot spill to {}; the block stays in memory", path, e);
       return -1;
+    } finally {
+      isAccessingDisk = false;
     }
   }
 
   byte[] readBlock(long position, int length, int checksum) {
     byte[] content = new byte[length];
+    isAccessingDisk = true;
     try {
       Objects.requireNonNull(file).read(position, ByteBuffer.wrap(content));
       if (Bytes.wrap(content).computeChecksum() != checksum) {
@@ -73,6 +83,8 @@ public final class SpillFile {
                   + path
                   + "; resuming the job restores it from the log",
               e));
+    } finally {
+      isAccessingDisk = false;
     }
     return content;
   }
@@ -85,6 +97,7 @@ public final class SpillFile {
   }
 
   void delete() {
+    isAccessingDisk = true;
     try {
       if (file != null) {
         file.close();
@@ -93,6 +106,7 @@ public final class SpillFile {
     } catch (IOException e) {
       LOG.warn("cannot delete {}", path, e);
     }
+    isAccessingDisk = false;
     file = null;
     freePositionsBySize.clear();
     endPosition = 0;

@@ -61,12 +61,13 @@ final class ChainDriver implements TaskComponent {
       LoadedJob code,
       ChainPorts ports,
       StateMemory memory,
+      SpillFile spillFile,
       EventLoop loop,
       NodeServices services) {
     this.loop = loop;
     this.memory = memory;
     environment = services.environment();
-    SpillFile spillFile = new SpillFile(environment.getDisk(), spec.getSpillPath());
+
     int snapshotSliceBytes = spec.config().checkpointLimits().maxEntryBytes() / 4;
     store =
         new KeyedStore(

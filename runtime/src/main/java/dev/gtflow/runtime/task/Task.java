@@ -16,6 +16,7 @@ import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.Checkpointer;
 import dev.gtflow.runtime.checkpoint.Committer;
 import dev.gtflow.runtime.checkpoint.TaskLog;
+import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,6 +43,7 @@ final class Task implements TaskContext, ChannelContext {
   private final StateMemory stateMemory;
   private final TaskHandle handle;
   private final TaskLoop loop;
+  private final SpillFile spillFile;
   private final TaskMonitor monitor;
   private final ChainPorts ports;
   private final TaskChannels channels;
@@ -61,7 +63,8 @@ final class Task implements TaskContext, ChannelContext {
     this.handle = handle;
     EventLoop thread = services.environment().createLoop(spec.getLoopName());
     loop = new TaskLoop(thread, services.getMainLoop(), this::makeProgress);
-    monitor = new TaskMonitor(spec, loop.nowNanos());
+    spillFile = new SpillFile(services.environment().getDisk(), spec.getSpillPath());
+    monitor = new TaskMonitor(spec, spillFile, loop.nowNanos());
     ports = new ChainPorts(spec, services, this);
     channels = ports.getChannels();
   }
@@ -245,7 +248,7 @@ final class Task implements TaskContext, ChannelContext {
     runUserCode(
         () -> {
           ChainDriver driver =
-              new ChainDriver(spec, code.join(), ports, stateMemory, loop, services);
+              new ChainDriver(spec, code.join(), ports, stateMemory, spillFile, loop, services);
           addComponent(driver);
           addParticipant(ChainDriver.SECTION_NAME, driver.getStore());
           chain = driver;

@@ -101,6 +101,10 @@ final class TaskHandle {
 
   /** Returns false if the mailbox is full. */
   boolean offer(Consumer<Task> action, int byteCount, boolean isBatched) {
+    // Senders keep probing a blocked task, so the report is repeated for as long as it matters.
+    if (task.getMonitor().isBlockedOnDisk(services.getMainLoop().nowNanos())) {
+      services.failureReporter().reportCommitStall(spec.id(), spec.epoch());
+    }
     return mailbox.offer(() -> action.accept(task), byteCount, isBatched);
   }
 

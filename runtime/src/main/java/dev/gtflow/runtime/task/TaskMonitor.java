@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.api.plan.ChainPlan;
+import dev.gtflow.runtime.state.SpillFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class TaskMonitor {
   private static final long NOT_IN_USER_CODE = -1;
   private static final long USER_CODE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long DISK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long RESTORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The task as of its last completed action; see {@link TaskStatus}. */
@@ -26,13 +28,15 @@ final class TaskMonitor {
       long oldestChangeNanos) {}
 
   private final TaskSpec spec;
+  private final SpillFile spillFile;
   private final long startNanos;
   private volatile Progress progress =
       new Progress(TaskState.RESTORING, Optional.empty(), 0, 0, 0, 0, CommitScheduler.NO_CHANGE);
   private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
 
-  TaskMonitor(TaskSpec spec, long startNanos) {
+  TaskMonitor(TaskSpec spec, SpillFile spillFile, long startNanos) {
     this.spec = spec;
+    this.spillFile = spillFile;
     this.startNanos = startNanos;
   }
 
@@ -50,6 +54,13 @@ final class TaskMonitor {
 
   void leaveUserCode() {
     userCodeStartNanos = NOT_IN_USER_CODE;
+  }
+
+  boolean isBlockedOnDisk(long nowNanos) {
+    long entryNanos = userCodeStartNanos;
+    return spillFile.isAccessingDisk()
+        && entryNanos != NOT_IN_USER_CODE
+        && nowNanos - entryNanos >= DISK_TIMEOUT_NANOS;
   }
 
   /** Of several stall causes, reports the one that the others follow from. */
@@ -79,6 +90,9 @@ final class TaskMonitor {
   }
 
   private Optional<String> findBlockedUserCode(long nowNanos) {
+    if (isBlockedOnDisk(nowNanos)) {
+      return Optional.of("slow disk: the task is waiting for its spill file");
+    }
     long entryNanos = userCodeStartNanos;
     if (entryNanos == NOT_IN_USER_CODE || nowNanos - entryNanos < USER_CODE_TIMEOUT_NANOS) {
       return Optional.empty();
