@@ -53,15 +53,26 @@ final class JournalScanner {
   }
 
   private List<StoredBatch> scanLastFile(long fileId) throws IOException {
-    // After a process crash, the last batch may be in the page cache only.
-    try (DiskFile file = directory.disk().open(directory.getFilePath(fileId))) {
-      file.sync();
-    }
     List<StoredBatch> batches = scanFile(fileId, Long.MAX_VALUE);
-    if (!batches.isEmpty() && isTorn(batches.get(batches.size() - 1))) {
-      batches.remove(batches.size() - 1);
+    int last = batches.size() - 1;
+    if (last >= 0 && isTorn(batches.get(last))) {
+      batches.remove(last);
+    } else if (last >= 0) {
+      rewriteRange(
+          fileId, last == 0 ? 0 : batches.get(last - 1).endOffset(), batches.get(last).endOffset());
     }
     return batches;
+  }
+
+  // After a crash the last batch may be in the page cache only. After a failed sync Linux even
+  // marks its pages clean, so that another sync alone would write nothing.
+  private void rewriteRange(long fileId, long startOffset, long endOffset) throws IOException {
+    try (DiskFile file = directory.disk().open(directory.getFilePath(fileId))) {
+      file.write(
+          startOffset,
+          readBytes(file, startOffset, (int) (endOffset - startOffset)).asByteBuffer());
+      file.sync();
+    }
   }
 
   private boolean isTorn(StoredBatch batch) {
