@@ -36,6 +36,11 @@ final class LingerPolicy {
     long scaledNanos =
         Math.max(nodeCount * LIMIT_NANOS_PER_NODE, senderCount * LIMIT_NANOS_PER_SENDER);
     long limitNanos = Math.max(MIN_LIMIT_NANOS, Math.min(scaledNanos, MAX_LIMIT_NANOS));
+    // A divisor of the longest checkpoint interval keeps aligned producers in phase with it.
+    limitNanos =
+        limitNanos == MIN_LIMIT_NANOS
+            ? limitNanos
+            : MAX_LIMIT_NANOS / Long.highestOneBit(MAX_LIMIT_NANOS / limitNanos);
     double fillNanos = nodeCount * TARGET_BYTES_PER_NODE / bytesPerNano;
     return Math.max(MIN_LINGER_NANOS, Math.min((long) fillNanos, limitNanos));
   }
