@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class ChunkedList {
   // Small, because every one of tens of thousands of keys may keep a last chunk in memory.
   private static final int CHUNK_BYTES = 2048;
-  private static final int MAX_RESIDENT_CHUNKS = 8;
 
   private final KeyedStore store;
   private final TreeMap<Long, ListChunk> chunks = new TreeMap<>();
@@ -148,9 +147,9 @@ final class ChunkedList {
     return target;
   }
 
+  // Spilling blocks the task on the local disk, so it waits until memory is scarce.
   private void sealChunk(@Nullable ListChunk chunk) {
-    if (chunk != null
-        && (chunks.size() > MAX_RESIDENT_CHUNKS || store.account.isNodeUnderPressure())) {
+    if (chunk != null && store.account.isNodeUnderPressure()) {
       chunk.spill();
     }
   }

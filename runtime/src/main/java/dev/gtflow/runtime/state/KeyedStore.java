@@ -133,7 +133,7 @@ public final class KeyedStore implements CheckpointParticipant {
     return table.getKeyCount();
   }
 
-  /** Returns the element count of each list state, over all keys. */
+  /** Returns the element count of each list state, over all keys. Any thread may call this. */
   public Map<String, Long> getListSizes() {
     Map<String, Long> sizes = new LinkedHashMap<>();
     for (String name : columns.getNames()) {

@@ -7,6 +7,7 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ListState;
 import java.util.NoSuchElementException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
   }
 
   private final Codec<T> codec;
-  private long totalSize;
+  private final AtomicLong totalSize = new AtomicLong();
 
   ListColumn(KeyedStore store, Codec<T> codec) {
     super(store);
@@ -41,7 +42,7 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
 
   /** Returns the element count of all keys together. */
   long getTotalSize() {
-    return totalSize;
+    return totalSize.get();
   }
 
   @Override
@@ -121,7 +122,7 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
   public void readUpdate(int slot, Decoder decoder) {
     Cell cell = getOrCreateCell(slot);
     ChunkedList elements = cell.elements;
-    totalSize -= elements.getSize();
+    addToTotalSize(-elements.getSize());
     long headIndex = decoder.readUnsigned();
     long appendedIndex = decoder.readUnsigned();
     if (appendedIndex != elements.getEndIndex()) {
@@ -135,7 +136,7 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
     }
     readSnapshotSlice(elements, decoder);
     cell.writtenEndIndex = elements.getEndIndex();
-    totalSize += elements.getSize();
+    addToTotalSize(elements.getSize());
     if (elements.getSize() == 0) {
       discard(slot);
     }
@@ -145,7 +146,7 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
   public void discard(int slot) {
     Cell cell = cells.get(slot);
     if (cell != null) {
-      totalSize -= cell.elements.getSize();
+      addToTotalSize(-cell.elements.getSize());
       cell.elements.reset(0);
       cells.set(slot, null);
       store.account.addBytes(-CELL_BYTES);
@@ -179,17 +180,21 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
   private ChunkedList beginChange(long sizeChange) {
     ChunkedList elements = getOrCreateCell(store.currentSlot).elements;
     markChanged(store.currentSlot);
-    totalSize += sizeChange;
+    addToTotalSize(sizeChange);
     if (store.isInTransaction()) {
       long headIndex = elements.getHeadIndex();
       long endIndex = elements.getEndIndex();
       store.addUndoAction(
           () -> {
             elements.rollBack(headIndex, endIndex);
-            totalSize -= sizeChange;
+            addToTotalSize(-sizeChange);
           });
     }
     return elements;
+  }
+
+  private void addToTotalSize(long amount) {
+    totalSize.setOpaque(totalSize.getPlain() + amount);
   }
 
   private Cell getOrCreateCell(int slot) {

@@ -52,7 +52,7 @@ class KeyedStoreTest {
     final MapState<Long, String> map;
 
     States(long seed) {
-      memory = new StateMemory(seed % 2 == 0 ? 1 : 1 << 30);
+      memory = new StateMemory(seed % 2 == 0 ? 1 : 200_000);
       store = new KeyedStore(memory, new SpillFile(disk, "spill"), seed, 300);
       value = store.createValueState("value", Codecs.STRING);
       row = store.createRowState("row", Field.class);
@@ -101,6 +101,16 @@ class KeyedStoreTest {
       }
     }
     assertClearingFreesEverything(states, models.keySet());
+  }
+
+  @Test
+  void aListStaysInMemoryUntilAQuarterOfTheLimitIsUsed() {
+    States states = new States(1);
+    states.selectKey("key");
+
+    IntStream.range(0, 250).forEach(index -> states.list.add("x".repeat(100)));
+
+    assertThat(states.disk.getUsedBytes()).isZero();
   }
 
   @Test
