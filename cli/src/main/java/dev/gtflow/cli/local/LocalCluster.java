@@ -5,8 +5,10 @@ import dev.gtflow.client.config.ConfigFile;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.ServerAddress;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,12 +115,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts those of {@code selection} that are not running, and waits until they are ready. */
   public void startNodes(List<LocalNode> selection) throws IOException, InterruptedException {
-    Map<LocalNode, Process> processes = new LinkedHashMap<>();
-    for (LocalNode node : selection) {
-      if (findProcess(node).isEmpty()) {
-        processes.put(node, launchNode(node));
-      }
-    }
+    Map<LocalNode, Process> processes = launchMissingNodes(selection);
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     for (Map.Entry<LocalNode, Process> entry : processes.entrySet()) {
       createLauncher(entry.getKey()).waitUntilReady(entry.getValue(), deadlineNanos);
@@ -178,6 +175,23 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     stop();
+  }
+
+  /** Holds a file lock, since a second launch of a node would overwrite its pid file. */
+  private synchronized Map<LocalNode, Process> launchMissingNodes(List<LocalNode> selection)
+      throws IOException {
+    Map<LocalNode, Process> processes = new LinkedHashMap<>();
+    try (FileChannel lockFile =
+        FileChannel.open(
+            runDirectory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      lockFile.lock();
+      for (LocalNode node : selection) {
+        if (findProcess(node).isEmpty()) {
+          processes.put(node, launchNode(node));
+        }
+      }
+    }
+    return processes;
   }
 
   private NodeLauncher createLauncher(LocalNode node) {

@@ -9,24 +9,36 @@ import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
-/** Sends requests to one server until it fails, and then to the next. */
+/** Sends requests to one server until it fails, and then to another that is healthy. */
 final class ServerCaller {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** With a majority up, a random sample of this size almost surely has a healthy server. */
+  private static final int MAX_CANDIDATES = 24;
 
   private final EventLoop loop;
   private final Messenger messenger;
   private final List<Peer> servers;
-  private int serverIndex;
+  private final RandomGenerator random;
+  private Peer preferredServer;
 
-  ServerCaller(EventLoop loop, Messenger messenger, List<Peer> servers) {
+  ServerCaller(EventLoop loop, Messenger messenger, List<Peer> servers, RandomGenerator random) {
+    this.random = random;
     this.loop = loop;
     this.messenger = messenger;
-    this.servers = List.copyOf(servers);
+    this.servers = new ArrayList<>(servers);
+    // All clients prefer the same server, which keeps the connections that a status needs.
+    preferredServer = servers.get(0);
   }
 
   <R extends Record> CompletableFuture<R> callServer(
@@ -53,6 +65,14 @@ final class ServerCaller {
                 .thenCompose(prepared -> request.pollOperation(server, operation));
     loop.execute(() -> request.start(timeout, attempt));
     return request.result;
+  }
+
+  private List<Peer> selectCandidates() {
+    Collections.shuffle(servers, new Random(random.nextLong()));
+    return Stream.concat(Stream.of(preferredServer), servers.stream())
+        .distinct()
+        .limit(MAX_CANDIDATES)
+        .toList();
   }
 
   /** All attempts at one request. */
@@ -86,16 +106,20 @@ final class ServerCaller {
     }
 
     private CompletableFuture<T> runAttempt(Function<Peer, CompletableFuture<T>> attempt) {
-      int index = serverIndex;
-      return attempt
-          .apply(servers.get(index))
+      return new ServerSearch(loop, messenger, selectCandidates())
+          .findServer()
+          .thenCompose(
+              server -> {
+                preferredServer = server;
+                return attempt.apply(server);
+              })
           .whenComplete(
               (value, cause) -> {
                 if (cause != null && RequestException.from(cause).isTransient()) {
                   lastProblem =
                       "no server could serve the request; the last error was: "
                           + RequestException.from(cause).getMessage();
-                  serverIndex = (index + 1) % servers.size();
+                  preferredServer = servers.get(random.nextInt(servers.size()));
                 }
               });
     }

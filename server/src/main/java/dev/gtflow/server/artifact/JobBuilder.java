@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Runs a job's graph-building code on a loop of its own, where it cannot harm the node. */
@@ -53,6 +54,18 @@ public final class JobBuilder {
         });
     loop.close();
     return result;
+  }
+
+  /**
+   * Like {@link #buildJob}, but waits out a full or failing disk while {@code mayRetry} is true.
+   */
+  <T> CompletableFuture<T> retryBuild(
+      Bytes jar,
+      Map<String, String> parameters,
+      Function<LoadedJob, T> analysis,
+      BooleanSupplier mayRetry) {
+    return Retries.retryWhile(
+        environment.getMainLoop(), mayRetry, () -> buildJob(jar, parameters, analysis));
   }
 
   /** Classifies what loading, building or checking a job threw. */

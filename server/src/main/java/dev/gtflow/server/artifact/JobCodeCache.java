@@ -9,9 +9,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Fetches and loads each job's jar once per node, and forgets it when the job is deleted. */
 public final class JobCodeCache implements JobCodeLoader {
+
   private record Entry(long deploymentId, CompletableFuture<LoadedJob> code) {}
 
   private final ArtifactClient artifacts;
@@ -33,15 +35,17 @@ public final class JobCodeCache implements JobCodeLoader {
     if (cached.isPresent()) {
       return cached.get().code();
     }
+    BooleanSupplier isNeeded = () -> findEntry(job, definition).isPresent();
     CompletableFuture<LoadedJob> code =
         artifacts
-            .fetchJar(job.id(), definition.artifact(), () -> findEntry(job, definition).isPresent())
+            .fetchJar(job.id(), definition.artifact(), isNeeded)
             .thenCompose(
                 jar ->
-                    builder.buildJob(
+                    builder.retryBuild(
                         jar,
                         definition.parameters(),
-                        loaded -> requireSameGraph(loaded, definition)));
+                        loaded -> requireSameGraph(loaded, definition),
+                        isNeeded));
     entriesByJobId.put(job.id(), new Entry(definition.deploymentId(), code));
     return code;
   }

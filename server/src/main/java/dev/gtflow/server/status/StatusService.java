@@ -1,6 +1,7 @@
 package dev.gtflow.server.status;
 
 import dev.gtflow.control.ControlPlane;
+import dev.gtflow.protocol.admin.CheckHealth;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.ClusterStatus.FailoverSummary;
 import dev.gtflow.protocol.admin.ClusterStatus.FaultTolerance;
@@ -37,7 +38,20 @@ public final class StatusService {
     this.control = control;
     this.collector = collector;
     this.storage = storage;
+    services
+        .metrics()
+        .gauge(
+            "gtflow_fault_tolerance",
+            "Machines that may fail now without loss of data.",
+            () -> storage.getTolerance().present());
     services.messenger().serve(GetStatus.class, Permission.READ, (peer, request) -> getStatus());
+    services
+        .messenger()
+        .serve(
+            CheckHealth.class,
+            Permission.ANY,
+            (peer, request) ->
+                CompletableFuture.completedFuture(new CheckHealth.Health(control.isConnected())));
   }
 
   /** Concurrent callers share one round of requests to the nodes. */

@@ -1,0 +1,68 @@
+package dev.gtflow.client.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.protocol.admin.CheckHealth;
+import dev.gtflow.protocol.admin.FlushJob;
+import dev.gtflow.protocol.admin.Operation;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AdminClientTest {
+  private final Simulator simulator = new Simulator(1);
+
+  @Test
+  void reachesTheMajorityQuicklyWhenTheFirst499ServersAreSilent() {
+    List<Peer> servers =
+        IntStream.range(0, 1000).mapToObj(index -> new Peer("host-" + index, 7400)).toList();
+    List<SimulatedProcess> processes =
+        servers.stream().map(server -> startServer(server, true)).toList();
+    processes.subList(0, 499).forEach(SimulatedProcess::pause);
+
+    CompletableFuture<Void> flush = createClient(servers).flushJob("job", Duration.ofMinutes(1));
+    simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(flush).isCompletedWithValue(null);
+  }
+
+  @Test
+  void incompleteOperationFailsAtItsTimeout() {
+    Peer server = new Peer("host", 7400);
+    startServer(server, false);
+
+    CompletableFuture<Void> flush =
+        createClient(List.of(server)).flushJob("job", Duration.ofSeconds(5));
+
+    assertThatThrownBy(() -> simulator.await(flush, Duration.ofSeconds(6)))
+        .hasMessageContaining("timed out after 5 s: the cluster is still working");
+  }
+
+  private SimulatedProcess startServer(Peer address, boolean isFlushComplete) {
+    SimulatedProcess process = simulator.startNode(address, simulator.createDisk());
+    Messenger messenger = new Messenger(process);
+    messenger.serve(
+        CheckHealth.class,
+        Permission.ANY,
+        (peer, request) -> CompletableFuture.completedFuture(new CheckHealth.Health(true)));
+    messenger.serve(
+        FlushJob.class,
+        Permission.ANY,
+        (peer, request) ->
+            CompletableFuture.completedFuture(new Operation.Progress(isFlushComplete)));
+    return process;
+  }
+
+  private AdminClient createClient(List<Peer> servers) {
+    SimulatedProcess process = simulator.startClient(Permission.ADMIN);
+    return new AdminClient(process, new Messenger(process), servers);
+  }
+}

@@ -1,0 +1,43 @@
+# Deploys that survive the failure of any node
+
+## Problem
+
+A deploy is several steps: upload, type check, reserve the name, store the jar, create the tasks, wait for them. The
+node that runs them can be killed or paused between any two. A rejected job must leave nothing behind, and a jar must
+be as durable as the state that only its code can read.
+
+## Where the jar lives
+
+Only the last option was built; the others were ruled out on paper.
+
+| Option | Verdict |
+|---|---|
+| In Raft | Every server would store and snapshot every jar: 64 GB of writes for one 64 MiB jar at 1,000 voters, in the path of failovers |
+| A file pushed to each node | Needs its own repair for new, wiped and absent machines |
+| In a log that every node decodes itself | Each node would contact at least k members, 16 on a wide stripe, and storage would need reads without ownership |
+| In a log owned by a one-partition task, which serves chunks | Chosen. Fencing, repair and deletion come from the task machinery. The owner sends the jar once per node, which is slow for a large jar on a large cluster |
+
+A 60 MB jar deployed on three nodes in 3.6 s, and the word count's own jar in about 1 s, most of it the command's JVM
+start.
+
+## How the client waits
+
+One long request cannot tell a slow deploy from a paused node. So each long operation has a random id, a node answers
+within a second with "complete" or "not yet", and after 3 s of silence the client repeats the request elsewhere. Two
+nodes may then run one deploy at once. Each step is therefore derived from the metadata and committed by compare-and-set,
+and the definition records the id, so a repeat recognises its own job.
+
+Two designs were dropped before they ran:
+
+- Deleting an abandoned half-deployed job before reusing its name. A node with stale metadata would delete a job that
+  had meanwhile started. The new deploy overwrites it by compare-and-set instead.
+- Deleting by name. A delayed duplicate would delete the next job of that name. The client resolves the name to an id
+  first.
+
+`DeployFaultTest` restarts or pauses a node during a deploy and during an upgrade, with messages lost, duplicated and
+delayed. 400 seeds passed.
+
+## Job code is not trusted to be deterministic
+
+Every node runs `define` again to get the functions. A job that reads the clock there could build a graph other than
+the checked one, so a node compares the two and suspends the task if they differ.
