@@ -23,19 +23,22 @@ final class GeneratedInput {
   final List<String> telemetry = new ArrayList<>();
   final List<String> plans = new ArrayList<>();
   private final OutputChecker checker;
+  private final LineConsumer reference;
 
   GeneratedInput(WorkloadOptions workload, Duration duration) throws IOException {
     checker = new OutputChecker(workload.windowMillis, false, true);
-    LineConsumer reference = checker.createInput();
-    LineConsumer collector =
-        (source, scheduledNanos, bytes, offset, length) -> {
-          reference.acceptLine(source, scheduledNanos, bytes, offset, length);
-          String line = new String(bytes, offset, length, StandardCharsets.ISO_8859_1);
-          (source == Source.PLANS ? plans : telemetry).add(line);
-        };
+    reference = checker.createInput();
     try (LineStream stream = workload.openStream(0, duration)) {
-      stream.readAllLines(collector);
+      stream.readAllLines(
+          (source, scheduledNanos, bytes, offset, length) ->
+              addLine(source, new String(bytes, offset, length, StandardCharsets.ISO_8859_1)));
     }
+  }
+
+  /** Adds a line in which each character stands for one byte. */
+  void addLine(Source source, String line) {
+    reference.acceptLine(source, 0, encodeLines(List.of(line)), 0, line.length());
+    (source == Source.PLANS ? plans : telemetry).add(line);
   }
 
   /** Returns the original bytes of {@code lines}, some of which are not valid UTF-8. */

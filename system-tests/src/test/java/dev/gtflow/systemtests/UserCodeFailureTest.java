@@ -54,6 +54,10 @@ class UserCodeFailureTest {
       assertThat(fetchStallCause()).contains("count");
       other.sendLine(otherKey);
       other.flush();
+      if (action.equals("block")) {
+        // A blocked task serves no reads until its job is stopped; see docs/guarantees.md.
+        scenario.job.getAdmin().changeJob(JOB, ChangeJob.Action.STOP).join();
+      }
       assertThat(readCounts(otherKey)).containsExactly(1L);
       assertThat(readCounts(failingKey)).startsWith(1L).doesNotContain(3L);
       scenario.assertProgress(window, Duration.ofSeconds(10));
