@@ -5,10 +5,13 @@ import dev.gtflow.bench.measure.StallWindow;
 import dev.gtflow.cli.local.LocalNode;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.wire.Bytes;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +43,21 @@ class OperationsTest {
     scenario.assertExactHistory();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repartitionsJobThroughKills(boolean isFusionEnabled) throws Exception {
+    scenario.startCluster(3);
+    scenario.startSteadyLoad(isFusionEnabled);
+    completeThroughKill(repartitionJob(5, 2), FaultTarget.CONTROLLER);
+    completeThroughKill(repartitionJob(5, 4), FaultTarget.LEDGER);
+    completeThroughKill(repartitionJob(2, 4), FaultTarget.WINDOW);
+    ClusterStatus status = scenario.job.fetchStatus();
+    assertThat(scenario.job.listTasks(status, "window")).hasSize(2);
+    assertThat(scenario.job.listTasks(status, "ledger")).hasSize(4);
+    scenario.assertProgress(scenario.faults.restartNodes(scenario.cluster.getNodes()));
+    scenario.assertExactHistory();
+  }
+
   @Test
   void restartsEveryNodeGracefully() throws Exception {
     scenario.startCluster(3);
@@ -68,6 +86,14 @@ class OperationsTest {
     removeNode(failed.get(0));
     scenario.assertProgress(scenario.destroyNodes(scenario.faults.selectNodes(FaultTarget.ANY, 1)));
     scenario.assertExactHistory();
+  }
+
+  private CompletableFuture<Void> repartitionJob(int partitionCount, int ledgerPartitionCount) {
+    return scenario
+        .job
+        .getAdmin()
+        .repartitionJob(
+            "fleet", Optional.of(partitionCount), Map.of("ledger", ledgerPartitionCount));
   }
 
   private void removeNode(LocalNode node) throws Exception {
