@@ -64,7 +64,7 @@ final class SimulatedCluster {
 
   /** Returns how many machines of the present membership may fail at once. */
   int getTolerance() {
-    return (servers.size() - 1) / 2;
+    return Math.min((servers.size() - 1) / 2, shape.storage().maxTolerance());
   }
 
   ClusterShape getShape() {

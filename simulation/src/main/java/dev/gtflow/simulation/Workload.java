@@ -37,8 +37,12 @@ final class Workload {
     cluster = new SimulatedCluster(simulator, shape);
     administrator = new Administrator(cluster, simulator.createRandom());
     // A founder that has never started is indistinguishable from one that lost its disk.
-    if (!simulator.runUntil(cluster::isRepaired, OPERATION_TIMEOUT)) {
-      throw new Violation("the cluster did not start" + cluster.describeNodes());
+    long deadlineNanos = simulator.nowNanos() + OPERATION_TIMEOUT.toNanos();
+    while (!cluster.isRepaired()) {
+      if (simulator.nowNanos() >= deadlineNanos) {
+        throw new Violation("the cluster did not start" + cluster.describeNodes());
+      }
+      simulator.runFor(CHECK_INTERVAL);
     }
     administrator.deployJob();
     for (String producerId : List.of("http", "p0", "p1")) {

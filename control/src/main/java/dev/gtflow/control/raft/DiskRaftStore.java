@@ -32,6 +32,7 @@ public final class DiskRaftStore implements RaftStore {
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskRaftStore.class);
   private static final long WRITE_RETRY_NANOS = SECONDS.toNanos(1);
+  private static final int WRITE_COUNT_BITS = 40;
   private static final long UNCHANGED = Long.MAX_VALUE;
 
   private final Environment environment;
@@ -97,9 +98,11 @@ public final class DiskRaftStore implements RaftStore {
   RestoredRaftState restoreState(Voter local, List<Voter> founders) {
     if (base == null || base.local().incarnation() != local.incarnation()) {
       StoreRecord.Base empty = new StoreRecord.Base(local, founders, Optional.empty());
+      // A restored file of an earlier incarnation must look like a rollback.
+      long firstPosition = local.toMember().getGeneration() << WRITE_COUNT_BITS;
       replayRecord(
           new StoreRecord(
-              0,
+              firstPosition,
               0,
               Optional.of(empty),
               founders.contains(local),
