@@ -24,7 +24,7 @@ review of `ElectionTimer` and `RaftGroup`.
 60 seeds of `RandomFaultTest` passed. Of 5,000, four never elected a leader from a healed bare majority.
 `PreVoteResponseHandler` ignores the term of a refusal. When the voter with the longest log is two terms behind, it is
 refused for its term and all others for their logs, for ever. `ElectionTimer` now adopts the term, and the four seeds
-are a regression test. Three more mismatches came from reading the source:
+are a regression test; 30,000 seeds then passed. Three more mismatches came from reading the source:
 
 - An exception in the state machine is logged and the entry counts as applied. Ours halts the node.
 - Restoring dereferences the store before it is set if the local voter is an initial member but not in the snapshot.
@@ -44,3 +44,15 @@ with a full disk simply falls silent, is replaced as leader, and follows the met
 leader is busy 25% of the time at a 1.5 s heartbeat; after a silent loss of the leader and 45% of the machines, all
 tasks have live owners after 18.1 s. Twelve of those seconds are two failure timeouts in sequence, the followers' and
 then the new leader's.
+
+With connections that cost each end 3 ms and take up to 3 s to open, three seeds gave 15.7-16.2 s to start, 3.6-6.7 s
+for a killed leader and 15.4-17.9 s for 45%. Those runs include four precautions that were added together, from
+reasoning rather than from an observed failure, so none has a figure of its own: the next four candidates stay connected
+to all servers; a candidate withdraws for an earlier one; relays are chosen among connected peers; and the leader counts
+a server's silence only up to the time at which a quorum last responded.
+
+## Slow disks
+
+With every sync taking up to 1 s, a failover among 5 servers took 20.4 s: candidates gave up before the votes were
+durable, and doubling the round caught up too slowly. A round now also includes four times the voter's own recent write
+time, and ten seeds stay below 15 s.

@@ -136,7 +136,10 @@ final class Placement {
   void rebalanceTasks(Predicate<NodeInfo> isTarget, int maxMoveCount) {
     List<NodeLoad> targets = listLoads(isTarget);
     int remainingCount = targets.isEmpty() ? 0 : maxMoveCount;
-    for (Group group : groups) {
+    // Idle and downstream groups first: they load classes on a cold node before a busy task needs
+    // them.
+    for (int index = groups.size() - 1; index >= 0; index--) {
+      Group group = groups.get(index);
       countGroupTasks(group);
       while (remainingCount > 0 && rebalanceTask(group, Collections.min(targets, LIGHTEST_FIRST))) {
         remainingCount--;
