@@ -57,6 +57,16 @@ public record JobDefinition(
         Optional.empty());
   }
 
+  /** Returns an id above that of every chain that the job has ever had. */
+  public int computeNextGroupId() {
+    return 1
+        + Stream.concat(Stream.of(plan), repartition.map(Repartition::plan).stream())
+            .flatMap(usedPlan -> usedPlan.chains().stream())
+            .mapToInt(ChainPlan::groupId)
+            .max()
+            .orElseThrow();
+  }
+
   public JobDefinition withRepartition(Repartition change) {
     return new JobDefinition(
         formatVersion,

@@ -4,7 +4,6 @@ import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.api.plan.PlanOptions;
 import dev.gtflow.api.plan.Planner;
-import dev.gtflow.api.plan.Repartition;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.RepartitionJob;
 import dev.gtflow.protocol.net.RequestException;
@@ -57,12 +56,12 @@ final class RepartitionPlanner {
     if (request.partitionCount().isEmpty()) {
       oldOptions.stagePartitionCounts().forEach(stageCounts::putIfAbsent);
     }
-    ExecutionPlan latestPlan = definition.repartition().map(Repartition::plan).orElse(oldPlan);
+
     return new PlanOptions(
         request.partitionCount().orElse(oldOptions.defaultPartitionCount()),
         stageCounts,
         oldOptions.fusion(),
-        latestPlan.options().firstGroupId() + latestPlan.chains().size());
+        definition.computeNextGroupId());
   }
 
   private static List<Integer> listPartitionCounts(ExecutionPlan plan) {

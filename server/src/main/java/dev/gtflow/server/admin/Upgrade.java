@@ -9,8 +9,10 @@ import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.server.artifact.JobDefinitions;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -54,7 +56,7 @@ final class Upgrade {
   }
 
   private ExecutionPlan createPlan(JobGraph graph) {
-    ExecutionPlan plan = UpgradePlanner.createPlan(oldDefinition.plan(), graph);
+    ExecutionPlan plan = UpgradePlanner.createPlan(oldDefinition, graph);
     Deployment.checkRetention(plan, retentionMillis);
     return plan;
   }
@@ -89,6 +91,8 @@ final class Upgrade {
 
   private CompletableFuture<JobInfo> commitUpgrade(
       JobInfo job, ExecutionPlan plan, JobDefinition.Artifact artifact) {
+    Set<TaskGroup> groups = new LinkedHashSet<>(JobDefinitions.listChainGroups(plan));
+    groups.addAll(retainArtifact(job, artifact.groupId()));
     JobDefinition definition =
         new JobDefinition(
             JobDefinition.FORMAT_VERSION,
@@ -107,7 +111,7 @@ final class Upgrade {
                 job.name(),
                 job.version(),
                 job.state(),
-                retainArtifact(job, artifact.groupId()),
+                List.copyOf(groups),
                 JobDefinitions.encodeDefinition(definition)),
             true);
   }

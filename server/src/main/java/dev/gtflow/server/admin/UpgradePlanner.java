@@ -6,15 +6,17 @@ import dev.gtflow.api.graph.JobRejectedException;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.api.plan.PlanOptions;
 import dev.gtflow.api.plan.Planner;
 import dev.gtflow.api.plan.UpgradeChecker;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 
 /** Plans new code so that every task can restore the checkpoints that the old code wrote. */
 final class UpgradePlanner {
@@ -23,7 +25,8 @@ final class UpgradePlanner {
   /**
    * Throws {@link JobRejectedException} if state or undelivered records would be lost or misread.
    */
-  static ExecutionPlan createPlan(ExecutionPlan oldPlan, JobGraph graph) {
+  static ExecutionPlan createPlan(JobDefinition definition, JobGraph graph) {
+    ExecutionPlan oldPlan = definition.plan();
     PlanOptions options = oldPlan.options();
     Map<String, Integer> stageCounts = new TreeMap<>(options.stagePartitionCounts());
     stageCounts.keySet().removeIf(stage -> graph.findStage(stage).isEmpty());
@@ -34,24 +37,55 @@ final class UpgradePlanner {
                 options.defaultPartitionCount(),
                 stageCounts,
                 options.fusion(),
-                options.firstGroupId()));
+                definition.computeNextGroupId()));
     UpgradeChecker.checkUpgrade(oldPlan, graph);
 
-    Set<String> oldLayout = describeLayout(oldPlan, graph);
-    Set<String> newLayout = describeLayout(newPlan, oldPlan.graph());
-    if (!oldLayout.equals(newLayout)) {
-      List<String> violations = new ArrayList<>();
-      oldLayout.stream()
-          .filter(part -> !newLayout.contains(part))
-          .forEach(part -> violations.add("only the running job has " + part));
-      newLayout.stream()
-          .filter(part -> !oldLayout.contains(part))
-          .forEach(part -> violations.add("only the new job has " + part));
-      violations.add(
-          "an upgrade must keep the tasks and the channels between them; deploy this jar under a new name");
+    ExecutionPlan plan = reuseGroupIds(newPlan, oldPlan);
+
+    Set<String> newLayout = describeLayout(plan, oldPlan.graph());
+    List<String> violations =
+        describeLayout(oldPlan, graph).stream()
+            .filter(part -> !newLayout.contains(part))
+            .map(
+                part ->
+                    "the new job lacks " + part + "; restore it, or deploy the jar as a new job")
+            .toList();
+    if (!violations.isEmpty()) {
       throw new JobRejectedException(violations);
     }
-    return newPlan;
+    return plan;
+  }
+
+  /** Gives each chain that has a stage of {@code oldPlan} the id of that stage's group. */
+  private static ExecutionPlan reuseGroupIds(ExecutionPlan plan, ExecutionPlan oldPlan) {
+    IntUnaryOperator mapId =
+        groupId ->
+            plan.getChain(groupId).getStageNames().stream()
+                .filter(stage -> oldPlan.graph().findStage(stage).isPresent())
+                .map(stage -> oldPlan.getChainOf(stage).groupId())
+                .findFirst()
+                .orElse(groupId);
+    UnaryOperator<ChannelPlan> mapChannel =
+        channel ->
+            new ChannelPlan(
+                channel.id(),
+                channel.channel(),
+                mapId.applyAsInt(channel.fromGroupId()),
+                mapId.applyAsInt(channel.toGroupId()),
+                channel.routing(),
+                channel.exactlyOnce());
+    UnaryOperator<ChainPlan> mapChain =
+        chain ->
+            new ChainPlan(
+                mapId.applyAsInt(chain.groupId()),
+                chain.partitionCount(),
+                chain.stages(),
+                chain.fusedChannels(),
+                chain.inboundChannels().stream().map(mapChannel).toList(),
+                chain.outboundChannels().stream().map(mapChannel).toList(),
+                chain.checkpointed());
+    return new ExecutionPlan(
+        plan.graph(), plan.options(), plan.chains().stream().map(mapChain).toList());
   }
 
   /** Describes the chains, by the stages that {@code otherGraph} also has, and their channels. */

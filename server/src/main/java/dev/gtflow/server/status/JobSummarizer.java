@@ -70,13 +70,12 @@ final class JobSummarizer {
         systemTasks);
   }
 
-  /** Backpressure travels upstream, so among equally ranked tasks the last group is the cause. */
+  /** Backpressure travels upstream, so among equally ranked tasks the last is the cause. */
   static Optional<String> findRootCause(List<TaskSummary> tasks) {
     return tasks.stream()
         .filter(task -> task.stallCause() != null)
-        .max(
-            Comparator.<TaskSummary>comparingInt(task -> CAUSE_RANKING.indexOf(task.state()))
-                .thenComparingInt(TaskSummary::group))
+        .sorted(Comparator.comparingInt(task -> CAUSE_RANKING.indexOf(task.state())))
+        .reduce((earlier, later) -> later)
         .map(task -> task.name() + " on " + task.node() + ": " + task.stallCause());
   }
 

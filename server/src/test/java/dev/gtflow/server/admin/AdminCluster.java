@@ -112,16 +112,16 @@ public final class AdminCluster {
   /** Flushes the job, and returns each key's latest total. */
   Map<String, Long> flushAndReadTotals() {
     awaitResult(admin.flushJob(JOB, TIMEOUT));
-    return readTotals();
+    return readTotals("sums");
   }
 
-  Map<String, Long> readTotals() {
+  Map<String, Long> readTotals(String sink) {
     ClusterConnection connection = createConnection(Permission.READ);
     EventLoop loop = connection.getLoop();
     AsyncReader reader =
         awaitResult(
             CompletableFuture.supplyAsync(
-                () -> new AsyncReader(connection, JOB, "sums", ReaderOptions.TO_END), loop));
+                () -> new AsyncReader(connection, JOB, sink, ReaderOptions.TO_END), loop));
     Map<String, Long> totals = new TreeMap<>();
     Stream.generate(
             () ->

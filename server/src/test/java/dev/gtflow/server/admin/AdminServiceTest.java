@@ -15,6 +15,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -74,7 +75,7 @@ class AdminServiceTest {
 
     cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.STOP));
     assertThat(cluster.getJob().state()).isEqualTo("stopped");
-    assertThat(cluster.readTotals()).isEqualTo(Map.of("x", 1L));
+    assertThat(cluster.readTotals("sums")).isEqualTo(Map.of("x", 1L));
     assertFailure(
         cluster.admin.flushJob(JOB, Duration.ofSeconds(5)), AdminErrors.INVALID_REQUEST, "stopped");
 
@@ -92,7 +93,7 @@ class AdminServiceTest {
         cluster.admin.changeJob(JOB, ChangeJob.Action.STOP), AdminErrors.UNKNOWN_JOB, JOB);
     deployAndSend("x,2");
 
-    assertThat(cluster.readTotals()).isEqualTo(Map.of("x", 2L));
+    assertThat(cluster.readTotals("sums")).isEqualTo(Map.of("x", 2L));
   }
 
   @Test
@@ -111,12 +112,30 @@ class AdminServiceTest {
   }
 
   @Test
-  void upgradeThatDropsStateLeavesTheJobUntouched() {
+  void upgradeThatDropsStateOrAChannelLeavesTheJobUntouched() {
     deployAndSend("x,1");
 
     assertFailure(cluster.upgradeJob(Map.of("stage", "renamed")), AdminErrors.JOB_REJECTED, "sum");
+    assertFailure(
+        cluster.upgradeJob(Map.of("parser", "renamed")),
+        AdminErrors.JOB_REJECTED,
+        "lacks a channel parse");
 
     assertThat(cluster.getJob().tasks()).extracting(TaskSummary::epoch).containsOnly(1L);
+  }
+
+  @Test
+  void upgradeAddsATaskGroupBetweenTwoRepartitionings() {
+    deployAndSend("x,1");
+    cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()));
+
+    cluster.awaitResult(cluster.upgradeJob(Map.of("hasGrandTotal", "true")));
+    cluster.awaitResult(cluster.sendLines("x,2", "y,4"));
+    cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.of(4), Map.of()));
+    cluster.awaitResult(cluster.sendLines("x,8"));
+
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 11L, "y", 4L));
+    assertThat(cluster.readTotals("grand-totals")).isEqualTo(Map.of("all", 14L));
   }
 
   @Test

@@ -31,10 +31,11 @@ class DeployFaultTest {
     cluster.awaitResult(cluster.sendLines("x,1", "y,2"));
     cluster.simulator.runFor(Duration.ofSeconds(10));
     scheduleFailure(cluster);
-    cluster.awaitResult(cluster.upgradeJob(Map.of("factor", "10")));
+    cluster.awaitResult(cluster.upgradeJob(Map.of("factor", "10", "hasGrandTotal", "true")));
     cluster.awaitResult(cluster.sendLines("x,1", "y,2"));
 
     assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 11L, "y", 22L));
+    assertThat(cluster.readTotals("grand-totals")).isEqualTo(Map.of("all", 30L));
     assertThat(cluster.getJob().systemTasks())
         .filteredOn(task -> task.stages().contains("(jar)"))
         .hasSize(1);

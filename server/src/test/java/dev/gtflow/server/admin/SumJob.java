@@ -21,15 +21,25 @@ final class SumJob implements Job {
     long factor = parameters.getLong("factor", 1);
     int radix = (int) parameters.getLong("radix", 10);
     Key<String> key = Key.ofString("key");
-    pipeline
-        .readLines("lines")
-        .map(
-            "parse",
-            Codecs.ofRecord(Sum.class),
-            line -> {
-              String[] fields = line.toString().split(",", -1);
-              return new Sum(fields[0], factor * Long.parseLong(fields[1], radix));
-            })
+    var amounts =
+        pipeline
+            .readLines("lines")
+            .map(
+                parameters.getString("parser", "parse"),
+                Codecs.ofRecord(Sum.class),
+                line -> {
+                  String[] fields = line.toString().split(",", -1);
+                  return new Sum(fields[0], factor * Long.parseLong(fields[1], radix));
+                });
+    if (parameters.getBoolean("hasGrandTotal", false)) {
+      Key<String> constant = Key.ofString("constant");
+      amounts
+          .map("relabel", Codecs.ofRecord(Sum.class), amount -> new Sum("all", amount.total()))
+          .keyBy(constant, Sum::key)
+          .reduceCommutative("grand-total", Sum::add)
+          .writeTo("grand-totals", orderedBy(constant).exactlyOnce());
+    }
+    amounts
         .keyBy(key, Sum::key)
         .reduceCommutative(parameters.getString("stage", "sum"), Sum::add)
         .writeTo("sums", orderedBy(key).exactlyOnce());
