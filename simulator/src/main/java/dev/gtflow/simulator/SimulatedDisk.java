@@ -24,7 +24,6 @@ public final class SimulatedDisk implements Disk {
   private boolean losesPowerAtNextSync;
   private boolean failsNextSync;
   private long syncCount;
-  private long writtenByteCount;
 
   SimulatedDisk(Simulator simulator, RandomGenerator random) {
     this.simulator = simulator;
@@ -79,10 +78,6 @@ public final class SimulatedDisk implements Disk {
 
   public long getSyncCount() {
     return syncCount;
-  }
-
-  public long getWrittenByteCount() {
-    return writtenByteCount;
   }
 
   /** Returns the paths of all files, in all directories. */
@@ -173,7 +168,6 @@ public final class SimulatedDisk implements Disk {
       byte[] data = new byte[(int) Math.max(0, source.remaining() - excess)];
       source.get(data);
       content.write(Math.toIntExact(position), data);
-      writtenByteCount += data.length;
       if (excess > 0) {
         throw new IOException("No space left on device");
       }

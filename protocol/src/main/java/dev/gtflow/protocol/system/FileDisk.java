@@ -32,6 +32,8 @@ public final class FileDisk implements Disk, AutoCloseable {
       lockFile.close();
       throw new IOException("data directory " + root + " is in use by another process");
     }
+    // A killed predecessor may have left a rename or deletion that is visible but not yet durable.
+    syncDirectoryTree(root);
   }
 
   @Override
@@ -104,8 +106,22 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   // fsync(2): syncing a file does not make its directory entry durable.
   private static void syncParent(Path path) throws IOException {
-    try (FileChannel directory = FileChannel.open(getParent(path), StandardOpenOption.READ)) {
-      directory.force(true);
+    syncDirectory(getParent(path));
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  // Unreadable directories, such as a mount point's lost+found, are not the node's.
+  private static void syncDirectoryTree(Path directory) throws IOException {
+    syncDirectory(directory);
+    try (Stream<Path> children = Files.list(directory)) {
+      for (Path child : children.filter(Files::isDirectory).filter(Files::isReadable).toList()) {
+        syncDirectoryTree(child);
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import java.net.ConnectException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -105,12 +106,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (failure.getCause() instanceof SSLException) {
       return DisconnectCause.REJECTED;
     }
-    // Neither the JDK nor Netty has an exception type for each errno.
+    // Neither the JDK nor Netty has an exception type for each errno. The text depends on the
+    // locale, but epoll adds the number: ECONNREFUSED 111, ECONNRESET 104, EPIPE 32.
     String text = String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT);
-    if (failure instanceof ConnectException && text.contains("refused")) {
+    if (failure instanceof ConnectException
+        && (text.contains("refused") || text.contains("(-111)"))) {
       return DisconnectCause.REFUSED;
     }
-    return text.contains("reset") || text.contains("broken pipe")
+    return Stream.of("reset", "(-104)", "broken pipe", "(-32)").anyMatch(text::contains)
         ? DisconnectCause.CLOSED
         : DisconnectCause.UNREACHABLE;
   }
