@@ -1,5 +1,7 @@
 package dev.gtflow.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.gtflow.bench.fault.FaultTarget;
 import dev.gtflow.bench.measure.StallWindow;
 import dev.gtflow.cli.local.LocalNode;
