@@ -20,6 +20,7 @@ import dev.gtflow.protocol.route.JobRoutes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -34,15 +35,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AsyncReader {
   private static final int POLL_MILLIS = 5_000;
-  private static final int PREFETCH_BYTES = 16 << 20;
+  private static final int PREFETCH_BYTES = 8 << 20;
   private static final int MAX_FETCH_BYTES = 1 << 20;
+  private static final int MAX_BULK_FETCH_COUNT = 8;
   private static final long POLL_PERIOD_NANOS_PER_NODE = 250_000;
   private static final long MAX_POLL_PERIOD_NANOS = MILLISECONDS.toNanos(150);
   private static final long UNKNOWN_END = Long.MAX_VALUE;
 
   private static final class Partition {
     final TaskId task;
-    final Deque<SinkChunk> chunks = new ArrayDeque<>();
+    @Nullable SinkChunk chunk;
     long endOffset = UNKNOWN_END;
     long committedOffset;
     CompletableFuture<?> call = CompletableFuture.completedFuture(null);
@@ -61,6 +63,11 @@ public final class AsyncReader {
   private final Map<TaskId, Long> offsets = new HashMap<>();
   private final Set<Partition> unfinishedPartitions = new LinkedHashSet<>();
   private final Deque<Partition> readyPartitions = new ArrayDeque<>();
+
+  // Partitions that lag take turns to fetch whole blocks, which bounds memory.
+  private final Set<Partition> bulkPartitions = new HashSet<>();
+  private final Deque<Partition> laggingPartitions = new ArrayDeque<>();
+
   private JobEndpoints.@Nullable Endpoint sink;
   private int generationIndex;
   private @Nullable CompletableFuture<Void> waiter;
@@ -107,7 +114,8 @@ public final class AsyncReader {
     if (partition == null) {
       return Optional.empty();
     }
-    SinkChunk chunk = partition.chunks.remove();
+    SinkChunk chunk = requireNonNull(partition.chunk);
+    partition.chunk = null;
     offsets.put(partition.task, chunk.getEndOffset());
     continuePartition(partition);
     return Optional.of(
@@ -171,16 +179,25 @@ public final class AsyncReader {
   }
 
   private void continuePartition(Partition partition) {
-    if (!partition.chunks.isEmpty()) {
+    if (partition.chunk != null) {
       readyPartitions.add(partition);
-    } else if (offsets.getOrDefault(partition.task, 0L) < partition.endOffset) {
-      scheduleFetch(partition);
-    } else {
+      return;
+    }
+    bulkPartitions.remove(partition);
+    long offset = offsets.getOrDefault(partition.task, 0L);
+    if (offset >= partition.endOffset) {
       unfinishedPartitions.remove(partition);
-      if (unfinishedPartitions.isEmpty()) {
-        generationIndex++;
-        startGeneration();
-      }
+    } else if (offset < partition.committedOffset) {
+      laggingPartitions.add(partition);
+    } else {
+      scheduleFetch(partition);
+    }
+    if (unfinishedPartitions.isEmpty()) {
+      generationIndex++;
+      startGeneration();
+    } else if (!laggingPartitions.isEmpty() && bulkPartitions.size() < MAX_BULK_FETCH_COUNT) {
+      bulkPartitions.add(laggingPartitions.element());
+      fetchRecords(laggingPartitions.remove());
     }
   }
 
@@ -190,11 +207,7 @@ public final class AsyncReader {
    * clusters, and staggered among the nodes.
    */
   private void scheduleFetch(Partition partition) {
-    JobRoutes.Owner owner = routes.findOwner(partition.task);
-    if (owner == null || offsets.getOrDefault(partition.task, 0L) < partition.committedOffset) {
-      fetchRecords(partition);
-      return;
-    }
+    JobRoutes.Owner owner = requireNonNull(routes.findOwner(partition.task));
     long periodNanos =
         Math.min(routes.getNodeCount() * POLL_PERIOD_NANOS_PER_NODE, MAX_POLL_PERIOD_NANOS);
     long phaseNanos = owner.address().hashCode() * POLL_PERIOD_NANOS_PER_NODE;
@@ -211,12 +224,15 @@ public final class AsyncReader {
     boolean isFollowing =
         options.isFollowing()
             && getGeneration().equals(requireNonNull(sink).getCurrentGeneration());
+    int partitionCount = getGeneration().partitionCount();
+    boolean isBulk = partitionCount <= MAX_BULK_FETCH_COUNT || bulkPartitions.contains(partition);
     ReadRequest request =
         new ReadRequest(
             partition.task,
             sinkName,
             offsets.getOrDefault(partition.task, ReadRequest.EARLIEST),
-            Math.min(MAX_FETCH_BYTES, PREFETCH_BYTES / getGeneration().partitionCount()),
+            isBulk ? MAX_FETCH_BYTES : PREFETCH_BYTES / partitionCount,
+            !isBulk,
             isFollowing ? POLL_MILLIS : 0,
             !isFollowing && partition.endOffset == UNKNOWN_END);
     CompletableFuture<ReadRequest.Response> call =
@@ -244,12 +260,12 @@ public final class AsyncReader {
     if (request.confirmsEnd()) {
       partition.endOffset = response.endOffset();
     }
-    if (response.chunks().isEmpty()) {
+    partition.chunk = response.chunk().orElse(null);
+    if (partition.chunk != null) {
+      offsets.putIfAbsent(partition.task, partition.chunk.firstOffset());
+    } else if (!request.isSizeStrict() || response.endOffset() == 0) {
       offsets.putIfAbsent(partition.task, response.endOffset());
-    } else {
-      offsets.putIfAbsent(partition.task, response.chunks().get(0).firstOffset());
     }
-    partition.chunks.addAll(response.chunks());
     continuePartition(partition);
     wakeWaiter();
   }
@@ -268,6 +284,8 @@ public final class AsyncReader {
     unfinishedPartitions.forEach(partition -> partition.call.cancel(false));
     unfinishedPartitions.clear();
     readyPartitions.clear();
+    bulkPartitions.clear();
+    laggingPartitions.clear();
   }
 
   private void stop(RequestException cause) {

@@ -4,20 +4,27 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.route.TaskResponse;
-import java.util.List;
+import java.util.Optional;
 
 /**
  * Reads committed records of one sink partition.
  *
  * @param offset the number of records before the first one to return, or {@link #EARLIEST}
- * @param maxBytes the approximate size of the response; 0 returns only the offsets
+ * @param maxBytes the size of the response, which one block may exceed unless {@code isSizeStrict}
+ * @param isSizeStrict whether to return no records rather than read a block or exceed the size
  * @param waitMillis how long to wait for a record if there is none
  * @param confirmsEnd whether the task must confirm that it is not superseded, so that the end
  *     offset covers everything that was committed before this request
  */
 @MessageType(id = 420)
 public record ReadRequest(
-    TaskId task, String sinkName, long offset, int maxBytes, int waitMillis, boolean confirmsEnd)
+    TaskId task,
+    String sinkName,
+    long offset,
+    int maxBytes,
+    boolean isSizeStrict,
+    int waitMillis,
+    boolean confirmsEnd)
     implements Message {
   /** Stands for the first offset that is not trimmed. */
   public static final long EARLIEST = -1;
@@ -31,7 +38,7 @@ public record ReadRequest(
   /** Error code: the records at the cursor were deleted. */
   public static final String CURSOR_TRIMMED = "cursor_trimmed";
 
-  /** Consecutive chunks from the requested offset, and the partition's committed end. */
-  public record Response(long taskEpoch, List<SinkChunk> chunks, long endOffset)
+  /** The records from the requested offset, and the partition's committed end. */
+  public record Response(long taskEpoch, Optional<SinkChunk> chunk, long endOffset)
       implements TaskResponse {}
 }

@@ -2,9 +2,26 @@ package dev.gtflow.protocol.read;
 
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.util.List;
 
 /** Consecutive length-prefixed records of one sink partition. */
 public record SinkChunk(long firstOffset, int recordCount, Bytes records) {
+  /** Joins one or more consecutive chunks. */
+  public static SinkChunk concatenate(List<SinkChunk> chunks) {
+    SinkChunk first = chunks.get(0);
+    if (chunks.size() == 1) {
+      return first;
+    }
+    WireWriter writer =
+        new WireWriter(chunks.stream().mapToInt(chunk -> chunk.records.length()).sum());
+    chunks.forEach(chunk -> writer.writeRaw(chunk.records));
+    return new SinkChunk(
+        first.firstOffset,
+        chunks.stream().mapToInt(SinkChunk::recordCount).sum(),
+        writer.toBytes());
+  }
+
   public long getEndOffset() {
     return firstOffset + recordCount;
   }

@@ -7,7 +7,6 @@ import dev.gtflow.protocol.wire.MalformedDataException;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
-import java.util.List;
 
 /** One entry of a sink's output log: consecutive records, compressed with zstd. */
 record Block(Header header, int uncompressedBytes, Bytes compressedRecords) {
@@ -18,20 +17,9 @@ record Block(Header header, int uncompressedBytes, Bytes compressedRecords) {
   /** What a search of the log compares. */
   record Header(long firstOffset, long endOffset, long createdMillis) {}
 
-  static Block compress(List<SinkChunk> chunks, long createdMillis) {
-    Bytes records = chunks.get(0).records();
-    if (chunks.size() > 1) {
-      WireWriter writer =
-          new WireWriter(chunks.stream().mapToInt(chunk -> chunk.records().length()).sum());
-      chunks.forEach(chunk -> writer.writeRaw(chunk.records()));
-      records = writer.toBytes();
-    }
-    Header header =
-        new Header(
-            chunks.get(0).firstOffset(),
-            chunks.get(chunks.size() - 1).getEndOffset(),
-            createdMillis);
-    return new Block(header, records.length(), Compression.compress(records));
+  static Block compress(SinkChunk chunk, long createdMillis) {
+    Header header = new Header(chunk.firstOffset(), chunk.getEndOffset(), createdMillis);
+    return new Block(header, chunk.records().length(), Compression.compress(chunk.records()));
   }
 
   static Block decode(Bytes entry) {

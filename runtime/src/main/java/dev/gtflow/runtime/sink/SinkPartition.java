@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -148,13 +149,17 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   /**
    * Reads committed records from {@code offset} on, or from the first untrimmed one if that is
-   * later. The result is empty only at the end.
+   * later. The result is empty only at the end, or if {@code isSizeStrict}.
    */
-  CompletableFuture<List<SinkChunk>> readRecords(long offset, int maxBytes) {
+  CompletableFuture<Optional<SinkChunk>> readRecords(
+      long offset, int maxBytes, boolean isSizeStrict) {
     long tailOffset =
         chunks.isEmpty() ? sealedOffset : chunks.firstEntry().getValue().firstOffset();
     if (offset >= Math.min(tailOffset, committedOffset)) {
-      return CompletableFuture.completedFuture(readTail(offset, maxBytes));
+      return CompletableFuture.completedFuture(readTail(offset, maxBytes, isSizeStrict));
+    }
+    if (isSizeStrict) {
+      return CompletableFuture.completedFuture(Optional.empty());
     }
     return blocks
         .readBlockAt(offset)
@@ -162,7 +167,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
             block ->
                 block
                     .map(chunk -> sliceCommitted(chunk.sliceFrom(offset)))
-                    .orElseGet(() -> readTail(offset, maxBytes)));
+                    .orElseGet(() -> readTail(offset, maxBytes, false)));
   }
 
   /** Deletes the committed blocks before the first one that {@code isNeeded} accepts. */
@@ -171,29 +176,29 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     return blocks.trimBlocks(isNeeded.or(header -> header.endOffset() > limitOffset));
   }
 
-  private List<SinkChunk> readTail(long offset, int maxBytes) {
-    List<SinkChunk> result = new ArrayList<>();
+  private Optional<SinkChunk> readTail(long offset, int maxBytes, boolean isSizeStrict) {
+    List<SinkChunk> selected = new ArrayList<>();
     int byteCount = 0;
     for (SinkChunk chunk : chunks.subMap(offset, false, committedOffset, true).values()) {
-      if (byteCount >= maxBytes) {
+      byteCount += chunk.records().length();
+      if (byteCount > maxBytes && (isSizeStrict || !selected.isEmpty())) {
         break;
       }
-      result.add(chunk.sliceFrom(offset));
-      byteCount += chunk.records().length();
+      selected.add(chunk.sliceFrom(offset));
     }
-    return result;
+    return selected.isEmpty() ? Optional.empty() : Optional.of(SinkChunk.concatenate(selected));
   }
 
-  private List<SinkChunk> sliceCommitted(SinkChunk chunk) {
+  private Optional<SinkChunk> sliceCommitted(SinkChunk chunk) {
     long recordCount = committedOffset - chunk.firstOffset();
     if (recordCount >= chunk.recordCount()) {
-      return List.of(chunk);
+      return Optional.of(chunk);
     }
     if (recordCount <= 0) {
-      return List.of();
+      return Optional.empty();
     }
     int length = chunk.records().length() - chunk.sliceFrom(committedOffset).records().length();
-    return List.of(
+    return Optional.of(
         new SinkChunk(chunk.firstOffset(), (int) recordCount, chunk.records().slice(0, length)));
   }
 
@@ -217,7 +222,9 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   private void rollBlock() {
     sealChunk();
-    Block block = Block.compress(listChunksAfter(submittedOffset), wallClockMillis.getAsLong());
+    Block block =
+        Block.compress(
+            SinkChunk.concatenate(listChunksAfter(submittedOffset)), wallClockMillis.getAsLong());
     long endOffset = sealedOffset;
     long byteCount = unsubmittedBytes;
     submittedOffset = endOffset;

@@ -21,6 +21,7 @@ import dev.gtflow.runtime.task.TaskPlugin;
 import dev.gtflow.runtime.task.TaskRouter;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Stores the sink records of this node's tasks, and serves them to readers. */
@@ -38,6 +39,16 @@ public final class SinkPlugin implements TaskPlugin {
             ReadRequest.UNKNOWN_SINK, "the task has no sink \"" + name + "\"");
       }
       return sink;
+    }
+
+    @Override
+    public Optional<String> getStallCause() {
+      for (Map.Entry<String, Sink> sink : sinksByName.entrySet()) {
+        if (!sink.getValue().partition().hasCapacity()) {
+          return Optional.of("sink \"" + sink.getKey() + "\" is waiting for its output log");
+        }
+      }
+      return Optional.empty();
     }
 
     @Override

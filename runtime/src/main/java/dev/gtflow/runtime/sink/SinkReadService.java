@@ -2,9 +2,10 @@ package dev.gtflow.runtime.sink;
 
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
+import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.runtime.route.OffsetWaiters;
 import dev.gtflow.runtime.task.TaskContext;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers the read requests of one sink partition, and holds those that wait for records. */
@@ -48,27 +49,25 @@ final class SinkReadService {
   }
 
   private CompletableFuture<ReadRequest.Response> readRecords(ReadRequest request) {
-    if (request.maxBytes() <= 0) {
-      return CompletableFuture.completedFuture(
-          new ReadRequest.Response(context.getEpoch(), List.of(), partition.getCommittedOffset()));
-    }
+    int maxBytes = Math.min(request.maxBytes(), MAX_RESPONSE_BYTES);
     return partition
-        .readRecords(
-            Math.max(0, request.offset()), Math.min(request.maxBytes(), MAX_RESPONSE_BYTES))
-        .thenApply(
-            chunks -> {
-              long endOffset = partition.getCommittedOffset();
-              long firstOffset = chunks.isEmpty() ? endOffset : chunks.get(0).firstOffset();
-              if (request.offset() != ReadRequest.EARLIEST && firstOffset != request.offset()) {
-                throw new RequestException(
-                    ReadRequest.CURSOR_TRIMMED,
-                    describeCursor(request)
-                        + ", but the records before offset "
-                        + firstOffset
-                        + " were deleted; read without a cursor to get the remaining ones");
-              }
-              return new ReadRequest.Response(context.getEpoch(), chunks, endOffset);
-            });
+        .readRecords(Math.max(0, request.offset()), maxBytes, request.isSizeStrict())
+        .thenApply(chunk -> createResponse(request, chunk));
+  }
+
+  private ReadRequest.Response createResponse(ReadRequest request, Optional<SinkChunk> chunk) {
+    long endOffset = partition.getCommittedOffset();
+    long firstOffset =
+        chunk
+            .map(SinkChunk::firstOffset)
+            .orElse(request.isSizeStrict() ? request.offset() : endOffset);
+    if (request.offset() != ReadRequest.EARLIEST && firstOffset != request.offset()) {
+      throw new RequestException(
+          ReadRequest.CURSOR_TRIMMED,
+          "%s, but the records before offset %s were deleted; read without a cursor to get the rest"
+              .formatted(describeCursor(request), firstOffset));
+    }
+    return new ReadRequest.Response(context.getEpoch(), chunk, endOffset);
   }
 
   private static String describeCursor(ReadRequest request) {

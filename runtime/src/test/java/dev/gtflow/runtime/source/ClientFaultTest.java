@@ -93,7 +93,7 @@ class ClientFaultTest {
     switch (random.nextInt(120)) {
       case 0, 1 -> cluster.restartNode(cluster.getOwner(0));
       case 2, 3 -> cluster.moveTasks(cluster.getOwner(0));
-      case 4 -> cluster.repartitionJob(random.nextInt(1, 5));
+      case 4 -> cluster.repartitionJob(random.nextInt(1, 12));
       case 5, 6 -> {
         producerClient.process().kill();
         startProducer(
