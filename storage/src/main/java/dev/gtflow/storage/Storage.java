@@ -69,7 +69,7 @@ public final class Storage {
         .thenCompose(
             unused ->
                 startupCheck.decideIncarnation(
-                    shardServer.getJournalPosition(), raftPosition, shardServer.findDamage()))
+                    shardServer.getJournalPositions(), raftPosition, shardServer.findDamage()))
         .thenApply(
             server -> {
               identity = server;

@@ -64,7 +64,17 @@ final class FakeController {
     String id = server.nodeId();
     nodes.put(
         id,
-        new NodeInfo(id, id, NodeRole.SERVER, server.address(), incarnation, 1, state, 0, "", ""));
+        new NodeInfo(
+            id,
+            id,
+            NodeRole.SERVER,
+            server.address(),
+            incarnation,
+            snapshot.version(),
+            state,
+            0,
+            "",
+            ""));
     commitChanges();
   }
 

@@ -41,6 +41,10 @@ final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
     this.nodeId = nodeId;
   }
 
+  boolean isCurrent() {
+    return snapshot.version() == controller.getSnapshot().version();
+  }
+
   /** Withholds new metadata, so that superseded owners do not learn of their successors. */
   void withholdMetadata(long durationNanos) {
     staleUntilNanos = simulator.nowNanos() + durationNanos;

@@ -212,6 +212,41 @@ class LogTest {
   }
 
   @Test
+  void repairsALossOfWritesThatNoPeerHadSeen() {
+    TestServer server = getServer(0);
+    getServer(2).powerOff();
+    Log log = openLog(0);
+    SimulatedDisk backup = server.getDisk().copy();
+    appendEntries(log, 5);
+    server.replaceDisk(backup);
+    cluster.startServers(cluster.servers);
+    assertThat(server.getIncarnation()).isEqualTo(Member.FIRST_INCARNATION);
+    openLog(2);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+
+    getServer(1).wipeDisk();
+
+    assertThat(readEntries(openLog(0))).isEqualTo(appendedEntries);
+  }
+
+  @Test
+  void detectsALossInOneJournalDespiteUnseenWritesToTheOther() {
+    TestServer server = getServer(1);
+    LogId outputId = new LogId(new TaskId(1, 0, 1), LogId.Kind.OUTPUT);
+    long epoch = cluster.controller.assignTask(outputId.task(), getServer(0).getId());
+    appendEntries(cluster.awaitResult(getServer(0).openLog(outputId, epoch, () -> {})), 1);
+    cluster.awaitPositionReports();
+    List<String> outputFiles = server.listJournalFiles();
+    appendEntries(openLog(1), 5);
+
+    server.powerOff();
+    outputFiles.forEach(server.getDisk()::delete);
+    cluster.startServers(cluster.servers);
+
+    assertThat(server.getIncarnation()).isGreaterThan(Member.FIRST_INCARNATION);
+  }
+
+  @Test
   void mergesSegmentsAfterManyTakeovers() {
     for (int round = 0; round < 60; round++) {
       appendEntries(openLog(round % 3), 2);

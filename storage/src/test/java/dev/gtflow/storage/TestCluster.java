@@ -71,6 +71,9 @@ final class TestCluster {
   void awaitRepair(TestServer observer) {
     simulator.runFor(Duration.ofSeconds(1));
     waitUntil(
-        "repair ends", () -> observer.getStorage().getTolerance().degradedSegmentCount() == 0);
+        "repair ends",
+        () ->
+            observer.getReplica().isCurrent()
+                && observer.getStorage().getTolerance().degradedSegmentCount() == 0);
   }
 }

@@ -1,6 +1,7 @@
 package dev.gtflow.storage.log;
 
 import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.storage.shard.ShardMessages.AppendResult;
@@ -30,7 +31,9 @@ final class LogMaintenance {
   private final OwnedChain chain;
   private final Set<SegmentId> corruptSegments = new HashSet<>();
   private final Map<SegmentId, Long> degradedSinceNanos = new HashMap<>();
+  private final Map<SegmentId, Long> auditedRunDigests = new HashMap<>();
   private @Nullable SegmentRepair repair;
+  private boolean isAuditing;
   private boolean isReviewScheduled;
 
   LogMaintenance(LogContext context, StripedLog log, OwnedChain chain) {
@@ -74,6 +77,7 @@ final class LogMaintenance {
     List<Segment> segments = chain.getSegments();
     List<Member> members = selector.selectMembers();
     trackDegradedSegments(segments, members);
+    auditNextSegment(segments);
     Segment open = segments.get(segments.size() - 1);
     if (segments.size() > 1 && segments.get(1).firstIndex() <= log.getFirstIndex()) {
       chain.publishTrim(log.getFirstIndex());
@@ -91,6 +95,7 @@ final class LogMaintenance {
   private void trackDegradedSegments(List<Segment> segments, List<Member> members) {
     List<SegmentId> ids = segments.stream().map(Segment::id).toList();
     corruptSegments.retainAll(ids);
+    auditedRunDigests.keySet().retainAll(ids);
     degradedSinceNanos.keySet().retainAll(ids);
     for (Segment segment : segments) {
       boolean isOutsideGroup =
@@ -109,6 +114,39 @@ final class LogMaintenance {
         degradedSinceNanos.remove(segment.id());
       }
     }
+  }
+
+  /** Audits a segment, if there is one of which a member has restarted since its last audit. */
+  private void auditNextSegment(List<Segment> segments) {
+    for (int index = 0; index < segments.size() && !isAuditing; index++) {
+      Segment segment = segments.get(index);
+      long endIndex =
+          index + 1 < segments.size()
+              ? segments.get(index + 1).firstIndex()
+              : log.getMarks().durableIndex();
+      Long digest =
+          segment.members().stream()
+              .flatMap(member -> context.view().findNode(member.nodeId()).stream())
+              .mapToLong(NodeInfo::startId)
+              .sum();
+      if (!digest.equals(auditedRunDigests.put(segment.id(), digest))
+          && segment.firstIndex() < endIndex) {
+        isAuditing = true;
+        SegmentAudit.startAudit(context, segment, audit -> endAudit(audit, segment, endIndex));
+      }
+    }
+  }
+
+  private void endAudit(SegmentAudit audit, Segment segment, long endIndex) {
+    isAuditing = false;
+    boolean isUnchanged = chain.getSegments().contains(segment);
+    if (isUnchanged
+        && audit.hasLostShards(Math.max(segment.firstIndex(), log.getFirstIndex()), endIndex)) {
+      corruptSegments.add(segment.id());
+    } else if (!isUnchanged || audit.hasFailedRequest()) {
+      auditedRunDigests.remove(segment.id());
+    }
+    scheduleReview();
   }
 
   private boolean isRepairDue(Segment segment) {

@@ -55,6 +55,13 @@ public final class ShardMessages {
   /** Shards from the requested index on, up to the first that is missing or corrupt. */
   public record ShardsReply(List<Shard> shards) {}
 
+  /** Asks which of a segment's entries a member holds. */
+  @MessageType(id = 205)
+  public record ListShards(SegmentId segment) implements Message {}
+
+  /** The start and the exclusive end of each run of consecutive indexes, alternating. */
+  public record ShardRanges(long[] bounds) {}
+
   /** Asks the owner to repair a segment in which a member found a corrupt shard. */
   @MessageType(id = 204)
   public record ReportCorruption(SegmentId segment) implements Message {}

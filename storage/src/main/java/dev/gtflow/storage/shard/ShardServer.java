@@ -19,11 +19,14 @@ import dev.gtflow.storage.shard.ShardMessages.AppendResult;
 import dev.gtflow.storage.shard.ShardMessages.AppendResults;
 import dev.gtflow.storage.shard.ShardMessages.AppendShard;
 import dev.gtflow.storage.shard.ShardMessages.AppendStatus;
+import dev.gtflow.storage.shard.ShardMessages.ListShards;
 import dev.gtflow.storage.shard.ShardMessages.MarksReply;
 import dev.gtflow.storage.shard.ShardMessages.ReadShards;
 import dev.gtflow.storage.shard.ShardMessages.ReportCorruption;
+import dev.gtflow.storage.shard.ShardMessages.ShardRanges;
 import dev.gtflow.storage.shard.ShardMessages.ShardsReply;
 import dev.gtflow.storage.shard.ShardMessages.UpdateMarks;
+import dev.gtflow.storage.witness.JournalPositions;
 import dev.gtflow.storage.witness.PositionWitness;
 import dev.gtflow.storage.witness.ServerPosition;
 import java.util.ArrayList;
@@ -35,6 +38,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,16 +100,16 @@ public final class ShardServer {
     messenger.subscribe(AppendShard.class, Permission.NODE, this::handleAppend);
     messenger.serve(UpdateMarks.class, Permission.NODE, (peer, request) -> updateMarks(request));
     messenger.serve(ReadShards.class, Permission.NODE, (peer, request) -> readShards(request));
+    messenger.serve(
+        ListShards.class, Permission.NODE, (peer, request) -> listShards(request.segment()));
     view.addListener(this::scheduleCollection);
     scheduleCollection();
   }
 
-  public long getJournalPosition() {
-    long position = 0;
-    for (Journal journal : journals) {
-      position += journal.getPosition();
-    }
-    return position;
+  public JournalPositions getJournalPositions() {
+    return new JournalPositions(
+        journals.get(LogId.Kind.CHECKPOINT.ordinal()).getPosition(),
+        journals.get(LogId.Kind.OUTPUT.ordinal()).getPosition());
   }
 
   /** Returns the damage that the journals found at start-up, if any. */
@@ -177,6 +181,20 @@ public final class ShardServer {
             });
   }
 
+  private CompletableFuture<ShardRanges> listShards(SegmentId segment) {
+    long[] indexes = getJournal(segment).listIndexes(segment, 0);
+    LongStream.Builder bounds = LongStream.builder();
+    for (int i = 0; i < indexes.length; i++) {
+      if (i == 0 || indexes[i - 1] + 1 != indexes[i]) {
+        bounds.add(indexes[i]);
+      }
+      if (i == indexes.length - 1 || indexes[i] + 1 != indexes[i + 1]) {
+        bounds.add(indexes[i] + 1);
+      }
+    }
+    return CompletableFuture.completedFuture(new ShardRanges(bounds.build().toArray()));
+  }
+
   private boolean rejectStaleEpoch(SegmentId segment, LogMarks marks) {
     boolean isStale = marks.epoch() < getJournal(segment).getMarks(segment.log()).epoch();
     if (isStale) {
@@ -203,7 +221,7 @@ public final class ShardServer {
 
   private ServerPosition publishPosition() {
     ServerPosition position =
-        new ServerPosition(Objects.requireNonNull(identity), getJournalPosition(), 0);
+        new ServerPosition(Objects.requireNonNull(identity), getJournalPositions(), 0);
     witness.observePosition(position);
     return position;
   }

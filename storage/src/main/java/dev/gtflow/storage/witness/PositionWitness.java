@@ -95,7 +95,7 @@ public final class PositionWitness implements RaftPositionWitness {
 
   @Override
   public void observeRaftPosition(Member server, long position) {
-    observePosition(new ServerPosition(server, 0, position));
+    observePosition(new ServerPosition(server, JournalPositions.NONE, position));
   }
 
   Optional<ServerPosition> findPosition(String nodeId) {

@@ -41,20 +41,19 @@ public final class StartupCheck {
    * @param damage the damage that the journals found in themselves
    */
   public CompletableFuture<Member> decideIncarnation(
-      long journalPosition, long raftPosition, Optional<String> damage) {
+      JournalPositions journals, long raftPosition, Optional<String> damage) {
     witness.findPosition(nodeId).ifPresent(this::recordSeen);
     Optional<Member> identity = witness.findPosition(nodeId).map(ServerPosition::server);
     return askWitnesses(witness.getWitnesses(), Optional.empty())
         .thenCompose(
             witnesses -> {
-              dataLoss =
-                  damage.or(() -> compareWithWitnesses(identity, journalPosition, raftPosition));
+              dataLoss = damage.or(() -> compareWithWitnesses(identity, journals, raftPosition));
               Member server =
                   dataLoss.isPresent()
                       ? createIncarnation()
                       : identity.orElse(new Member(nodeId, Member.FIRST_INCARNATION));
               dataLoss.ifPresent(cause -> LOG.warn("starting as a new incarnation: {}", cause));
-              return claimIncarnation(witnesses, new ServerPosition(server, journalPosition, 0));
+              return claimIncarnation(witnesses, new ServerPosition(server, journals, 0));
             });
   }
 
@@ -70,11 +69,11 @@ public final class StartupCheck {
   }
 
   private Optional<String> compareWithWitnesses(
-      Optional<Member> identity, long journalPosition, long raftPosition) {
+      Optional<Member> identity, JournalPositions journals, long raftPosition) {
     if (raftPosition < 0) {
       return Optional.of("the Raft store is corrupt");
     }
-    if (identity.isEmpty() && (journalPosition > 0 || raftPosition > 0)) {
+    if (identity.isEmpty() && (!journals.equals(JournalPositions.NONE) || raftPosition > 0)) {
       return Optional.of("the file of server positions is missing or corrupt");
     }
     if (seen == null) {
@@ -86,11 +85,11 @@ public final class StartupCheck {
     if (!seen.server().equals(identity.get())) {
       return Optional.of("the disk is old: it belongs to an earlier incarnation");
     }
-    if (seen.journalPosition() > journalPosition || seen.raftPosition() > raftPosition) {
+    ServerPosition stored = new ServerPosition(identity.get(), journals, raftPosition);
+    if (!stored.mergeWith(seen).equals(stored)) {
       return Optional.of(
-          "the disk is old or truncated: it has %d of %d journal writes and %d of %d Raft writes"
-              .formatted(
-                  journalPosition, seen.journalPosition(), raftPosition, seen.raftPosition()));
+          "the disk is old or truncated: it has %s, but had %s"
+              .formatted(stored.describeWrites(), seen.describeWrites()));
     }
     return Optional.empty();
   }
