@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.bench.fault.FaultTarget;
 import dev.gtflow.bench.measure.StallWindow;
+import dev.gtflow.cli.local.ClusterLayout;
 import dev.gtflow.cli.local.LocalNode;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
@@ -88,6 +89,38 @@ class OperationsTest {
     removeNode(failed.get(0));
     scenario.assertProgress(scenario.destroyNodes(scenario.faults.selectNodes(FaultTarget.ANY, 1)));
     scenario.assertExactHistory();
+  }
+
+  @Test
+  void toleratesLossOfTwoFoundersAfterTwoMachinesJoin() throws Exception {
+    scenario.startCluster(3);
+    scenario.startSteadyLoad(true);
+    List<LocalNode> added = List.of(describeNewServer("added-0"), describeNewServer("added-1"));
+    try {
+      scenario.assertProgress(scenario.faults.startNodes(added));
+      scenario.waitUntil(
+          "a tolerance of 2",
+          Scenario.REPAIR_TIMEOUT,
+          () -> scenario.job.fetchStatus().tolerance().present() == 2);
+      scenario.assertProgress(
+          scenario.destroyNodes(scenario.faults.selectNodes(FaultTarget.ANY, 2)));
+      scenario.assertExactHistory();
+    } finally {
+      scenario.cluster.killNodes(added);
+    }
+  }
+
+  private LocalNode describeNewServer(String id) {
+    LocalNode founder = scenario.cluster.getNodes().get(0);
+    int port = ClusterLayout.withFreePorts(1, 1).basePort();
+    return new LocalNode(
+        id,
+        id,
+        founder.role(),
+        port,
+        port + 1,
+        founder.dataDirectory().resolveSibling(id),
+        founder.logFile().resolveSibling(id + ".log"));
   }
 
   private CompletableFuture<Void> repartitionJob(int partitionCount, int ledgerPartitionCount) {
