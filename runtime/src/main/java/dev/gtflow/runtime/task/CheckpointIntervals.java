@@ -6,8 +6,11 @@ import java.util.concurrent.TimeUnit;
  * The checkpoint intervals of one job. A checkpoint costs two messages per member of its stripe,
  * whatever its size, so the intervals grow with the stripe width and with the tasks per machine.
  * See journal/checkpoint-intervals.md.
+ *
+ * @param phaseNanos how long after a multiple of the interval a tick falls. Producers send at round
+ *     wall-clock times, and their batches should arrive just before a tick.
  */
-record CheckpointIntervals(long sourceNanos, long downstreamNanos) {
+record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNanos) {
   private static final int MAX_STRIPE_WIDTH = 64;
 
   /** Up to this many shards per server and tick, the configured source interval applies. */
@@ -18,22 +21,14 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos) {
   private static final long BURST_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long BURST_NANOS_PER_SHARD = TimeUnit.MICROSECONDS.toNanos(300);
 
-  /**
-   * Returns how long after a multiple of the interval a tick falls. Producers that reach many nodes
-   * send at round wall-clock times, and their batches should arrive just before a tick.
-   */
-  long getPhaseNanos() {
-    return downstreamNanos * 2 / 3;
-  }
-
   static CheckpointIntervals scaleToCluster(TaskConfig config, int taskCount, int serverCount) {
     long stripeWidth = Math.min(serverCount, MAX_STRIPE_WIDTH);
     long shardsPerServer = taskCount * stripeWidth / Math.max(1, serverCount);
     long extensionNanos =
-        Math.max(0, shardsPerServer - UNSCALED_SHARD_COUNT) * SOURCE_NANOS_PER_SHARD;
-    long sourceNanos =
-        config.sourceCheckpointInterval().toNanos()
-            + Math.min(extensionNanos, MAX_SOURCE_EXTENSION_NANOS);
+        Math.min(
+            MAX_SOURCE_EXTENSION_NANOS,
+            Math.max(0, shardsPerServer - UNSCALED_SHARD_COUNT) * SOURCE_NANOS_PER_SHARD);
+    long sourceNanos = config.sourceCheckpointInterval().toNanos() + extensionNanos;
     // The output of one source tick arrives as a burst, which one checkpoint should cover.
     long burstNanos =
         Math.max(stripeWidth * BURST_NANOS_PER_MEMBER, shardsPerServer * BURST_NANOS_PER_SHARD);
@@ -41,6 +36,9 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos) {
     long ticksPerSourceTick = Math.max(2, sourceNanos / minDownstreamNanos);
     long downstreamNanos = sourceNanos / ticksPerSourceTick;
     // An exact multiple keeps the two schedules in phase.
-    return new CheckpointIntervals(downstreamNanos * ticksPerSourceTick, downstreamNanos);
+    return new CheckpointIntervals(
+        downstreamNanos * ticksPerSourceTick,
+        downstreamNanos,
+        Math.max(downstreamNanos * 2 / 3, extensionNanos / 2));
   }
 }

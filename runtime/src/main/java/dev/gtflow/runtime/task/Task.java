@@ -252,6 +252,7 @@ final class Task implements TaskContext, ChannelContext {
           addComponent(driver);
           addParticipant(ChainDriver.SECTION_NAME, driver.getStore());
           chain = driver;
+          executeOnMainLoop(() -> handle.addListGauges(driver.getStore()));
         });
     created.complete(null);
   }

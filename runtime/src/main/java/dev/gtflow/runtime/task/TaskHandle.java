@@ -10,6 +10,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.channel.TaskLocation;
 import dev.gtflow.runtime.checkpoint.TaskLog;
+import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.storage.Log;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -201,6 +203,23 @@ final class TaskHandle {
       }
     }
     return locations;
+  }
+
+  /** Exports the size of each list state, such as the events that wait in a join. */
+  void addListGauges(KeyedStore store) {
+    for (String stateName : store.getListSizes().keySet()) {
+      String[] labels =
+          Stream.concat(Stream.of(spec.getMetricLabels()), Stream.of("state", stateName))
+              .toArray(String[]::new);
+      gauges.add(
+          services
+              .metrics()
+              .gauge(
+                  "gtflow_list_state_elements",
+                  "Elements of a list state, over all keys.",
+                  () -> store.getListSizes().getOrDefault(stateName, 0L),
+                  labels));
+    }
   }
 
   private void addGauge(String name, String help, ToDoubleFunction<TaskStatus> source) {

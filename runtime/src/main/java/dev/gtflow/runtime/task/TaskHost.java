@@ -146,7 +146,7 @@ public final class TaskHost {
             config, taskCount, services.cluster().getServers().size());
     long intervalNanos = spec.hasSource() ? intervals.sourceNanos() : intervals.downstreamNanos();
     TickSchedule ticks =
-        new TickSchedule(intervalNanos, wallClockOffsetNanos - intervals.getPhaseNanos());
+        new TickSchedule(intervalNanos, wallClockOffsetNanos - intervals.phaseNanos());
     TaskHandle handle = new TaskHandle(spec, services, stateMemory, ticks);
     tasks.add(handle);
     handle.start(codeLoader, plugins);

@@ -27,6 +27,8 @@ class WideMergeTest {
             CheckpointLimits.DEFAULT,
             1 << 24);
     TaskCluster cluster = createCluster(1, config);
+    // Processing takes no simulated time, so latency is what spreads the replay over several ticks.
+    cluster.simulator.getNetwork().setLatency(Duration.ofMillis(2), Duration.ofMillis(3));
     TaskId receiver = cluster.getTask("receive", 0);
     cluster.getOwner(receiver).process().kill();
     cluster.workload.addInput(96, 200, 100);
