@@ -1,7 +1,9 @@
 package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
@@ -10,7 +12,7 @@ import java.util.function.BooleanSupplier;
 
 /** A source or inbound channel of a chain. It pauses only for the outputs that it can reach. */
 public final class ChainInput {
-  private static final int BYTES_PER_READINESS_CHECK = 8 << 10;
+  private static final int BYTES_PER_READINESS_CHECK = 32 << 10;
 
   /** Above the node's limit, each input may still add this fraction, so none can block another. */
   private static final int STATE_RESERVE_DIVISOR = 128;
@@ -18,6 +20,10 @@ public final class ChainInput {
   private final String stageName;
   private final Invocation invocation;
   private final Codec<Object> codec;
+
+  /** Lines skip the codec, whose call site is megamorphic. */
+  private final boolean isText;
+
   private final Emitter<Object> target;
   private final BooleanSupplier hasOutputCapacity;
   private final Decoder decoder = new Decoder();
@@ -32,6 +38,7 @@ public final class ChainInput {
     this.stageName = stageName;
     this.invocation = invocation;
     this.codec = codec;
+    isText = ((Codec<?>) codec).equals(Codecs.TEXT);
     this.target = target;
     this.hasOutputCapacity = hasOutputCapacity;
   }
@@ -81,7 +88,7 @@ public final class ChainInput {
           recordLength = decoder.reset(batch, position - 1, end - position + 1).readLength();
           position = end - decoder.getRemaining();
         }
-        target.emit(codec.readRecord(decoder.reset(batch, position, recordLength)));
+        target.emit(isText ? Text.wrap(batch, position, recordLength) : codec.readRecord(decoder.reset(batch, position, recordLength)));
         position += recordLength;
         recordCount++;
       }

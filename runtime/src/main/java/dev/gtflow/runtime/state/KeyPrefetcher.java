@@ -5,8 +5,8 @@ package dev.gtflow.runtime.state;
  * the processor overlaps cache misses that a lookup per record would take one after another.
  */
 public final class KeyPrefetcher {
-  /** The rows and records of one batch should fit the first-level cache. */
-  public static final int BATCH_SIZE = 128;
+  /** The rows and records of one batch should take a fraction of the second-level cache. */
+  public static final int BATCH_SIZE = 512;
 
   private static final int WORDS_PER_CACHE_LINE = 8;
 

@@ -44,7 +44,7 @@ final class RowDeltas {
         table.rows, getFieldOffset(slot), checkpointedFields, slot * fieldCount, fieldCount);
   }
 
-  /** Writes the slot's changes, and returns whether any of its fields is now nonzero. */
+  /** Writes the slot's changes, and returns whether any changed field is now nonzero. */
   boolean writeDelta(int slot, Encoder encoder) {
     long[] rows = table.rows;
     long[] copies = checkpointedFields;
@@ -54,9 +54,7 @@ final class RowDeltas {
       int copyStart = slot * fieldCount + group;
       long mask = 0;
       for (int field = Math.min(fieldCount - group, Long.SIZE) - 1; field >= 0; field--) {
-        long difference = rows[start + field] - copies[copyStart + field];
-        mask = (mask << 1) | ((difference | -difference) >>> (Long.SIZE - 1));
-        usedBits |= rows[start + field];
+        mask = mask + mask + (rows[start + field] != copies[copyStart + field] ? 1 : 0);
       }
       encoder.writeUnsigned(mask);
       for (; mask != 0; mask &= mask - 1) {
@@ -64,6 +62,7 @@ final class RowDeltas {
         long value = rows[start + field];
         encoder.writeLong(value - copies[copyStart + field]);
         copies[copyStart + field] = value;
+        usedBits |= value;
       }
     }
     return usedBits != 0;

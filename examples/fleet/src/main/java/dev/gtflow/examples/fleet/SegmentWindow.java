@@ -26,6 +26,7 @@ final class SegmentWindow implements OneInputOperator<JoinedEvent> {
     ORDER_HASH,
     JURISDICTION,
     PLAN_ID,
+    WINDOW_START_MS,
     START_MS,
     FIRST_SEQ,
     SEGMENT_NO
@@ -67,10 +68,11 @@ final class SegmentWindow implements OneInputOperator<JoinedEvent> {
   }
 
   private boolean continuesSegment(long timeMs, int jurisdiction, long planId) {
+    long offsetMs = timeMs - row.get(Field.WINDOW_START_MS);
     return row.get(Field.EVENT_COUNT) != 0
         && jurisdiction == row.get(Field.JURISDICTION)
         && planId == row.get(Field.PLAN_ID)
-        && timeMs / windowMs == row.get(Field.START_MS) / windowMs;
+        && offsetMs >= 0 && offsetMs < windowMs;
   }
 
   private void openSegment(Event event, int jurisdiction, long planId) {
@@ -81,6 +83,7 @@ final class SegmentWindow implements OneInputOperator<JoinedEvent> {
     }
     row.set(Field.FIRST_SEQ, event.seq());
     row.set(Field.START_MS, event.timeMs());
+    row.set(Field.WINDOW_START_MS, event.timeMs() - event.timeMs() % windowMs);
     row.set(Field.JURISDICTION, jurisdiction);
     row.set(Field.PLAN_ID, planId);
     row.set(Field.DISTANCE_M, 0);
