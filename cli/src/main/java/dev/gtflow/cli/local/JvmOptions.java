@@ -19,7 +19,16 @@ final class JvmOptions {
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED",
           "-Dsun.misc.unsafe.memory.access=allow");
-  private static final List<String> FULL_SIZE = List.of("-Xms192m", "-Xmn128m", "-Xmx3g");
+  private static final List<String> FULL_SIZE =
+      List.of(
+          "-Xms320m",
+          "-Xmn224m",
+          "-Xmx3g",
+          "-XX:SurvivorRatio=4",
+          "-XX:MinHeapFreeRatio=60",
+          "-XX:MaxHeapFreeRatio=90",
+          "-XX:+IgnoreUnrecognizedVMOptions",
+          "-XX:+UseTransparentHugePages");
   private static final List<String> LEAN_SERVER =
       List.of("-Xms96m", "-Xmn64m", "-Xmx1g", "-XX:CICompilerCount=2");
   private static final List<String> LEAN_WORKER =

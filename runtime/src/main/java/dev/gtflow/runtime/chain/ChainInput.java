@@ -88,7 +88,10 @@ public final class ChainInput {
           recordLength = decoder.reset(batch, position - 1, end - position + 1).readLength();
           position = end - decoder.getRemaining();
         }
-        target.emit(isText ? Text.wrap(batch, position, recordLength) : codec.readRecord(decoder.reset(batch, position, recordLength)));
+        target.emit(
+            isText
+                ? Text.wrap(batch, position, recordLength)
+                : codec.readRecord(decoder.reset(batch, position, recordLength)));
         position += recordLength;
         recordCount++;
       }

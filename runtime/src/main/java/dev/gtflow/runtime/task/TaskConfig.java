@@ -28,8 +28,8 @@ public record TaskConfig(
 
   public static final TaskConfig DEFAULT =
       new TaskConfig(
-          Duration.ofMillis(200),
-          Duration.ofMillis(20),
+          Duration.ofMillis(250),
+          Duration.ofMillis(50),
           64 << 20,
           8 << 20,
           2 << 20,
@@ -50,11 +50,11 @@ public record TaskConfig(
         heapBytes / 5 * 2);
   }
 
-  /** Returns this configuration with another source interval, and a tenth of it downstream. */
+  /** Returns this configuration with another source interval, and a fifth of it downstream. */
   public TaskConfig withCheckpointInterval(Duration interval) {
     return new TaskConfig(
         interval,
-        interval.dividedBy(10),
+        interval.dividedBy(5),
         retainedOutputBytes,
         creditBudgetBytes,
         reservedCreditBytes,

@@ -72,7 +72,8 @@ final class SegmentWindow implements OneInputOperator<JoinedEvent> {
     return row.get(Field.EVENT_COUNT) != 0
         && jurisdiction == row.get(Field.JURISDICTION)
         && planId == row.get(Field.PLAN_ID)
-        && offsetMs >= 0 && offsetMs < windowMs;
+        && offsetMs >= 0
+        && offsetMs < windowMs;
   }
 
   private void openSegment(Event event, int jurisdiction, long planId) {
