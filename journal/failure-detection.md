@@ -29,7 +29,7 @@ double the idle cost of 400 processes, and a busy worker's data frames already c
 
 A node that any probing server reaches stays up. If it cannot reach the leader, it follows the metadata and submits
 changes through another server. That leaves two live nodes whose tasks cannot reach each other. Such links are reported
-after two timeouts, and the leader keeps tasks off a greedy vertex cover of them while the reports continue.
+after a timeout, and the leader keeps tasks off a greedy vertex cover of them while the reports continue.
 
 ## Back-off
 

@@ -11,6 +11,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Network;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -30,6 +31,7 @@ public final class HeartbeatMonitor {
   private final LeaderChannel channel;
   private Map<String, WatchedNode> watchedNodes = Map.of();
   private Cancellable timer = Cancellable.NONE;
+  private boolean wasLeader;
 
   public HeartbeatMonitor(
       ControlContext context,
@@ -54,13 +56,26 @@ public final class HeartbeatMonitor {
         WatchedNode previous = watchedNodes.get(node.id());
         updated.put(
             node.id(),
-            previous != null && previous.node().equals(node)
-                ? previous
-                : new WatchedNode(node, loop.nowNanos()));
+            previous != null && previous.node().equals(node) ? previous : startWatching(node));
       }
     }
     watchedNodes = updated;
+    wasLeader = raft.isLeader();
     checkNodes();
+  }
+
+  /** A connected server that ignored the election probably failed with the previous leader. */
+  private WatchedNode startWatching(NodeInfo node) {
+    boolean wasAskedToVote =
+        !wasLeader
+            && node.role() == NodeRole.SERVER
+            && context.messenger().getLastReceiveNanos(node.address()) != Network.NEVER;
+    return new WatchedNode(node, loop.nowNanos() - (wasAskedToVote ? getThresholdNanos() : 0));
+  }
+
+  /** Early enough for the probes to end with the timeout, and later than a worker's heartbeat. */
+  private long getThresholdNanos() {
+    return context.timeouts().getFailureNanos() * 3 / 5;
   }
 
   private boolean isWatcherOf(NodeInfo node) {
@@ -73,8 +88,7 @@ public final class HeartbeatMonitor {
   private void checkNodes() {
     timer.cancel();
     long failureNanos = context.timeouts().getFailureNanos();
-    // Early enough for the probes to end with the timeout, and later than a worker's heartbeat.
-    long thresholdNanos = failureNanos * 3 / 5;
+    long thresholdNanos = getThresholdNanos();
     long delayNanos = thresholdNanos;
     // If most servers are late, the leader is overloaded, and probing them all would add to that.
     long serverHorizonNanos =

@@ -136,7 +136,7 @@ public final class ReachabilityTracker implements FailureReporter {
             .filter(
                 doubt ->
                     doubt.isUnreachable
-                        && now - doubt.sinceNanos > 2 * failureNanos
+                        && now - doubt.sinceNanos > failureNanos
                         && isRunning(doubt.node))
             .map(doubt -> doubt.node.id())
             .toList();

@@ -107,7 +107,8 @@ public final class Controller {
           .ifPresent(node -> investigateNode(node, suspicion.silenceNanos()));
     } else if (input instanceof LeaderInput.BrokenLinks report) {
       scheduler.addBrokenLinks(report);
-      scheduleStep(scheduler.getRebalanceIntervalNanos());
+      // The reports of one incident arrive apart, and together show which node to isolate.
+      scheduleStep(context.timeouts().getHeartbeatNanos());
     } else if (input instanceof LeaderInput.CommitStall report
         && scheduler.addCommitStall(report)) {
       scheduleStep(0);

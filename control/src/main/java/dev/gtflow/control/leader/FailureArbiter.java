@@ -7,8 +7,10 @@ import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -38,6 +40,7 @@ final class FailureArbiter {
   private final Consumer<Command.MarkDown> failureHandler;
   private final RandomGenerator random;
   private final Map<String, Investigation> investigations = new HashMap<>();
+  private final Set<String> recentlyAliveIds = new HashSet<>();
 
   FailureArbiter(
       ControlContext context,
@@ -49,6 +52,11 @@ final class FailureArbiter {
     this.reachability = reachability;
     this.failureHandler = failureHandler;
     random = context.environment().createRandom();
+  }
+
+  /** Returns whether the node is being probed, and no earlier probes have found it alive. */
+  boolean isUnderInvestigation(NodeInfo node) {
+    return investigations.containsKey(node.id()) && !recentlyAliveIds.contains(node.id());
   }
 
   /** Returns whether the node may be about to be declared down. */
@@ -91,6 +99,11 @@ final class FailureArbiter {
 
   private void weighVerdict(Investigation investigation, Prober.@Nullable Verdict verdict) {
     NodeInfo node = investigation.node;
+    if (verdict == Prober.Verdict.ALIVE && recentlyAliveIds.add(node.id())) {
+      context
+          .getLoop()
+          .schedule(context.timeouts().getFailureNanos(), () -> recentlyAliveIds.remove(node.id()));
+    }
     boolean hasDirectVerdict = investigation.directVerdict != null;
     if (verdict != Prober.Verdict.ALIVE && hasDirectVerdict && investigation.isCorroborated) {
       if (investigations.remove(node.id(), investigation)) {

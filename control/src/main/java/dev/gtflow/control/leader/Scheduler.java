@@ -59,7 +59,13 @@ final class Scheduler {
     Predicate<NodeInfo> isUp = node -> node.state() == NodeState.UP;
     Set<String> isolatedIds =
         brokenLinks.chooseIsolatedNodes(
-            nodeId -> draft.getNodeTable().findNode(nodeId).filter(isUp).isPresent(), now);
+            nodeId ->
+                draft
+                    .getNodeTable()
+                    .findNode(nodeId)
+                    .filter(isUp.and(node -> !arbiter.isUnderInvestigation(node)))
+                    .isPresent(),
+            now);
     Predicate<NodeInfo> isUsable = isUp.and(node -> !isolatedIds.contains(node.id()));
     Predicate<NodeInfo> isHealthy = isUsable.and(node -> !arbiter.isInDoubt(node));
 

@@ -78,9 +78,9 @@ final class ElectionTimer {
     return leaderContactNanos;
   }
 
-  /** On the leader, returns when the server last responded, or else when the term began. */
+  /** On the leader, returns when the server last responded in this term. */
   long getResponseNanos(String nodeId) {
-    return responseNanosByNodeId.getOrDefault(nodeId, leaderSinceNanos);
+    return responseNanosByNodeId.getOrDefault(nodeId, Network.NEVER);
   }
 
   /** On the leader, returns the latest time since which a quorum has responded. */
@@ -93,7 +93,7 @@ final class ElectionTimer {
     int followerCount = node.state().logReplicationQuorumSize() - 1;
     return followerCount == 0
         ? loop.nowNanos()
-        : responseNanos[responseNanos.length - followerCount];
+        : Math.max(leaderSinceNanos, responseNanos[responseNanos.length - followerCount]);
   }
 
   /** Precedes MicroRaft's handling of {@code envelope}. */

@@ -142,7 +142,7 @@ public final class RaftGroup {
     return Voter.castAll(node.getCommittedMembers().getVotingMembers());
   }
 
-  /** On the leader, returns when the server last responded, or else when the term began. */
+  /** On the leader, returns when the server last responded in this term. */
   public long getResponseNanos(String nodeId) {
     return electionTimer.getResponseNanos(nodeId);
   }
