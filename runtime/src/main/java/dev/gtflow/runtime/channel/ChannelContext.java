@@ -15,6 +15,9 @@ public interface ChannelContext {
 
   void send(Peer peer, Message message);
 
+  /** Reports that {@code receiver} ignores probes, which may be due to a partial partition. */
+  void reportUnresponsive(TaskId receiver);
+
   /** Commits the task's changes without waiting for the checkpoint interval. */
   void requestCheckpoint();
 

@@ -148,6 +148,9 @@ final class LinkSender {
       unansweredProbeCount = exponent + 1;
       probeDeadlineNanos = nowNanos + (REPLY_TIMEOUT_NANOS << exponent);
       sendFrame(Bytes.EMPTY);
+      if (!isResponsive()) {
+        context.reportUnresponsive(receiver);
+      }
     }
     return probeDeadlineNanos;
   }

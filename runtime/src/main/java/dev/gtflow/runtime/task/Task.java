@@ -3,6 +3,7 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
@@ -215,6 +216,17 @@ final class Task implements TaskContext, ChannelContext {
   @Override
   public void executeOnMainLoop(Runnable action) {
     loop.executeOnMainLoop(action);
+  }
+
+  @Override
+  public void reportUnresponsive(TaskId receiver) {
+    executeOnMainLoop(
+        () ->
+            services
+                .cluster()
+                .findAssignment(receiver)
+                .map(TaskAssignment::nodeId)
+                .ifPresent(services.failureReporter()::reportUnresponsive));
   }
 
   @Override
