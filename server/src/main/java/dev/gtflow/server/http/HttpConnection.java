@@ -34,6 +34,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private HttpRouter.@Nullable Match match;
   private byte[] body = new byte[0];
   private int bodyLength;
+  private boolean isKeepAlive;
 
   HttpConnection(HttpRouter router, Semaphore bodyBudget) {
     this.router = router;
@@ -42,6 +43,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    boolean isRequestOver = message instanceof LastHttpContent;
     try {
       if (message.decoderResult().isFailure()) {
         throw new HttpException(
@@ -56,17 +58,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         appendContent(content.content());
         if (content instanceof LastHttpContent) {
           dispatchRequest(context, match);
+          return;
         }
       }
     } catch (HttpException e) {
       discardRequest();
       // In these two cases it is unknown where the next request begins.
-      boolean mustClose =
-          message.decoderResult().isFailure()
-              || (message instanceof HttpRequest request
-                  && HttpUtil.is100ContinueExpected(request));
+      if (message.decoderResult().isFailure()
+          || (message instanceof HttpRequest request && HttpUtil.is100ContinueExpected(request))) {
+        isKeepAlive = false;
+        isRequestOver = true;
+      }
       context.channel().config().setAutoRead(false);
-      writeReply(context, e.toReply(), mustClose);
+      writeReply(context, e.toReply());
+    }
+    // Closing while the client still sends would reset the connection before it reads the refusal.
+    if (isRequestOver) {
+      closeUnlessKeptAlive(context);
     }
   }
 
@@ -82,6 +90,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void acceptHead(ChannelHandlerContext context, HttpRequest request) {
+    isKeepAlive = HttpUtil.isKeepAlive(request);
     match = router.matchRequest(request);
     checkBodyLength(HttpUtil.getContentLength(request, 0L));
     if (HttpUtil.is100ContinueExpected(request)) {
@@ -124,7 +133,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         .thenAcceptAsync(
             reply -> {
               bodyBudget.release(content.length());
-              writeReply(context, reply, false);
+              writeReply(context, reply);
+              closeUnlessKeptAlive(context);
             },
             context.executor());
   }
@@ -141,8 +151,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Writes the reply, and resumes reading once the socket has accepted it. */
-  private static void writeReply(
-      ChannelHandlerContext context, HttpReply reply, boolean mustClose) {
+  private void writeReply(ChannelHandlerContext context, HttpReply reply) {
     FullHttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -158,10 +167,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
-    HttpUtil.setKeepAlive(response, !mustClose);
+    response.headers().set(HttpHeaderNames.CONNECTION, isKeepAlive ? "keep-alive" : "close");
     ChannelFuture written = context.writeAndFlush(response);
     // Deferred, so that a series of pipelined refusals does not recurse.
     written.addListener(
         result -> context.executor().execute(() -> context.channel().config().setAutoRead(true)));
+  }
+
+  private void closeUnlessKeptAlive(ChannelHandlerContext context) {
+    if (!isKeepAlive) {
+      context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> context.close());
+    }
   }
 }

@@ -10,7 +10,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.ReadTimeoutHandler;
@@ -90,7 +89,6 @@ public final class HttpServer implements AutoCloseable {
               new HttpServerCodec(
                   new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
               new FlowControlHandler(),
-              new HttpServerKeepAliveHandler(),
               new HttpConnection(new HttpRouter(routes, authenticator), bodyBudget));
     }
   }

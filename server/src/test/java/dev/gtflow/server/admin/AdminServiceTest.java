@@ -104,6 +104,13 @@ class AdminServiceTest {
     cluster.simulator.runFor(Duration.ofSeconds(5));
     assertThat(cluster.getJob().stallCause()).contains("parse", "NumberFormatException");
 
+    cluster.awaitResult(
+        cluster
+            .admin
+            .changeJob(JOB, ChangeJob.Action.RESUME)
+            .exceptionally(suspendedAgain -> null));
+    assertThat(cluster.getJob().tasks()).filteredOn(task -> task.epoch() == 2).hasSize(1);
+
     cluster.awaitResult(cluster.upgradeJob(Map.of("radix", "16")));
     cluster.awaitResult(poisonRecord);
 

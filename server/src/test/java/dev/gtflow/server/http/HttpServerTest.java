@@ -110,6 +110,15 @@ class HttpServerTest {
   }
 
   @Test
+  void clientThatSendsAllOfAnOversizedBodyStillGetsTheRefusal() throws IOException {
+    String body = "a".repeat(HttpServer.MAX_BODY_BYTES + 1);
+    String head =
+        AUTHORIZED_POST + "Connection: close\r\nContent-Length: " + body.length() + "\r\n\r\n";
+
+    assertThat(exchangeText(head + body)).startsWith("HTTP/1.1 413");
+  }
+
+  @Test
   void closesConnectionAfterMalformedRequest() throws IOException {
     assertThat(exchangeText("not http at all\r\n\r\n")).startsWith("HTTP/1.1 400");
   }
