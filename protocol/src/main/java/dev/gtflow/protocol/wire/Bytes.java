@@ -52,6 +52,11 @@ public record Bytes(byte[] array, int offset, int length) {
     return Arrays.copyOfRange(array, offset, end());
   }
 
+  /** Returns these bytes, copied if retaining them would pin an array of over twice their size. */
+  public Bytes compact() {
+    return length < array.length / 2 ? wrap(toArray()) : this;
+  }
+
   public ByteBuffer asByteBuffer() {
     return ByteBuffer.wrap(array, offset, length);
   }

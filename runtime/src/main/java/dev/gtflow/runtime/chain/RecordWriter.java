@@ -1,5 +1,7 @@
 package dev.gtflow.runtime.chain;
 
+import static dev.gtflow.protocol.wire.RecordCursor.MAX_RECORD_BYTES;
+
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
@@ -11,7 +13,6 @@ import java.util.function.ToIntFunction;
 
 /** Encodes the records that leave a chain, and chooses their partition. */
 final class RecordWriter implements Emitter<Object> {
-  private static final int MAX_RECORD_BYTES = 1 << 20;
 
   private final Codec<Object> codec;
   private final ChainOutput output;

@@ -46,9 +46,7 @@ final class LinkOutput {
   void sealChunk(OutputGeneration generation) {
     if (openChunk != null) {
       Bytes records = openChunk.toBytes();
-      // The retention limit counts record bytes, so a chunk must not pin a much larger array.
-      boolean isSparse = records.length() < records.array().length / 2;
-      buffer.append(isSparse ? Bytes.wrap(records.toArray()) : records, generation);
+      buffer.append(records.compact(), generation);
       chunkCapacity = Math.max(MIN_CHUNK_CAPACITY, records.length() + records.length() / 4);
       openChunk = null;
     }

@@ -207,11 +207,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
       return;
     }
     Bytes records = openChunk.toBytes();
-    // A mostly empty array would pin more memory than the bounds account for.
-    boolean isSparse = records.length() < records.array().length / 2;
-    SinkChunk chunk =
-        new SinkChunk(
-            sealedOffset, openRecordCount, isSparse ? Bytes.wrap(records.toArray()) : records);
+    SinkChunk chunk = new SinkChunk(sealedOffset, openRecordCount, records.compact());
     sealedOffset = chunk.getEndOffset();
     chunks.put(sealedOffset, chunk);
     unsubmittedBytes += records.length();
