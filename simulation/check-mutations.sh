@@ -36,7 +36,7 @@ check_mutation snapshot_omits_positions InboundChannel \
   'changedLinks.addAll(links.values());' ''
 check_mutation trim_before_snapshot_is_durable Checkpointer \
   'durabilityActions.add(() -> log.trim(trimIndex));' 'log.trim(trimIndex);'
-check_mutation partial_checkpoint_is_restored CheckpointReplay \
+check_mutation partial_checkpoint_is_restored CheckpointDecoder \
   'fragmentBodies.clear();' ''
 check_mutation source_acknowledges_before_durable ProducerTable \
   'return new CheckpointSection(' 'markDurable(written, rows); if (true) return new CheckpointSection(FORMAT.encode(new Section(rows))); return new CheckpointSection('

@@ -121,7 +121,8 @@ final class FaultInjector {
   void repairCluster() {
     endFaults();
     workload.awaitCommand();
-    workload.runFor(Duration.ofSeconds(1));
+    // Writes that no peer had seen are audited and repaired a moment after a restart.
+    workload.runFor(Duration.ofSeconds(damagedServers.isEmpty() ? 1 : 4));
     workload.waitUntil("repair", cluster::isRepaired, REPAIR_TIMEOUT);
     damagedServers.clear();
     isMembershipChanging = false;

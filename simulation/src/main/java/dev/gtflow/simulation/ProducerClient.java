@@ -4,6 +4,7 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,6 +92,10 @@ final class ProducerClient {
             : sentCount;
     if (end > sentCount) {
       producer.append(input.getLines(sentCount, end));
+    }
+    if (!isCurrent && producer.hasCapacity()) {
+      // The history knows no such line, so a sink may never show it.
+      producer.append(List.of(Bytes.encodeUtf8("superseded,1,")));
     }
     if (isCurrent && producer.hasCapacity() && random.nextInt(4) == 0) {
       savedToken = Optional.of(producer.getResumeToken());
