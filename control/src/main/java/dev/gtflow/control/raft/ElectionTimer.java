@@ -100,8 +100,10 @@ final class ElectionTimer {
   void beforeMessage(RaftEnvelope envelope) {
     // The voters' timeouts expire moments apart; refusing the first candidate would cost a round.
     long silenceNanos = loop.nowNanos() - leaderContactNanos;
+    boolean hasLeaderResigned =
+        envelope.sender().equals(leader) && envelope.term() > node.state().term();
     if (envelope.body() instanceof RaftEnvelope.RequestPreVote
-        && silenceNanos > timeouts.getFailureNanos() * 3 / 4) {
+        && (hasLeaderResigned || silenceNanos > timeouts.getFailureNanos() * 3 / 4)) {
       abandonLeader();
     }
   }
@@ -201,8 +203,8 @@ final class ElectionTimer {
   }
 
   private void sendHeartbeats(long now) {
-    // Twice the timeout: a leader that is merely overloaded would be replaced by an equal one.
-    if (now - getQuorumResponseNanos() > 2 * timeouts.getFailureNanos()) {
+    // Above the timeout: a leader that is merely overloaded would be replaced by an equal one.
+    if (now - getQuorumResponseNanos() > timeouts.getFailureNanos() * 3 / 2) {
       node.toFollower(node.state().term());
       return;
     }
