@@ -23,6 +23,9 @@ import java.util.stream.Stream;
 final class ServerCaller {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** A server may have to connect to every other one before it can answer. */
+  private static final long CALL_TIMEOUT_NANOS_PER_SERVER = TimeUnit.MILLISECONDS.toNanos(6);
+
   /** With a majority up, a random sample of this size almost surely has a healthy server. */
   private static final int MAX_CANDIDATES = 24;
 
@@ -43,7 +46,11 @@ final class ServerCaller {
 
   <R extends Record> CompletableFuture<R> callServer(
       Peer server, Message request, Class<R> responseType) {
-    return messenger.call(server, request, responseType, CALL_TIMEOUT_NANOS);
+    return messenger.call(
+        server,
+        request,
+        responseType,
+        CALL_TIMEOUT_NANOS + servers.size() * CALL_TIMEOUT_NANOS_PER_SERVER);
   }
 
   /** Repeats {@code attempt} on successive servers until it succeeds or fails permanently. */
@@ -119,7 +126,11 @@ final class ServerCaller {
                   lastProblem =
                       "no server could serve the request; the last error was: "
                           + RequestException.from(cause).getMessage();
-                  preferredServer = servers.get(random.nextInt(servers.size()));
+                  // A server that was merely slow keeps its progress; the probes skip it if it is
+                  // down.
+                  if (!RequestException.from(cause).getCode().equals(RequestException.TIMEOUT)) {
+                    preferredServer = servers.get(random.nextInt(servers.size()));
+                  }
                 }
               });
     }

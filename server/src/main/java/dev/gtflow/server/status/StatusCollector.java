@@ -4,6 +4,7 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Messenger;
@@ -11,6 +12,7 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.task.NodeServices;
 import dev.gtflow.runtime.task.TaskStatus;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +28,10 @@ import java.util.function.Supplier;
 public final class StatusCollector {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  // Opening 1,000 connections in one pass would block the main loop for seconds.
+  private static final int REQUESTS_PER_BATCH = 16;
+  private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   @MessageType(id = 530, urgent = true)
   record GetNodeReport() implements Message {}
 
@@ -34,10 +40,12 @@ public final class StatusCollector {
 
   private final ClusterView cluster;
   private final Messenger messenger;
+  private final EventLoop loop;
 
   /** Also serves {@code localReport} to other nodes. */
   public StatusCollector(NodeServices services, Supplier<NodeReport> localReport) {
     cluster = services.cluster();
+    loop = services.getMainLoop();
     messenger = services.messenger();
     messenger.serve(
         GetNodeReport.class,
@@ -67,13 +75,20 @@ public final class StatusCollector {
   /** Returns a report for each running node of {@code nodes}; silence is reported as a problem. */
   CompletableFuture<Map<String, NodeReport>> collectReports(Collection<NodeInfo> nodes) {
     Map<String, NodeReport> reports = new TreeMap<>();
-    return CompletableFuture.allOf(
-            nodes.stream()
-                .filter(NodeInfo::isRunning)
-                .map(
-                    node ->
-                        requestReport(node).thenAccept(report -> reports.put(node.id(), report)))
-                .toArray(CompletableFuture<?>[]::new))
+    List<CompletableFuture<Void>> requests = new ArrayList<>();
+    CompletableFuture<Void> batchStart = CompletableFuture.completedFuture(null);
+    for (NodeInfo node : nodes.stream().filter(NodeInfo::isRunning).toList()) {
+      requests.add(
+          batchStart
+              .thenCompose(started -> requestReport(node))
+              .thenAccept(report -> reports.put(node.id(), report)));
+      if (requests.size() % REQUESTS_PER_BATCH == 0) {
+        batchStart =
+            batchStart.thenRunAsync(
+                () -> {}, action -> loop.schedule(BATCH_INTERVAL_NANOS, action));
+      }
+    }
+    return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> reports);
   }
 
