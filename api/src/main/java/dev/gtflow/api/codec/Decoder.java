@@ -45,6 +45,20 @@ public final class Decoder {
 
   /** Reads an unsigned varint. */
   public long readUnsigned() {
+    // One load covers up to 56 bits, since a loop would mispredict the length.
+    long word = position <= array.length - Long.BYTES ? Words.getWord(array, position) : -1;
+    long lastBytes = ~word & Words.HIGH_BITS;
+    if (lastBytes == 0) {
+      return readUnsignedByBytes();
+    }
+    consumeBytes((Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1);
+    long groups = word & (lastBytes ^ (lastBytes - 1));
+    long quarters = (groups & 0x007F007F007F007FL) | ((groups >>> 1) & 0x3F803F803F803F80L);
+    long halves = (quarters & 0x00003FFF00003FFFL) | ((quarters >>> 2) & 0x0FFFC0000FFFC000L);
+    return (halves & 0x0FFFFFFFL) | ((halves >>> 32) << 28);
+  }
+
+  private long readUnsignedByBytes() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = array[consumeBytes(1)];

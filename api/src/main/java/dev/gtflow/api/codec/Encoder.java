@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** A reusable, growing output buffer for codecs. */
 public final class Encoder {
-  private static final int MAX_VARINT_BYTES = 10;
+  private static final int WORD_PAYLOAD_BITS = 56;
 
   private byte[] array = new byte[64];
   private int length;
@@ -42,16 +42,16 @@ public final class Encoder {
 
   /** Appends an unsigned varint. */
   public void writeUnsigned(long value) {
-    reserveBytes(MAX_VARINT_BYTES);
-    byte[] target = array;
-    int position = length;
-    long remainingBits = value;
-    while ((remainingBits & ~0x7FL) != 0) {
-      target[position++] = (byte) (remainingBits | 0x80);
-      remainingBits >>>= 7;
+    reserveBytes(2 * Long.BYTES);
+    if (value >>> 7 == 0) {
+      array[length++] = (byte) value;
+    } else if (value >>> WORD_PAYLOAD_BITS != 0) {
+      Words.setWord(array, length, spreadBits(value) | Words.HIGH_BITS);
+      length += Long.BYTES;
+      writeShortUnsigned(value >>> WORD_PAYLOAD_BITS);
+    } else {
+      writeShortUnsigned(value);
     }
-    target[position++] = (byte) remainingBits;
-    length = position;
   }
 
   public void writeDouble(double value) {
@@ -65,6 +65,21 @@ public final class Encoder {
     reserveBytes(byteCount);
     System.arraycopy(source, offset, array, length, byteCount);
     length += byteCount;
+  }
+
+  /** Writes up to 56 bits with one store, since a loop would mispredict the length. */
+  private void writeShortUnsigned(long value) {
+    long groups = spreadBits(value);
+    int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups | 1)) & -Byte.SIZE;
+    Words.setWord(array, length, groups | (Words.HIGH_BITS & ~(-1L << lastByteShift)));
+    length += (lastByteShift >>> 3) + 1;
+  }
+
+  /** Moves each 7-bit group of the low 56 bits into a byte of its own. */
+  private static long spreadBits(long value) {
+    long halves = (value & 0x0FFFFFFFL) | ((value << 4) & 0x0FFFFFFF00000000L);
+    long quarters = (halves & 0x00003FFF00003FFFL) | ((halves << 2) & 0x3FFF00003FFF0000L);
+    return quarters + (quarters & 0x3F803F803F803F80L);
   }
 
   private void reserveBytes(int byteCount) {

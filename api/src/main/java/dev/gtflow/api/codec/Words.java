@@ -6,6 +6,9 @@ import java.nio.ByteOrder;
 
 /** Access to byte arrays as little-endian 64-bit words. */
 public final class Words {
+  /** The top bit of every byte. */
+  public static final long HIGH_BITS = 0x8080808080808080L;
+
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 

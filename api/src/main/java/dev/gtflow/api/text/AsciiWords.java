@@ -1,12 +1,14 @@
 package dev.gtflow.api.text;
 
+import static dev.gtflow.api.codec.Words.HIGH_BITS;
+
 /**
  * Classifies and converts eight ASCII characters at once, packed in a little-endian word. Carries
  * only reach later bytes, so they cannot disturb a count of leading characters.
  */
 final class AsciiWords {
   private static final long LOW_BITS = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x8080808080808080L;
+
   private static final long ZERO_DIGITS = '0' * LOW_BITS;
 
   private AsciiWords() {}

@@ -70,6 +70,22 @@ class CodecsTest {
   }
 
   @Test
+  void encodesVarintsOfEveryLength() {
+    for (int bit = 0; bit < Long.SIZE; bit++) {
+      for (long value : new long[] {1L << bit, (2L << bit) - 1}) {
+        Encoder encoder = new Encoder();
+        encoder.writeUnsigned(value);
+        assertThat(encoder.getLength()).isEqualTo(bit / 7 + 1);
+        // With spare bytes the decoder reads a word, and without them single bytes.
+        for (byte[] bytes : List.of(encoder.getArray(), encoder.toByteArray())) {
+          assertThat(new Decoder().reset(bytes, 0, encoder.getLength()).readUnsigned())
+              .isEqualTo(value);
+        }
+      }
+    }
+  }
+
+  @Test
   void describesTheSchema() {
     assertThat(COMPOSITE.getSchema().describeStructure())
         .isEqualTo(
