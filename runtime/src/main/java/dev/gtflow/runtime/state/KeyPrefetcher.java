@@ -43,14 +43,21 @@ public final class KeyPrefetcher {
       slots[index] = table.predictSlot(hashes[index]);
     }
     long[] rows = table.rows;
-    int lastWord = table.getRowOffset(1) - 1;
-    int stride = Math.min(lastWord, WORDS_PER_CACHE_LINE);
+    int rowLength = table.getRowOffset(1);
     for (int index = 0; index < keyCount; index++) {
-      // Four evenly spaced loads reach every cache line of a row of up to 25 words.
-      int row = table.getRowOffset(slots[index]);
-      bits += rows[row] + rows[row + stride] + rows[row + lastWord - stride] + rows[row + lastWord];
+      bits += loadWords(rows, table.getRowOffset(slots[index]), rowLength);
+    }
+    for (int index = 0; index < keyCount; index++) {
+      bits += table.loadLongKey(slots[index], secondWords[index]);
     }
     loadedBits = bits;
+  }
+
+  /** Loads four words, which reach every cache line of up to 25, and returns their sum. */
+  static long loadWords(long[] words, int start, int length) {
+    int last = start + length - 1;
+    int stride = Math.min(length - 1, WORDS_PER_CACHE_LINE);
+    return words[start] + words[start + stride] + words[last - stride] + words[last];
   }
 
   /** Selects a key of the batch, or returns false if it needs {@link KeyedStore#selectKey}. */

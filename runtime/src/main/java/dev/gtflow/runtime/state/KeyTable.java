@@ -105,6 +105,12 @@ final class KeyTable {
     return Math.max(0, (entry & mask) - 1);
   }
 
+  /** Loads both ends of the slot's key into the cache, if {@code second} marks a long key. */
+  int loadLongKey(int slot, long second) {
+    byte[] key = second == LONG_KEY_TAG ? longKeys.get(slot) : null;
+    return key == null ? 0 : key[key.length - 1];
+  }
+
   boolean hasInlineKey(int slot, long first, long second) {
     int row = getRowOffset(slot);
     return rows[row] == first && rows[row + 1] == second && second != LONG_KEY_TAG;

@@ -27,6 +27,14 @@ final class RowDeltas {
     }
   }
 
+  /** Loads the slot's row and its copy into the cache, and returns an arbitrary sum of them. */
+  long loadRow(int slot) {
+    return fieldCount == 0
+        ? 0
+        : KeyPrefetcher.loadWords(table.rows, getFieldOffset(slot), fieldCount)
+            + KeyPrefetcher.loadWords(checkpointedFields, slot * fieldCount, fieldCount);
+  }
+
   boolean hasChanges(int slot) {
     int start = getFieldOffset(slot);
     int copyStart = slot * fieldCount;

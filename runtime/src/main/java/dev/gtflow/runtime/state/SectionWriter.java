@@ -27,6 +27,8 @@ final class SectionWriter {
 
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
 
+  private static final int PREFETCH_ROW_COUNT = 64;
+
   private final KeyTable table;
   private final ColumnSet columns;
   private final RowDeltas rowDeltas;
@@ -44,6 +46,9 @@ final class SectionWriter {
   private boolean isSnapshotComplete = true;
   private int snapshotSlot;
   private int snapshotSlotLimit;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from removal.
+  private long loadedBits;
 
   SectionWriter(KeyTable table, ColumnSet columns, RowDeltas rowDeltas, long writerId) {
     this.table = table;
@@ -115,9 +120,15 @@ final class SectionWriter {
 
   private void writeRowDeltas() {
     int previousSlot = -1;
+    // The hardware prefetcher covers dense slots, but not sparse ones.
+    int prefetchedLimit =
+        selectedSlots.cardinality() > table.getSlotLimit() / 2 ? Integer.MAX_VALUE : 0;
     for (int slot = selectedSlots.nextSetBit(0);
         slot >= 0;
         slot = selectedSlots.nextSetBit(slot + 1)) {
+      if (slot >= prefetchedLimit) {
+        prefetchedLimit = prefetchRows(slot);
+      }
       boolean hasRowState = false;
       if (boundSlots.contains(slot) && rowDeltas.hasChanges(slot)) {
         encoder.writeUnsigned(slot - previousSlot);
@@ -129,6 +140,18 @@ final class SectionWriter {
       }
     }
     encoder.writeUnsigned(0);
+  }
+
+  /** Loads the next selected rows, and returns the first slot that is not loaded. */
+  private int prefetchRows(int firstSlot) {
+    long bits = 0;
+    int slot = firstSlot;
+    for (int count = 0; count < PREFETCH_ROW_COUNT && slot >= 0; count++) {
+      bits += rowDeltas.loadRow(slot);
+      slot = selectedSlots.nextSetBit(slot + 1);
+    }
+    loadedBits = bits;
+    return slot < 0 ? Integer.MAX_VALUE : slot;
   }
 
   private void writeSnapshotSlice(long lengthLimit) {
