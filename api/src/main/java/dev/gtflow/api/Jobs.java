@@ -45,6 +45,6 @@ public final class Jobs {
     JobParameters jobParameters = new JobParameters(parameters);
     job.define(pipeline, jobParameters);
     jobParameters.checkAllRequested();
-    return pipeline.buildJob();
+    return pipeline.buildJob(job.getClass().getClassLoader());
   }
 }

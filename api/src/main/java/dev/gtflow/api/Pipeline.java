@@ -60,9 +60,10 @@ public final class Pipeline {
     channels.addAll(inboundChannels);
   }
 
-  LoadedJob buildJob() {
+  LoadedJob buildJob(ClassLoader classLoader) {
     return new LoadedJob(
         new JobGraph(List.copyOf(stages), List.copyOf(channels)),
-        Collections.unmodifiableMap(codeByStage));
+        Collections.unmodifiableMap(codeByStage),
+        classLoader);
   }
 }

@@ -9,7 +9,8 @@ import java.util.Map;
  * A job's graph with the code of its stages. The tasks of a node share it, so its functions are
  * called from several threads.
  */
-public record LoadedJob(JobGraph graph, Map<String, StageCode> codeByStage) {
+public record LoadedJob(
+    JobGraph graph, Map<String, StageCode> codeByStage, ClassLoader classLoader) {
   public StageCode getCode(String stageName) {
     return requireNonNull(codeByStage.get(graph.getStage(stageName).name()));
   }

@@ -259,6 +259,8 @@ final class Task implements TaskContext, ChannelContext {
   private void createChain(CompletableFuture<LoadedJob> code, CompletableFuture<Void> created) {
     runUserCode(
         () -> {
+          // Libraries in the job's jar find their services and resources through this loader.
+          Thread.currentThread().setContextClassLoader(code.join().classLoader());
           ChainDriver driver =
               new ChainDriver(spec, code.join(), ports, stateMemory, spillFile, loop, services);
           addComponent(driver);

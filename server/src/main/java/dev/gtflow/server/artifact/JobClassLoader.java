@@ -37,7 +37,14 @@ public final class JobClassLoader extends URLClassLoader {
     } catch (ZipException e) {
       throw new IllegalArgumentException("the file is not a jar: " + e.getMessage(), e);
     }
-    return Jobs.load(this, parameters);
+    Thread thread = Thread.currentThread();
+    ClassLoader previousLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(this);
+    try {
+      return Jobs.load(this, parameters);
+    } finally {
+      thread.setContextClassLoader(previousLoader);
+    }
   }
 
   @Override
