@@ -17,7 +17,7 @@ Only the last option was built; the others were ruled out on paper.
 | In a log that every node decodes itself | Each node would contact at least k members, 16 on a wide stripe, and storage would need reads without ownership |
 | In a log owned by a one-partition task, which serves chunks | Chosen. Fencing, repair and deletion come from the task machinery. The owner sends the jar once per node, which is slow for a large jar on a large cluster |
 
-A 60 MB jar deployed on three nodes in 3.6 s, and the word count's own jar in about 1 s, most of it the command's JVM
+A 60 MB jar deployed on three nodes in 3.6 s, and the fleet job's small jar in 1.2 s, most of it the command's JVM
 start.
 
 ## How the client waits
@@ -26,6 +26,14 @@ One long request cannot tell a slow deploy from a paused node. So each long oper
 within a second with "complete" or "not yet", and after 3 s of silence the client repeats the request elsewhere. Two
 nodes may then run one deploy at once. Each step is therefore derived from the metadata and committed by compare-and-set,
 and the definition records the id, so a repeat recognises its own job.
+
+The first client tried servers in list order and paid 3 s for each silent one, so `status` could not succeed with the
+first four down. It now probes up to 24 servers, 100 ms apart, and takes the first healthy one.
+
+In the 1,000-node simulation (3 ms of CPU per new connection), all tasks ran after 12 s but the deploy returned after
+41 s. Asking every owner at once blocked the node's main loop past the client's timeout, so the client moved on and the
+next node did the same. Requests in batches of 16, with a timeout that grows with the cluster, brought it to 10 s; the
+two changes were not measured apart.
 
 Two designs were dropped before they ran:
 

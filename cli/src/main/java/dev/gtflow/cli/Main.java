@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
 /** The gtflow command. */
 @Command(
     name = "gtflow",
+    versionProvider = Main.VersionProvider.class,
     description = "Runs dataflow jobs whose channels declare their ordering and delivery.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
@@ -54,6 +55,17 @@ public final class Main {
       scope = CommandLine.ScopeType.INHERIT,
       description = "Prints this help.")
   boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Prints the version.")
+  boolean isVersionRequested;
+
+  /** Reads the version from the jar's manifest. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"gtflow " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
 
   private Main() {}
 

@@ -39,6 +39,11 @@ class DistributionTest {
   }
 
   @Test
+  void printsItsVersion() throws Exception {
+    assertThat(product.runCommand("--version")).matches("gtflow [0-9]+\\..*\n");
+  }
+
+  @Test
   void miswiredJobIsRejectedLocallyAndByTheCluster() throws Exception {
     for (String command :
         List.of("check " + MISWIRED_JAR, "deploy --name miswired " + MISWIRED_JAR)) {

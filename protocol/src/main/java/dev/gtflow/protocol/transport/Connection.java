@@ -19,12 +19,9 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One socket: runs the handshake, and then passes frames to the network. */
 final class Connection extends ChannelInboundHandlerAdapter {
-  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   private final SocketNetwork network;
   private final Channel channel;
@@ -176,7 +173,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (dialedLink != null) {
       network.handleDialFailure(dialedLink, cause, detail);
     } else if (cause == DisconnectCause.REJECTED) {
-      LOG.warn("refused a connection from {}: {}", channel.remoteAddress(), detail);
+      network.reportRefusal(channel.remoteAddress() + ": " + detail);
     }
     channel.close();
   }

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /** A {@link Network} on TCP. All frames queued for a peer in one pass of the loop share a write. */
 public final class SocketNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(SocketNetwork.class);
+  private static final long REFUSAL_LOG_INTERVAL_SECONDS = 10;
   private static final long REDIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   // A last resort: the protocols above bound their own unacknowledged bytes.
@@ -50,6 +51,7 @@ public final class SocketNetwork implements Network {
   private final Set<Link> unflushedLinks = new LinkedHashSet<>();
   private final Set<Peer> recentlyFailedPeers = new HashSet<>();
   private @Nullable Receiver receiver;
+  private long nextRefusalLogNanos;
   private long queuedBytes;
   private long sentByteCount;
   private long receivedByteCount;
@@ -277,5 +279,17 @@ public final class SocketNetwork implements Network {
             new DefaultThreadFactory("gtflow-resolver", true));
     executor.allowCoreThreadTimeOut(true);
     return executor;
+  }
+
+  /** Logs a refused inbound connection, rarely, because a misconfigured peer keeps retrying. */
+  void reportRefusal(String description) {
+    if (loop.nowNanos() >= nextRefusalLogNanos) {
+      nextRefusalLogNanos =
+          loop.nowNanos() + TimeUnit.SECONDS.toNanos(REFUSAL_LOG_INTERVAL_SECONDS);
+      LOG.warn(
+          "refused a connection from {} (logged at most every {} s)",
+          description,
+          REFUSAL_LOG_INTERVAL_SECONDS);
+    }
   }
 }
