@@ -61,14 +61,13 @@ final class Benchmark {
     long startNanos = TimeUnit.SECONDS.toNanos(warmupSeconds);
     long endNanos = startNanos + TimeUnit.SECONDS.toNanos(durationSeconds);
     ResourceMeter meter = cluster == null ? null : new ResourceMeter(cluster);
-    // The first scrape loads classes in the nodes, which must not be measured.
-    fetchNetworkBytes(job, meter);
+    // Network bytes include the warm-up, because a scrape makes the nodes recompile hot code.
+    long networkBytes = -fetchNetworkBytes(job, meter);
     LatencyRecorder latencies = new LatencyRecorder(startNanos, endNanos);
     try (LoadRun run = new LoadRun(job, load, COOL_DOWN.plusNanos(endNanos), latencies)) {
       System.err.println(
           "The load starts at Unix time " + run.getClock().originUnixMillis() + " ms");
       Sample first = watchLoad(run, meter, startNanos);
-      long networkBytes = -fetchNetworkBytes(job, meter);
       FutureTask<Boolean> faultTask =
           new FutureTask<>(() -> injectFaults(cluster, job, run, endNanos));
       Thread faultThread = new Thread(faultTask, "faults");

@@ -100,7 +100,7 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
       output.printf(
           Locale.ROOT,
           ", %.1f network bytes per event",
-          (double) networkBytes / (double) (last.eventCount() - first.eventCount()));
+          (double) networkBytes / (double) last.eventCount());
     }
     output.println();
   }
