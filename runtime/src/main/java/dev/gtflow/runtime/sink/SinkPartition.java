@@ -8,8 +8,10 @@ import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.task.SinkWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -29,7 +31,8 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
 
   /** Blocks hold the records before {@code rolledOffset}; this and earlier sections, the rest. */
-  record Section(BlockRanges blocks, long rolledOffset, List<SinkChunk> chunks) {}
+  record Section(
+      BlockRanges blocks, long rolledOffset, List<Block> pendingBlocks, List<SinkChunk> chunks) {}
 
   private final SinkConfig config;
   private final BlockLog blocks;
@@ -38,6 +41,9 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   /** The memory tail, by end offset: all uncommitted or unrolled chunks, and some older ones. */
   private final NavigableMap<Long, SinkChunk> chunks = new TreeMap<>();
+
+  /** Submitted but not durable. A checkpoint includes them in this compressed form. */
+  private final Deque<Block> pendingBlocks = new ArrayDeque<>();
 
   private Runnable commitListener = () -> {};
   private WireWriter openChunk = new WireWriter();
@@ -97,8 +103,11 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   public CheckpointSection writeSection() {
     sealChunk();
     long startOffset = isSnapshotDue ? rolledOffset : Math.max(rolledOffset, checkpointedOffset);
+    List<Block> newBlocks =
+        pendingBlocks.stream().filter(block -> block.header().endOffset() > startOffset).toList();
+    List<SinkChunk> newChunks = listChunksAfter(Math.max(startOffset, submittedOffset));
     Bytes section =
-        FORMAT.encode(new Section(blocks.getRanges(), rolledOffset, listChunksAfter(startOffset)));
+        FORMAT.encode(new Section(blocks.getRanges(), rolledOffset, newBlocks, newChunks));
     isSnapshotDue = false;
     checkpointedOffset = sealedOffset;
     long endOffset = sealedOffset;
@@ -113,16 +122,11 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     rolledOffset = section.rolledOffset();
     chunks.headMap(rolledOffset, true).clear();
     sealedOffset = Math.max(sealedOffset, rolledOffset);
+    section.pendingBlocks().forEach(block -> restoreChunk(block.decompress()));
     for (SinkChunk chunk : section.chunks()) {
-      if (chunk.firstOffset() > sealedOffset) {
-        throw new IllegalStateException(
-            "the checkpoint log lacks sink offsets " + sealedOffset + " to " + chunk.firstOffset());
-      }
-      chunks.put(
-          chunk.getEndOffset(),
+      restoreChunk(
           new SinkChunk(
               chunk.firstOffset(), chunk.recordCount(), Bytes.wrap(chunk.records().toArray())));
-      sealedOffset = Math.max(sealedOffset, chunk.getEndOffset());
     }
   }
 
@@ -176,6 +180,17 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     return blocks.trimBlocks(isNeeded.or(header -> header.endOffset() > limitOffset));
   }
 
+  /** Adds a chunk, which replaces the restored ones that it covers. */
+  private void restoreChunk(SinkChunk chunk) {
+    if (chunk.firstOffset() > sealedOffset) {
+      throw new IllegalStateException(
+          "the checkpoint log lacks sink offsets " + sealedOffset + " to " + chunk.firstOffset());
+    }
+    chunks.subMap(chunk.firstOffset(), false, chunk.getEndOffset(), true).clear();
+    chunks.put(chunk.getEndOffset(), chunk);
+    sealedOffset = Math.max(sealedOffset, chunk.getEndOffset());
+  }
+
   private Optional<SinkChunk> readTail(long offset, int maxBytes, boolean isSizeStrict) {
     List<SinkChunk> selected = new ArrayList<>();
     int byteCount = 0;
@@ -225,9 +240,11 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     long byteCount = unsubmittedBytes;
     submittedOffset = endOffset;
     unsubmittedBytes = 0;
+    pendingBlocks.add(block);
     blocks.appendBlock(
         block,
         () -> {
+          pendingBlocks.remove();
           rolledOffset = endOffset;
           unrolledBytes -= byteCount;
           evictUncommittedChunks();

@@ -27,7 +27,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts a producer and a sink just below a power of two, from prepared checkpoint sections. */
 class LargeOffsetTest {
-  record SinkSection(List<Long> blockRanges, long rolledOffset, List<SinkChunk> chunks) {}
+  record SinkSection(
+      List<Long> blockRanges,
+      long rolledOffset,
+      List<Long> pendingBlocks,
+      List<SinkChunk> chunks) {}
 
   @ParameterizedTest
   @ValueSource(longs = {(1L << 31) - 150, (1L << 32) - 150})
@@ -43,7 +47,7 @@ class LargeOffsetTest {
                     .encode(new ProducerTable.Section(List.of(row))),
             "sink/keyed-out",
                 WireFormat.of(SinkSection.class)
-                    .encode(new SinkSection(List.of(), startCount, List.of())));
+                    .encode(new SinkSection(List.of(), startCount, List.of(), List.of())));
     CopyJobCluster cluster =
         new CopyJobCluster(1, 1, plugin -> new PreloadingPlugin(plugin, sections));
     ProducerOptions options =
