@@ -53,6 +53,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   private long submittedOffset;
   private long rolledOffset;
   private long checkpointedOffset;
+  private long checkpointedRolledOffset;
   private long committedOffset;
 
   /** The {@code rolledOffset} of the last durable checkpoint. */
@@ -96,7 +97,9 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   @Override
   public boolean hasChanges() {
-    return sealedOffset + openRecordCount > checkpointedOffset;
+    // A block can be trimmed only once a checkpoint lists it, also if no more records follow.
+    return sealedOffset + openRecordCount > checkpointedOffset
+        || rolledOffset > checkpointedRolledOffset;
   }
 
   @Override
@@ -112,6 +115,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     checkpointedOffset = sealedOffset;
     long endOffset = sealedOffset;
     long blockEndOffset = rolledOffset;
+    checkpointedRolledOffset = rolledOffset;
     return new CheckpointSection(section, () -> commitRecords(endOffset, blockEndOffset));
   }
 
@@ -133,6 +137,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   /** Makes the restored records readable. */
   void finishRestore() {
     submittedOffset = rolledOffset;
+    checkpointedRolledOffset = rolledOffset;
     committedRolledOffset = rolledOffset;
     checkpointedOffset = sealedOffset;
     committedOffset = sealedOffset;
