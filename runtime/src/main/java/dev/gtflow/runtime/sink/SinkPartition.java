@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -86,7 +87,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     openChunk.writeRaw(array, offset, length);
     openRecordCount++;
     if (unsubmittedBytes + openChunk.getSize() >= config.blockBytes()) {
-      rollBlock();
+      rollFullBlocks();
     }
   }
 
@@ -99,12 +100,13 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   public boolean hasChanges() {
     // A block can be trimmed only once a checkpoint lists it, also if no more records follow.
     return sealedOffset + openRecordCount > checkpointedOffset
-        || rolledOffset > checkpointedRolledOffset;
+        || rolledOffset > checkpointedRolledOffset
+        || unsubmittedBytes >= config.blockBytes();
   }
 
   @Override
   public CheckpointSection writeSection() {
-    sealChunk();
+    rollFullBlocks();
     long startOffset = isSnapshotDue ? rolledOffset : Math.max(rolledOffset, checkpointedOffset);
     List<Block> newBlocks =
         pendingBlocks.stream().filter(block -> block.header().endOffset() > startOffset).toList();
@@ -236,15 +238,27 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     openRecordCount = 0;
   }
 
-  private void rollBlock() {
+  /** After a restore there may be many blocks' worth of records, too many for one log entry. */
+  private void rollFullBlocks() {
     sealChunk();
-    Block block =
-        Block.compress(
-            SinkChunk.concatenate(listChunksAfter(submittedOffset)), wallClockMillis.getAsLong());
-    long endOffset = sealedOffset;
-    long byteCount = unsubmittedBytes;
+    while (unsubmittedBytes >= config.blockBytes()) {
+      List<SinkChunk> selected = new ArrayList<>();
+      Iterator<SinkChunk> unsubmitted = chunks.tailMap(submittedOffset, false).values().iterator();
+      for (int byteCount = 0; byteCount < config.blockBytes(); ) {
+        SinkChunk chunk = unsubmitted.next();
+        selected.add(chunk);
+        byteCount += chunk.records().length();
+      }
+      submitBlock(SinkChunk.concatenate(selected));
+    }
+  }
+
+  private void submitBlock(SinkChunk records) {
+    Block block = Block.compress(records, wallClockMillis.getAsLong());
+    long endOffset = records.getEndOffset();
+    int byteCount = records.records().length();
     submittedOffset = endOffset;
-    unsubmittedBytes = 0;
+    unsubmittedBytes -= byteCount;
     pendingBlocks.add(block);
     blocks.appendBlock(
         block,

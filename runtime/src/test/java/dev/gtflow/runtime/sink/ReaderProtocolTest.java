@@ -153,6 +153,9 @@ class ReaderProtocolTest {
   @Test
   void trimDeletesWholeBlocksBeforeTheOffset() {
     cluster.sendLines(producer, createLines(0, 2_000));
+    // The successor must write the blocks that were in flight again, at their usual size.
+    cluster.restartNode(cluster.getOwner(0));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
     RouteWatcher routes = cluster.await(client.connection().watchRoutes("job").whenResolved());
 
     cluster.await(
