@@ -1,0 +1,51 @@
+# Keyed state and the per-record path
+
+The first operator chain cost 450 ns per fleet event, more than the 330 that the whole cluster may use. With 600 trucks
+instead of 60,000 it cost 230, so half was cache misses: index, row and list cell, taken one after another for each record.
+
+Figures are thread CPU time per event for the fused `parse`, `join` and `window` stages, without network or log: 60,000
+trucks in 3 partitions, a checkpoint every 375,000 events, all versions interleaved on the same input in one JVM, mean of
+two runs, JDK 17, a busy EPYC host. Differences below 5 ns are within the noise.
+
+| Change, each on top of the kept ones above it | Processing ns | Checkpoint ns | Checkpoint bytes |
+|---|---|---|---|
+| Rows inline in one array, one lookup per record for all fused stages | 403 | 42 | 6.8 |
+| **Buffer records before the first keyed stage and prefetch their rows**, hash bits in the index, a bit set of used slots, and a copy of the input class for each operator (9 ns of this, measured by removing it) | 235 | 20 | 6.8 |
+| **A bit set of present cells**, so that `ListState.isEmpty` reads no object array | 234 | 20 | 6.8 |
+| **Row differences by slot** instead of absolute fields by key | 222 | 17 | 2.6 |
+| **A row's cache lines loaded together**, not in one pass per line | 228 | 17 | 2.6 |
+| **Lines skip the codec** | 223 | 17 | 2.6 |
+| The job stores the window's start instead of dividing twice (kept, but not in the rows below) | 218 | 17 | 2.6 |
+| A private varint writer for differences (not kept: a second copy of that logic for 2 ns) | 223 | 15 | 2.6 |
+| **Batches of about 400 records instead of 96** | 211 | 16 | 2.6 |
+
+## Prefetching
+
+Java has no prefetch instruction. A short loop of independent loads does the same, because the processor overlaps their
+misses. The keys are known only after user code has parsed the records, so the first keyed stage holds them back. That
+changes the interleaving of different channels, which the channel types leave open anyway; unfused stages do the same.
+Batches of 8, 32 and 96 gave 255, 239 and 228 ns. Prefetching still takes a sixth of the chain's time.
+
+## Differences
+
+Counters and timestamps change by little, so a difference is one byte where the value is four to six, and a slot distance
+is one byte where the key is eight. The obstacle is the rolling snapshot: a replay starts at the first entry of a pass,
+and meets differences for keys that it has not seen. It may skip them, since the pass later binds each live key to its
+slot with all its fields. The price is a second copy of each row in memory. In return an update is a plain store.
+
+Value, list and map state keep absolute updates. List slices go from newest to oldest, so that no entry holds a whole list.
+
+## Spilling
+
+A list first spilled as soon as it had eight chunks. In a test with one disk limited to 10 operations a second, one late
+plan then stopped a whole partition, with an almost empty heap. Lists now spill only when the node has used a quarter of
+its state limit.
+
+## Wrong guesses
+
+| Guess | Result |
+|---|---|
+| 24 partitions, so that a task's state fits the second-level cache | 225 against 224 ns. The input and the young generation stream through the same cache |
+| The bit set of present cells saves the 30 ns that a profile charged to `SlotArray.get` | 1 ns here. That profile was taken with the shared cache under far more pressure |
+| Letting the compiler inline larger methods (`-XX:InlineSmallCode=8000`) removes the records' allocation | 219 against 224 ns. Events escape into the buffer and the waiting list anyway |
+| `-XX:UseAVX=2`, `-XX:AllocatePrefetchStyle=0` | 219 and 218 against 228 ns in one run of separate processes, which does not justify a processor-specific flag |

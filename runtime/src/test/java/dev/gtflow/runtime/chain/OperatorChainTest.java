@@ -1,0 +1,232 @@
+package dev.gtflow.runtime.chain;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import dev.gtflow.api.ExactlyOnce;
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.Job;
+import dev.gtflow.api.Jobs;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.KeyOrdered;
+import dev.gtflow.api.KeyedFlow;
+import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.StageOutputs;
+import dev.gtflow.api.Unordered;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.operator.DeadLetter;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Output;
+import dev.gtflow.api.operator.StageContext;
+import dev.gtflow.api.operator.TwoInputOperator;
+import dev.gtflow.api.plan.ChannelPlan;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.plan.PlanOptions;
+import dev.gtflow.api.plan.Planner;
+import dev.gtflow.api.state.ValueState;
+import dev.gtflow.runtime.state.KeyPrefetcher;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.SpillFile;
+import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.simulator.Simulator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs a fused chain that splits the lines of two sources into words and counts each word. */
+class OperatorChainTest {
+  private static final Output<String> WORDS = new Output<>("words", Codecs.STRING);
+  private static final Key<String> KEY = Key.ofString("word");
+  private static final Guarantee<Unordered, ExactlyOnce> ANY_ORDER =
+      Guarantee.unordered().exactlyOnce();
+
+  private final Sink sink = new Sink();
+
+  @Test
+  void keepsOrderAndStateAcrossPrefetchBatchesAndTableGrowth() {
+    List<String> words =
+        IntStream.range(0, 3 * KeyPrefetcher.BATCH_SIZE + 7)
+            .mapToObj(index -> "w".repeat(1 + index * index % 101))
+            .toList();
+    Map<String, Integer> counts = new HashMap<>();
+    List<String> expected = new ArrayList<>();
+    words.forEach(word -> expected.add(word + "=" + counts.merge(word, 1, Integer::sum)));
+
+    sendLines(createChain(false).getSourceInput("first"), List.of(String.join(" ", words)));
+
+    assertThat(sink.records).isEqualTo(expected);
+  }
+
+  @Test
+  void aFailureNamesItsStageAndRecordEvenIfAnEarlierStageCatchesIt() {
+    ChainInput input = createChain(false).getSourceInput("first");
+    String line = "a invalid" + " b".repeat(KeyPrefetcher.BATCH_SIZE);
+
+    assertThatThrownBy(() -> sendLines(input, List.of(line)))
+        .isInstanceOf(StageFailure.class)
+        .hasMessageStartingWith("stage \"count\"")
+        .hasMessageEndingWith("on record invalid");
+  }
+
+  @Test
+  void aDeadLetterReplacesTheInvocationsOutput() {
+    sendLines(createChain(true).getSourceInput("first"), List.of("a invalid a invalid"));
+
+    String error = "java.lang.IllegalArgumentException: count 1";
+    assertThat(sink.records).containsExactly("a=1", error, "a=2", error);
+  }
+
+  @Test
+  void aFullOutputPausesTheInput() {
+    ChainInput input = createChain(false).getSourceInput("first");
+    sink.capacity = 10;
+
+    assertThat(sendLines(input, listDistinctWords())).isPositive();
+    assertThat(input.isReady()).isFalse();
+    assertThat(input.isBlockedByState()).isFalse();
+  }
+
+  @Test
+  void theStateLimitPausesOnlyTheInputThatExceededIt() {
+    OperatorChain chain = createChain(false);
+
+    assertThat(sendLines(chain.getSourceInput("first"), listDistinctWords())).isPositive();
+
+    assertThat(chain.getSourceInput("first").isBlockedByState()).isTrue();
+    assertThat(sendLines(chain.getSourceInput("second"), List.of("word0"))).isZero();
+    assertThat(sink.records).endsWith("word0=2");
+  }
+
+  private static List<String> listDistinctWords() {
+    return IntStream.range(0, 100_000).mapToObj(index -> "word" + index).toList();
+  }
+
+  /** Returns the number of bytes that the input did not consume. */
+  private static int sendLines(ChainInput input, List<String> lines) {
+    Encoder batch = new Encoder();
+    lines.forEach(line -> Codecs.STRING.write(batch, line));
+    return batch.getLength() - input.processRecords(batch.getArray(), 0, batch.getLength());
+  }
+
+  private OperatorChain createChain(boolean hasDeadLetters) {
+    Job job = (pipeline, parameters) -> defineJob(pipeline, hasDeadLetters);
+    LoadedJob loaded = Jobs.build(job, Map.of());
+    ExecutionPlan plan =
+        assertDoesNotThrow(() -> Planner.createPlan(loaded.graph(), PlanOptions.of(1, true)));
+    assertThat(plan.chains()).hasSize(1);
+    SpillFile spillFile = new SpillFile(new Simulator(0).createDisk(), "spill");
+    KeyedStore store = new KeyedStore(new StateMemory(2 << 20), spillFile, 1);
+    return new OperatorChain(plan, plan.chains().get(0).groupId(), 0, loaded, sink, store);
+  }
+
+  private static void defineJob(Pipeline pipeline, boolean hasDeadLetters) {
+    Output<?>[] outputs =
+        hasDeadLetters ? new Output<?>[] {WORDS, DeadLetter.OUTPUT} : new Output<?>[] {WORDS};
+    StageOutputs<KeyOrdered, ExactlyOnce> count =
+        readWords(pipeline, "first")
+            .coProcess(
+                "count",
+                readWords(pipeline, "second"),
+                Guarantee.orderedBy(KEY).exactlyOnce(),
+                WordCounter::new,
+                outputs);
+    count.get(WORDS).writeTo("counts", ANY_ORDER);
+    if (hasDeadLetters) {
+      count
+          .get(DeadLetter.OUTPUT)
+          .map("describe", Codecs.STRING, DeadLetter::error)
+          .writeTo("errors", ANY_ORDER);
+    }
+  }
+
+  private static KeyedFlow<String, String, KeyOrdered, ExactlyOnce> readWords(
+      Pipeline pipeline, String sourceName) {
+    return pipeline
+        .readLines(sourceName, KEY, ',', 0)
+        .process("split-" + sourceName, OperatorChainTest::createSplitter, WORDS)
+        .get(WORDS)
+        .keyBy(KEY, word -> word);
+  }
+
+  /** Returns an operator that swallows whatever its emitter throws. */
+  private static OneInputOperator<Text> createSplitter(StageContext context) {
+    Emitter<String> words = context.getEmitter(WORDS);
+    return line -> {
+      for (String word : line.toString().split(" ", -1)) {
+        try {
+          words.emit(word);
+        } catch (RuntimeException e) {
+          return;
+        }
+      }
+    };
+  }
+
+  private record WordCounter(ValueState<Long> count, Emitter<String> output)
+      implements TwoInputOperator<String, String> {
+    WordCounter(KeyedContext<String> context) {
+      this(context.getValueState("count", Codecs.LONG), context.getEmitter(WORDS));
+    }
+
+    @Override
+    public void processFirst(String word) {
+      count.set(count.getOrDefault(0L) + 1);
+      output.emit(word + "=" + count.get());
+      if (word.equals("invalid")) {
+        throw new IllegalArgumentException("count " + count.get());
+      }
+    }
+
+    @Override
+    public void processSecond(String word) {
+      processFirst(word);
+    }
+  }
+
+  /** An environment whose sinks all write to one list. */
+  private static final class Sink implements ChainEnvironment, ChainOutput {
+    final List<String> records = new ArrayList<>();
+    int capacity = Integer.MAX_VALUE;
+
+    @Override
+    public ChainOutput getChannelOutput(ChannelPlan channel) {
+      return this;
+    }
+
+    @Override
+    public ChainOutput getSinkOutput(String sinkName) {
+      return this;
+    }
+
+    @Override
+    public long getCurrentTimeMillis() {
+      return 0;
+    }
+
+    @Override
+    public MetricCounter getCounter(String stageName, String counterName) {
+      return amount -> {};
+    }
+
+    @Override
+    public void write(int partition, byte[] array, int offset, int length) {
+      records.add(new String(array, offset, length, UTF_8));
+    }
+
+    @Override
+    public boolean hasCapacity() {
+      return records.size() < capacity;
+    }
+  }
+}
