@@ -79,13 +79,15 @@ final class Scheduler {
         task -> draft.getJobTable().isCurrentEpoch(task, stalledEpochs.getOrDefault(task, 0L)),
         isHealthy);
     stalledEpochs.clear();
-    if (placement.getMoves().isEmpty() && now >= nextRebalanceNanos) {
+    if (!placement.getMoves().isEmpty()) {
+      // Further moves would prolong the stall that these cause.
+      nextRebalanceNanos =
+          now + getRebalanceIntervalNanos() + context.timeouts().getRecoveryNanos();
+    } else if (now >= nextRebalanceNanos) {
       int maxMoveCount = 1 + draft.getNodeTable().getRecords().size() / NODES_PER_REBALANCING_MOVE;
       placement.rebalanceTasks(
           isHealthy.and(node -> backoff.isSettled(node.id(), now)), maxMoveCount);
-    }
-    if (!placement.getMoves().isEmpty()) {
-      nextRebalanceNanos = now + getRebalanceIntervalNanos();
+      nextRebalanceNanos = now + (placement.getMoves().isEmpty() ? 0 : getRebalanceIntervalNanos());
     }
     return placement.getMoves();
   }

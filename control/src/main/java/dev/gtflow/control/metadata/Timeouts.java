@@ -15,6 +15,7 @@ public final class Timeouts {
 
   private static final long MIN_ELECTION_SLOT_NANOS = MILLISECONDS.toNanos(80);
   private static final long COMMIT_GAP_NANOS_PER_NODE = MICROSECONDS.toNanos(200);
+  private static final int BROADCASTS_PER_RECOVERY = 20;
   private static final int HEARTBEATS_PER_TIMEOUT = 4;
 
   private final long configuredFailureNanos;
@@ -46,6 +47,11 @@ public final class Timeouts {
   /** Returns the least time between commits. Each wakes all nodes, and takes two broadcasts. */
   public long getCommitGapNanos(int nodeCount) {
     return Math.max(nodeCount * COMMIT_GAP_NANOS_PER_NODE, getBroadcastNanos() / 2);
+  }
+
+  /** Returns about how long the takeovers after a failure may keep a large cluster busy. */
+  public long getRecoveryNanos() {
+    return BROADCASTS_PER_RECOVERY * getBroadcastNanos();
   }
 
   private long getBroadcastNanos() {
