@@ -26,8 +26,8 @@ public final class Producer implements AutoCloseable {
   private static final int MAX_HANDOVER_BYTES = 4 << 20;
   private static final int MAX_WIDE_HANDOVER_BYTES = 16 << 20;
   private static final int MAX_NARROW_NODE_COUNT = 64;
-  private static final long HANDOVER_GRID_NANOS = MILLISECONDS.toNanos(25);
-  private static final long HANDOVER_LEAD_MILLIS = 10;
+  private static final long HANDOVER_GRID_NANOS = MILLISECONDS.toNanos(50);
+  private static final long HANDOVER_LEAD_MILLIS = 20;
 
   private final LoopBridge bridge;
   private final EventLoop loop;

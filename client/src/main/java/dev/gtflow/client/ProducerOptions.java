@@ -11,7 +11,7 @@ import java.util.function.LongConsumer;
  * @param producerId names one sequence of records, so that a restarted producer adds nothing twice;
  *     without it, retries are deduplicated only while this instance runs
  * @param resumeToken where to continue; without it, the sequence is sent from its first record
- * @param linger how long records may wait for a batch to fill; by default 25 ms, and longer when
+ * @param linger how long records may wait for a batch to fill; by default 50 ms, and longer when
  *     the batches would be small for the number of nodes
  * @param bufferBytes the bound on unacknowledged records, at which sending blocks
  * @param acknowledgmentListener receives the length of the acknowledged prefix, on the client's

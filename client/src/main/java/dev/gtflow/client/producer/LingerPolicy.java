@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * wait grows with the producer's fan-out and with the tasks' fan-in.
  */
 final class LingerPolicy {
-  private static final long MIN_LINGER_NANOS = MILLISECONDS.toNanos(25);
+  private static final long MIN_LINGER_NANOS = MILLISECONDS.toNanos(50);
   private static final long MIN_LIMIT_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_LIMIT_NANOS = MILLISECONDS.toNanos(500);
   private static final long LIMIT_NANOS_PER_NODE = 600_000;

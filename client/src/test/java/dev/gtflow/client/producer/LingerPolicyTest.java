@@ -10,8 +10,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LingerPolicyTest {
   @ParameterizedTest
   @CsvSource({
-    "15000000, 3, 8, 25",
-    "15000000, 3, 10000, 25",
+    "15000000, 3, 8, 50",
+    "15000000, 3, 10000, 50",
     "12000, 3, 8, 100",
     "12000, 3, 10000, 500",
     "15000000, 300, 8, 250",
