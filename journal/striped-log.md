@@ -54,3 +54,6 @@ It missed, in 20,000 seeds each, a new incarnation that accepts appends and an o
 quorum of one: superseded owners learned of their successors too soon. Withholding metadata at random
 did not help. One compound fault did: cut off an owner together with a minority, replace it, and
 sometimes wipe a sealed member and move it to the old owner's side.
+
+With that fault, all 20 are found: 18 within 900 seeds, an ignored rollback at seed 8,942, and the
+new incarnation's appends at seed 16,946. The unchanged code passes 100,000 seeds.
