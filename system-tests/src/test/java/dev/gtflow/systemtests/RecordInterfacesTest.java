@@ -135,6 +135,7 @@ class RecordInterfacesTest {
     assertThat(callApi(path + 0, "http,1\nhttp,x").describe()).isEqualTo("409 input_mismatch");
     assertThat(callApi(path + 3, "http,4\n" + "x".repeat(2 << 20)).describe())
         .isEqualTo("413 record_too_large");
+    assertThat(callApi(path + 0, "http,x").describe()).isEqualTo("409 input_mismatch");
     Reply gap = callApi(path + 4, "http,5");
     assertThat(gap.describe()).isEqualTo("409 sequence_gap");
     assertThat(gap.body().get("expectedSequence").asLong()).isEqualTo(3);

@@ -71,6 +71,7 @@ public final class SendCommand implements Callable<Integer> {
                 jobName,
                 sourceName,
                 options.withAcknowledgmentListener(progress::setAcknowledgedCount))) {
+      progress.markOpen();
       if (!producer.acceptsLines()) {
         throw new IllegalArgumentException(
             "source \"" + sourceName + "\" does not take plain lines; use the Java client");

@@ -19,12 +19,17 @@ final class SendProgress implements AutoCloseable {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final AtomicLong sentCount = new AtomicLong();
   private volatile long acknowledgedCount;
+  private volatile boolean isOpen;
   private long reportedCount;
   private int stalledSeconds;
 
   SendProgress(PrintWriter errorOutput) {
     this.errorOutput = errorOutput;
     timer.scheduleWithFixedDelay(this::printProgress, 1, 1, SECONDS);
+  }
+
+  void markOpen() {
+    isOpen = true;
   }
 
   /** Counts a sent line. Only one thread may call it. */
@@ -49,7 +54,8 @@ final class SendProgress implements AutoCloseable {
   private synchronized void printProgress() {
     long count = acknowledgedCount;
     long pendingCount = sentCount.get() - count;
-    stalledSeconds = count == reportedCount && pendingCount > 0 ? stalledSeconds + 1 : 0;
+    stalledSeconds =
+        (!isOpen || (count == reportedCount && pendingCount > 0)) ? stalledSeconds + 1 : 0;
     if (stalledSeconds > 0 && stalledSeconds % STALL_REPORT_SECONDS == 0) {
       errorOutput.printf(
           "%sno acknowledgment for %d s; still retrying (`gtflow status` shows the cause)%n",

@@ -9,13 +9,14 @@ import java.util.List;
 /**
  * What a relay remembers of one HTTP producer.
  *
- * @param boundaries the positions at which its latest requests ended, oldest first
+ * @param boundaries the positions around its first record, and around its latest requests
  * @param relaySequence the relay's record count after this producer's last record
  */
 record HttpProducerState(List<StreamPosition> boundaries, long relaySequence) {
   static final HttpProducerState INITIAL = new HttpProducerState(List.of(StreamPosition.START), 0);
 
-  private static final int MAX_BOUNDARY_COUNT = 9;
+  private static final int MAX_BOUNDARY_COUNT = 11;
+  private static final int PERMANENT_BOUNDARY_COUNT = 2;
 
   StreamPosition getPosition() {
     return boundaries.get(boundaries.size() - 1);
@@ -23,9 +24,13 @@ record HttpProducerState(List<StreamPosition> boundaries, long relaySequence) {
 
   HttpProducerState addRecords(Bytes records, int recordCount, long newRelaySequence) {
     List<StreamPosition> latest = new ArrayList<>(boundaries);
+    // Remembering the first record detects an id that is reused for new input from sequence 0.
+    if (boundaries.size() == 1 && recordCount > 1) {
+      latest.add(StreamPosition.START.advance(takeRecords(records, 1), 1));
+    }
     latest.add(getPosition().advance(records, recordCount));
     if (latest.size() > MAX_BOUNDARY_COUNT) {
-      latest.remove(0);
+      latest.remove(PERMANENT_BOUNDARY_COUNT);
     }
     return new HttpProducerState(latest, newRelaySequence);
   }
@@ -40,13 +45,17 @@ record HttpProducerState(List<StreamPosition> boundaries, long relaySequence) {
         int recordCount = (int) (end.recordCount() - start.recordCount());
         Bytes rest =
             RecordCursor.skipRecords(request.records(), start.recordCount() - request.sequence());
-        Bytes covered =
-            rest.slice(0, rest.length() - RecordCursor.skipRecords(rest, recordCount).length());
-        if (!start.advance(covered, recordCount).equals(end)) {
+
+        if (!start.advance(takeRecords(rest, recordCount), recordCount).equals(end)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  private static Bytes takeRecords(Bytes records, int recordCount) {
+    return records.slice(
+        0, records.length() - RecordCursor.skipRecords(records, recordCount).length());
   }
 }
