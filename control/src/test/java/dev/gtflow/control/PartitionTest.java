@@ -2,6 +2,7 @@ package dev.gtflow.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.simulator.SimulatedNetwork;
 import java.time.Duration;
@@ -69,6 +70,28 @@ class PartitionTest {
     network.heal();
     cluster.simulator.runFor(Duration.ofSeconds(15));
     assertThat(cluster.listTaskCounts()).containsOnly(1);
+  }
+
+  @Test
+  void briefCongestionOfManyLinksMovesFewTasks() {
+    TestCluster large = TestCluster.startCluster(1, 3, 60);
+    JobInfo largeJob = large.createJob("job", 63);
+    for (int second = 0; second < 7; second++) {
+      for (int index = 3; index < 63; index += 2) {
+        TestNode sender = large.nodes.get(index);
+        TestNode receiver = large.nodes.get(index + 1);
+        large.simulator.getNetwork().blockLink(sender.address, receiver.address);
+        FailureReporter reporter = sender.getControl().getFailureReporter();
+        reporter.reportUnresponsive(receiver.id);
+        sender
+            .getView()
+            .getLocalAssignments()
+            .forEach(owned -> reporter.reportCommitStall(owned.task(), owned.epoch()));
+      }
+      large.simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(large.listEpochs(largeJob)).filteredOn(epoch -> epoch > 1).hasSizeBetween(1, 12);
   }
 
   @Test

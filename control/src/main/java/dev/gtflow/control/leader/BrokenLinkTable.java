@@ -1,6 +1,7 @@
 package dev.gtflow.control.leader;
 
 import dev.gtflow.control.follower.LeaderInput;
+import dev.gtflow.protocol.net.Network;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -15,10 +16,14 @@ import java.util.function.Predicate;
  * such a link would stall, so one end of each is kept free of tasks while the reports continue.
  */
 final class BrokenLinkTable {
+  /** A larger cover suggests congestion, which moving tasks would worsen, unless it lasts. */
+  private static final int MAX_PROMPTLY_ISOLATED_COUNT = 8;
+
   private record Report(List<String> nodeIds, long expiryNanos) {}
 
   private final Map<String, Report> reportsByReporterId = new TreeMap<>();
   private Set<String> isolatedIds = Set.of();
+  private long largeCoverSinceNanos = Network.NEVER;
 
   void addReport(LeaderInput.BrokenLinks report, long expiryNanos) {
     reportsByReporterId.put(report.reporterId(), new Report(report.nodeIds(), expiryNanos));
@@ -29,7 +34,8 @@ final class BrokenLinkTable {
   }
 
   /** Returns a small set of nodes that covers every broken link between usable nodes. */
-  Set<String> chooseIsolatedNodes(Predicate<String> isUsable, long nowNanos) {
+  Set<String> chooseIsolatedNodes(
+      Predicate<String> isUsable, long nowNanos, long largeCoverDelayNanos) {
     reportsByReporterId.values().removeIf(report -> report.expiryNanos() < nowNanos);
     Map<String, Set<String>> links = new TreeMap<>();
     reportsByReporterId.forEach(
@@ -51,6 +57,14 @@ final class BrokenLinkTable {
       chosenIds.add(nodeId);
       links.remove(nodeId);
       links.values().removeIf(peers -> peers.remove(nodeId) && peers.isEmpty());
+    }
+    if (chosenIds.size() <= MAX_PROMPTLY_ISOLATED_COUNT) {
+      largeCoverSinceNanos = Network.NEVER;
+    } else if (largeCoverSinceNanos == Network.NEVER) {
+      largeCoverSinceNanos = nowNanos;
+    }
+    if (nowNanos - largeCoverSinceNanos < largeCoverDelayNanos) {
+      chosenIds.retainAll(isolatedIds);
     }
     isolatedIds = chosenIds;
     return chosenIds;

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,10 @@ import java.util.function.Predicate;
 /** Decides which tasks must move and which nodes may take them; {@link Placement} pairs them. */
 final class Scheduler {
   private static final int NODES_PER_REBALANCING_MOVE = 16;
+  private static final int TIMEOUTS_BEFORE_MASS_ISOLATION = 10;
+
+  /** Per failure timeout. Stalls on many nodes indicate overload, not a fault of each. */
+  private static final int MAX_STALLED_NODE_COUNT = 4;
 
   private final ControlContext context;
   private final FailureArbiter arbiter;
@@ -23,6 +28,7 @@ final class Scheduler {
   private final BrokenLinkTable brokenLinks = new BrokenLinkTable();
   private final CommitStallTable commitStalls = new CommitStallTable();
   private final Map<TaskId, Long> stalledEpochs = new HashMap<>();
+  private final Set<String> stalledNodeIds = new HashSet<>();
   private long nextRebalanceNanos;
 
   Scheduler(ControlContext context, FailureArbiter arbiter, FailoverBackoff backoff) {
@@ -44,13 +50,18 @@ final class Scheduler {
       context.metrics().countStaleEpochRejection(ControlContext.COMPONENT);
       return false;
     }
-    boolean shouldMove = commitStalls.addReport(report, now, context.timeouts().getFailureNanos());
-    if (shouldMove) {
-      stalledEpochs.put(report.task(), report.epoch());
-      jobs.findAssignment(report.task())
-          .ifPresent(owner -> backoff.recordFailure(owner.nodeId(), now));
+    long failureNanos = context.timeouts().getFailureNanos();
+    String ownerId = jobs.findAssignment(report.task()).orElseThrow().nodeId();
+    if (!commitStalls.addReport(report, now, failureNanos)
+        || (stalledNodeIds.size() == MAX_STALLED_NODE_COUNT && !stalledNodeIds.contains(ownerId))) {
+      return false;
     }
-    return shouldMove;
+    if (stalledNodeIds.add(ownerId)) {
+      backoff.recordFailure(ownerId, now);
+      context.getLoop().schedule(failureNanos, () -> stalledNodeIds.remove(ownerId));
+    }
+    stalledEpochs.put(report.task(), report.epoch());
+    return true;
   }
 
   /** Returns the new owners that {@code draft} calls for. */
@@ -65,7 +76,8 @@ final class Scheduler {
                     .findNode(nodeId)
                     .filter(isUp.and(node -> !arbiter.isUnderInvestigation(node)))
                     .isPresent(),
-            now);
+            now,
+            TIMEOUTS_BEFORE_MASS_ISOLATION * context.timeouts().getFailureNanos());
     Predicate<NodeInfo> isUsable = isUp.and(node -> !isolatedIds.contains(node.id()));
     Predicate<NodeInfo> isHealthy = isUsable.and(node -> !arbiter.isInDoubt(node));
 
