@@ -36,8 +36,6 @@ check_mutation snapshot_omits_positions InboundChannel \
   'changedLinks.addAll(links.values());' ''
 check_mutation trim_before_snapshot_is_durable Checkpointer \
   'durabilityActions.add(() -> log.trim(trimIndex));' 'log.trim(trimIndex);'
-check_mutation partial_checkpoint_is_restored CheckpointDecoder \
-  'fragmentBodies.clear();' ''
 check_mutation source_acknowledges_before_durable ProducerTable \
   'return new CheckpointSection(' 'markDurable(written, rows); if (true) return new CheckpointSection(FORMAT.encode(new Section(rows))); return new CheckpointSection('
 check_mutation source_checkpoints_queued_input ProducerTable \
@@ -58,7 +56,5 @@ check_mutation sink_trusts_unwritten_block SinkPartition \
   'submittedOffset = endOffset;' 'submittedOffset = endOffset; rolledOffset = endOffset;'
 check_mutation snapshot_omits_sink_tail SinkPartition \
   'isSnapshotDue ? rolledOffset :' ''
-check_mutation superseded_sink_reports_its_end SinkReadService \
-  'context.confirmOwnership()' 'CompletableFuture.<Void>completedFuture(null)'
 
 exit $((undetected_count > 0))

@@ -1,0 +1,33 @@
+# What the cluster simulation finds, and what it misses
+
+A simulation that passes proves little until it is shown to fail. So it was widened in two ways: with every operation that
+a user can run during a fault, and with deliberate bugs.
+
+## Defects found after adding HTTP producers and operator commands
+
+| Symptom | Frequency | Cause and fix |
+|---|---|---|
+| A log entry was lost after two servers' files were truncated in turn | 1 of about 5,000 seeds | Peers witnessed the sum of two journals' positions, so unseen writes in one hid a lost batch of the other. Each is now witnessed by itself |
+| A reader stalled for over 10 s with 12 of 25 machines destroyed | The first run | It asked one server for routes per timeout, and the dead ones were adjacent in its list. It now asks until one answers |
+| A node removal succeeded but reported failure | 5 of 600 | The client's repeat found no such node. Removal is now idempotent |
+| A replaced relay suspended itself with an error | About 1 of 500 | Its producer was fenced before the task was. It now checks its ownership first |
+| `resume` directly after `stop` was refused as a concurrent change | 1 of about 2,000 | The job's version was read from a lagging replica |
+
+Three failures were errors of the model. A producer paused before it took an epoch rightly fences its successor. The last
+running node rightly refuses a drain. A founder that has never started cannot be told from one that lost its disk, so it
+counts against the tolerance.
+
+## Deliberate bugs
+
+Of 23 bugs in checkpoints, channels, producers and sinks, 19 were detected at once, all within 116 seeds. The other four
+showed gaps:
+
+| Bug | Why it survived | Outcome |
+|---|---|---|
+| The producer's epoch is ignored | A woken producer sent the same lines as its successor, and positions deduplicated them | It now also sends a line that must never appear: detected by the first seed |
+| A receiver checkpoints input that is only queued | No task had exactly-once channels on both sides, so none was blocked with input waiting | One more stage and a 2 KiB retention limit: detected by seed 375 |
+| The fragments of an unfinished checkpoint are restored | Presumably because the fragments share a write and a sync | Not reached in 300 seeds; the tests of `runtime.checkpoint` fail for it |
+| A superseded sink owner reports its end | Needs a flush, stale routes and a live old owner together | Not reached in 1,800 seeds; `ClientFaultTest` fails for it |
+
+`simulation/check-mutations.sh` holds the 21 that the simulation detects. Read its output: twice a "detection" was really one
+of the defects above, hit by a high seed.
