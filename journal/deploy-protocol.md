@@ -35,6 +35,10 @@ In the 1,000-node simulation (3 ms of CPU per new connection), all tasks ran aft
 next node did the same. Requests in batches of 16, with a timeout that grows with the cluster, brought it to 10 s; the
 two changes were not measured apart.
 
+Wrong guess: that a node in contact with the controller is current enough. The cluster simulation sent `stop` to one
+node and `resume` to another that had not yet seen it, and the second failed or did nothing. Every operation now begins
+with an empty commit, after which the node's metadata includes all earlier ones.
+
 Two designs were dropped before they ran:
 
 - Deleting an abandoned half-deployed job before reusing its name. A node with stale metadata would delete a job that

@@ -19,13 +19,13 @@ import dev.gtflow.server.artifact.ArtifactClient;
 import dev.gtflow.server.artifact.JobBuilder;
 import dev.gtflow.server.status.StatusCollector;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** What the administration operations of a node share. Main loop only. */
@@ -35,6 +35,13 @@ public record AdminContext(
     ArtifactClient artifacts,
     JobBuilder builder,
     StatusCollector taskStatuses) {
+
+  private static final long UNUSED_JOB_ID = -1;
+
+  /** Commits a change without effect, after which the view includes every earlier commit. */
+  CompletableFuture<Void> refreshView() {
+    return getJobCatalog().deleteJob(UNUSED_JOB_ID).thenRunAsync(() -> {}, services.getMainLoop());
+  }
 
   ClusterView getCluster() {
     return services.cluster();
@@ -100,15 +107,22 @@ public record AdminContext(
   /** Repeats a read-modify-write {@code step} on a job until its compare-and-set succeeds. */
   CompletableFuture<JobInfo> retryConflicts(
       BooleanSupplier isActive, Supplier<CompletableFuture<JobInfo>> step) {
-    Function<Throwable, JobInfo> makeConflictTransient =
-        cause -> {
-          RequestException failure = RequestException.from(cause);
-          throw failure.getCode().equals(JobCatalog.JOB_CONFLICT)
-              ? Retries.createUnavailable(failure.getMessage())
-              : failure;
-        };
     return Retries.retryWhile(
-        services.getMainLoop(), isActive, () -> step.get().exceptionally(makeConflictTransient));
+        services.getMainLoop(),
+        isActive,
+        () -> {
+          List<JobInfo> jobsBefore = List.copyOf(getCluster().getJobs());
+          return step.get()
+              .exceptionally(
+                  cause -> {
+                    RequestException failure = RequestException.from(cause);
+                    // A conflict without a change is an exceeded limit.
+                    boolean isLostRace =
+                        failure.getCode().equals(JobCatalog.JOB_CONFLICT)
+                            && !jobsBefore.equals(List.copyOf(getCluster().getJobs()));
+                    throw isLostRace ? Retries.createUnavailable(failure.getMessage()) : failure;
+                  });
+        });
   }
 
   /** Completes when every task of the job has started in its present epoch or a later one. */

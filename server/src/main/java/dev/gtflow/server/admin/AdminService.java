@@ -58,7 +58,7 @@ public final class AdminService {
     messenger.serve(
         FindJob.class,
         Permission.ADMIN,
-        (peer, request) -> CompletableFuture.completedFuture(findJob(request)));
+        (peer, request) -> refreshView().thenApply(refreshed -> findJob(request)));
     serveOperation(
         DeployJob.class,
         Permission.ADMIN,
@@ -93,7 +93,11 @@ public final class AdminService {
               operations.getOrCreate(
                   id,
                   () ->
-                      starter.startOperation(request, () -> operations.findValue(id).isPresent())));
+                      refreshView()
+                          .thenCompose(
+                              refreshed ->
+                                  starter.startOperation(
+                                      request, () -> operations.findValue(id).isPresent()))));
         });
   }
 
@@ -127,8 +131,13 @@ public final class AdminService {
     }
   }
 
-  private JobVersion findJob(FindJob request) {
+  /** A request must see the effect of earlier ones, which other nodes may have served. */
+  private CompletableFuture<Void> refreshView() {
     requireController();
+    return context.refreshView();
+  }
+
+  private JobVersion findJob(FindJob request) {
     JobInfo job = context.getJob(request.name());
     return new JobVersion(
         job.id(), job.version(), JobDefinitions.decodeDefinition(job).deploymentId());

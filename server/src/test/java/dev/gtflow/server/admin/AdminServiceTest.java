@@ -4,19 +4,26 @@ import static dev.gtflow.server.admin.AdminCluster.JAR;
 import static dev.gtflow.server.admin.AdminCluster.JOB;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.protocol.cluster.JobCatalog;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +89,40 @@ class AdminServiceTest {
     cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.RESUME));
     cluster.awaitResult(cluster.sendLines("x,2"));
     assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 3L));
+  }
+
+  @Test
+  void resumeThroughANodeThatHasNotSeenTheStopTakesEffect() {
+    deployAndSend("x,1");
+    cluster.awaitResult(
+        cluster.admin.changeNode("c", ChangeNode.Action.DRAIN, Duration.ofMinutes(1)));
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    Peer laggingNode = cluster.getProcess("c").getAddress();
+    SimulatedProcess client = cluster.simulator.startClient(Permission.ADMIN);
+    AdminClient laggingAdmin = new AdminClient(client, new Messenger(client), List.of(laggingNode));
+    Stream.of("a", "b")
+        .forEach(
+            id ->
+                cluster
+                    .simulator
+                    .getNetwork()
+                    .blockLink(cluster.getProcess(id).getAddress(), laggingNode));
+    cluster.admin.changeJob(JOB, ChangeJob.Action.STOP);
+    cluster.simulator.runFor(Duration.ofMillis(200));
+    cluster.simulator.schedule(
+        TimeUnit.MILLISECONDS.toNanos(200), cluster.simulator.getNetwork()::heal);
+
+    cluster.awaitResult(laggingAdmin.changeJob(JOB, ChangeJob.Action.RESUME));
+
+    assertThat(cluster.getJob().state()).isEqualTo("running");
+  }
+
+  @Test
+  void exceededMetadataLimitIsReportedInsteadOfRetried() {
+    assertFailure(
+        cluster.deployJob(Map.of("factor", "0".repeat(2 << 20))),
+        JobCatalog.JOB_CONFLICT,
+        "shorten the job's parameters");
   }
 
   @Test
