@@ -1,0 +1,71 @@
+# Auditing the promises from outside
+
+The simulation runs the protocol classes, but not sockets, disks, threads or process start-up, and it was
+written together with the protocols. This audit was made by a model that wrote no product code. It used the
+public client, the commands and HTTP, recorded what producers and live readers saw while nodes failed, and
+checked that history against each [promise](../docs/guarantees.md).
+
+## How to record a history
+
+| Option | Result |
+|---|---|
+| Write all input and output to files, and compare afterwards | Not built: an hour of the peak load is 460 GB |
+| Compare counts or sums | Not built: a swap, or a loss with a duplicate, would pass |
+| **Compute each expected record before its line is sent, and match it on arrival** | Chosen. Only outstanding records are in memory, and each match is also a latency. Generating and modelling cost 1.3 us per event on a busy machine |
+
+A checksum of each sink partition as the live reader saw it, compared with a second read at the end, detects a
+rollback. Partitions on one machine use a TCP proxy, because network namespaces need root.
+
+To see that the tests can fail, three bugs were compiled into the nodes, one at a time:
+
+| Bug | Partition, then destruction of the minority | Random kills and pauses |
+|---|---|---|
+| A source acknowledges before its checkpoint is durable | Detected | Not run |
+| A sink exposes records before they are durable | Detected | Not run |
+| A channel releases output before it is durable | Missed: the isolated sender reaches no survivor | Detected |
+
+## First audit
+
+No run produced a wrong, missing, repeated, reordered or changed record. Every finding concerned progress.
+
+Two clusters of 2-core virtual machines ran the same 480 s of faults, each with 24,046,893 events at 50,000
+events/s and `archive=true`. The table gives the age that the oldest unread record reached, in seconds,
+sampled each second. The network was a tunnel, slower than a physical one.
+
+| Fault | 5 machines, TLS, unfused | 9 machines |
+|---|---|---|
+| Power loss of one machine; unsynced writes vanish | under 1.5 | under 1.5 |
+| Power loss of all, started again after 5 s | 19.8 | 11.6 |
+| The same, and again during recovery; last start after 13 s | 19.5 | 18.7 |
+| A minority cut off for 18 s; clients reach both sides | **12.8** | **18.8** |
+| One-way partition of a minority | 5.0 | 5.8 |
+| No majority for 20 s | 23.2 | 23.0 |
+| Clocks stepped by an hour, in opposite directions | under 1.5 | under 1.5 |
+| One disk at 10 IOPS for 25 s | **23.4** | under 1.5 |
+| One disk full, then all for 23 s, then freed | 1.6 | 10.8 |
+| A minority wiped at once | under 1.5; 2.5 at its return | under 1.5 |
+| After repair, another minority cut off and wiped | 6.4 | 6.4 |
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| Clients stalled until the partition healed, although tasks had moved after 2.2 s | They waited for route changes at servers of the minority, which answered "no change" | A server without a controller refuses route requests. The same fault then took 2.5 s |
+| One slow disk stopped a partition, and `status` blamed user code | Events waiting for a plan were spilled on the task's thread, with an almost empty heap | Lists spill only when memory is scarce, and a task that waits for its disk is reported and moved |
+| Two followers that could not reach each other cost 18-22 s | Channels did not report silent receivers | They do now |
+| Losing the controller and three more silently cost 5.5 s | The new controller waited a second timeout, and assigned a task to a silent server | It probes servers that ignored the election |
+| Reading to the end hung while user code did not return | Reads run on the task's thread | Kept as a stated limit. The test now stops the job first, with its assertions unchanged |
+| Two wiped servers of three, with the third down, found a new cluster | They cannot tell this from a first start | Beyond the tolerance; stated. The third refuses to join and keeps its data |
+
+- The partition tests on one machine passed despite the first finding: with five servers a client leaves the
+  minority within 30 s. Printing every wait, not only asserting the limit, is what exposed the third.
+- The test of a stopped reader failed once, on a shared machine with a load average of 180: its 80 MB/s of archived
+  input fell 45 s behind while journal writes took up to 0.8 s. It passed unchanged on two idle machines.
+- Power loss of all nine machines, 2 s after starting `job repartition` and 1.5 s after starting `job upgrade`:
+  both commands completed, the output was exact, and the oldest record reached 10.3 s and 9.1 s.
+- 220,000 mutated lines found no difference between the job's parser and the reference model's.
+
+## Connectors
+
+Each connector ran as a process for 110 s at 30,000 events/s. Twice over, it was killed; a node was killed; it was
+paused, replaced and continued; and the other system was killed. PostgreSQL then held exactly the 309,763 billing
+records. All 335,969 segments came back through Kafka into a second job once each, in each truck's order. Every
+replaced instance exited with an error that named the cause.
