@@ -6,6 +6,7 @@ import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import java.util.HashSet;
@@ -124,6 +125,19 @@ public final class ReachabilityTracker implements FailureReporter {
     }
   }
 
+  /** A cold node that hundreds of peers dial at once takes seconds to accept them all. */
+  private int countTimeoutsUntilBroken(NodeInfo peer) {
+    boolean isBetweenServers =
+        peer.role() == NodeRole.SERVER
+            && replica
+                .findNode(replica.getLocalNodeId())
+                .filter(local -> local.role() == NodeRole.SERVER)
+                .isPresent();
+    return isBetweenServers && replica.getServers().size() < StandbyConnector.MIN_SERVER_COUNT
+        ? 1
+        : 4;
+  }
+
   /** A failed node is reported by its watcher. All others report only what outlasts that. */
   private void reportBrokenLinks() {
     long now = loop.nowNanos();
@@ -136,7 +150,8 @@ public final class ReachabilityTracker implements FailureReporter {
             .filter(
                 doubt ->
                     doubt.isUnreachable
-                        && now - doubt.sinceNanos > failureNanos
+                        && now - doubt.sinceNanos
+                            > failureNanos * countTimeoutsUntilBroken(doubt.node)
                         && isRunning(doubt.node))
             .map(doubt -> doubt.node.id())
             .toList();

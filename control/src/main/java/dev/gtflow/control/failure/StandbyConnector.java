@@ -11,7 +11,7 @@ import java.util.List;
  */
 public final class StandbyConnector {
   /** In a smaller cluster, all servers exchange shards with one another anyway. */
-  private static final int MIN_SERVER_COUNT = 64;
+  static final int MIN_SERVER_COUNT = 64;
 
   /** With 45% of the machines lost, one of these survives with probability 96%. */
   private static final int STANDBY_COUNT = 4;

@@ -32,6 +32,11 @@ final class Placement {
           .thenComparingInt(load -> load.machine.chainTaskCount)
           .thenComparingInt(load -> load.taskCount);
 
+  /** Every node fetches the jar at once, and a server already has connections to them. */
+  private static final Comparator<NodeLoad> SERVERS_FIRST =
+      Comparator.<NodeLoad, NodeRole>comparing(load -> load.node.role())
+          .thenComparing(LIGHTEST_FIRST);
+
   private static final class MachineLoad {
     int chainTaskCount;
   }
@@ -126,7 +131,7 @@ final class Placement {
         NodeLoad owner = owners.get(task);
         targets.stream()
             .filter(load -> load != owner)
-            .min(LIGHTEST_FIRST)
+            .min(group.kind() == TaskGroup.Kind.ARTIFACT ? SERVERS_FIRST : LIGHTEST_FIRST)
             .ifPresent(load -> moveTask(group, task, load));
       }
     }
