@@ -13,8 +13,8 @@ a user can run during a fault, and with deliberate bugs.
 | A replaced relay suspended itself with an error | About 1 of 500 | Its producer was fenced before the task was. It now checks its ownership first |
 | `resume` directly after `stop` was refused as a concurrent change | 1 of about 2,000 | The job's version was read from a lagging replica |
 
-Three failures were errors of the model. A producer paused before it took an epoch rightly fences its successor. The last
-running node rightly refuses a drain. A founder that has never started cannot be told from one that lost its disk, so it
+Four failures were errors of the model. A producer paused before it took an epoch rightly fences its successor. The last
+running node rightly refuses a drain, and a bare majority a removal. A founder that has never started cannot be told from one that lost its disk, so it
 counts against the tolerance.
 
 ## Deliberate bugs
