@@ -95,6 +95,23 @@ class PartitionTest {
   }
 
   @Test
+  void clientThatReachesNobodyEmptiesOneNodeForTenMinutes() {
+    FailureReporter reporter = cluster.getLastNode().getControl().getFailureReporter();
+    for (int second = 0; second < 20; second++) {
+      cluster.nodes.forEach(node -> reporter.reportUnreachableFromClient(node.id));
+      cluster.simulator.runFor(Duration.ofSeconds(1));
+      if (second < 3) {
+        assertThat(cluster.listEpochs(job)).containsOnly(1L);
+      }
+    }
+    cluster.simulator.runFor(Duration.ofMinutes(5));
+
+    assertThat(cluster.listTaskCounts()).containsOnlyOnce(0);
+    cluster.simulator.runFor(Duration.ofMinutes(5));
+    assertThat(cluster.listTaskCounts()).containsOnly(1);
+  }
+
+  @Test
   void minorityCommitsNothingUntilHealed() {
     TestNode leader = cluster.getLeader();
     network.isolate(leader.address);

@@ -154,6 +154,9 @@ final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
   public void reportUnresponsive(String id) {}
 
   @Override
+  public void reportUnreachableFromClient(String nodeId) {}
+
+  @Override
   public void reportCommitStall(TaskId task, long epoch) {}
 
   @Override

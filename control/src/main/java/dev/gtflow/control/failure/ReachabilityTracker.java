@@ -40,6 +40,7 @@ public final class ReachabilityTracker implements FailureReporter {
   private final Map<String, Doubt> doubts = new LinkedHashMap<>();
   private final Set<String> recentlyAliveIds = new HashSet<>();
   private final Set<TaskId> recentlyStalledTasks = new HashSet<>();
+  private final Set<String> recentlyReportedByClientIds = new HashSet<>();
   private long nextLinkReportNanos;
 
   public ReachabilityTracker(ControlContext context, Prober prober, LeaderChannel channel) {
@@ -64,6 +65,15 @@ public final class ReachabilityTracker implements FailureReporter {
   public void reportUnresponsive(String nodeId) {
     if (!recentlyAliveIds.contains(nodeId)) {
       replica.findNode(nodeId).ifPresent(this::startProbing);
+    }
+  }
+
+  @Override
+  public void reportUnreachableFromClient(String nodeId) {
+    if (!isSuspected(nodeId) && recentlyReportedByClientIds.add(nodeId)) {
+      loop.schedule(
+          context.timeouts().getHeartbeatNanos(), () -> recentlyReportedByClientIds.remove(nodeId));
+      channel.sendInput(new LeaderInput.BrokenClientLink(nodeId));
     }
   }
 

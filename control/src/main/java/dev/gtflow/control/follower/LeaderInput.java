@@ -17,4 +17,7 @@ public sealed interface LeaderInput {
 
   /** A task cannot commit. */
   record CommitStall(TaskId task, long epoch) implements LeaderInput {}
+
+  /** A client cannot reach the node. */
+  record BrokenClientLink(String nodeId) implements LeaderInput {}
 }

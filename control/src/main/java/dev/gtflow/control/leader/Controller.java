@@ -109,6 +109,9 @@ public final class Controller {
       scheduler.addBrokenLinks(report);
       // The reports of one incident arrive apart, and together show which node to isolate.
       scheduleStep(context.timeouts().getHeartbeatNanos());
+    } else if (input instanceof LeaderInput.BrokenClientLink report
+        && scheduler.addBrokenClientLink(report)) {
+      scheduleStep(0);
     } else if (input instanceof LeaderInput.CommitStall report
         && scheduler.addCommitStall(report)) {
       scheduleStep(0);

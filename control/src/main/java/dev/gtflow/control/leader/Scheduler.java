@@ -4,6 +4,7 @@ import dev.gtflow.control.follower.LeaderInput;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.JobTable;
 import dev.gtflow.control.metadata.Metadata;
+import dev.gtflow.control.metadata.NodeTable;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -26,6 +27,7 @@ final class Scheduler {
   private final FailureArbiter arbiter;
   private final FailoverBackoff backoff;
   private final BrokenLinkTable brokenLinks = new BrokenLinkTable();
+  private final ClientLinkTable clientLinks = new ClientLinkTable();
   private final CommitStallTable commitStalls = new CommitStallTable();
   private final Map<TaskId, Long> stalledEpochs = new HashMap<>();
   private final Set<String> stalledNodeIds = new HashSet<>();
@@ -40,6 +42,21 @@ final class Scheduler {
   void addBrokenLinks(LeaderInput.BrokenLinks report) {
     brokenLinks.addReport(
         report, context.getLoop().nowNanos() + 4 * context.timeouts().getFailureNanos());
+  }
+
+  /** Returns whether the report has made moves due. */
+  boolean addBrokenClientLink(LeaderInput.BrokenClientLink report) {
+    NodeTable nodes = context.replica().getMetadata().getNodeTable();
+    // A node that is merely paused is declared down before the delay ends.
+    long delayNanos = 2 * context.timeouts().getFailureNanos();
+    return nodes
+        .findRecord(report.nodeId())
+        .filter(node -> node.info().isRunning())
+        .map(
+            node ->
+                clientLinks.addReport(
+                    node, nodes.getRecords().size(), context.getLoop().nowNanos(), delayNanos))
+        .orElse(false);
   }
 
   /** Returns whether the report has made a move due. */
@@ -67,7 +84,9 @@ final class Scheduler {
   /** Returns the new owners that {@code draft} calls for. */
   Map<TaskId, String> planMoves(Metadata draft) {
     long now = context.getLoop().nowNanos();
-    Predicate<NodeInfo> isUp = node -> node.state() == NodeState.UP;
+    Set<String> unreachableIds = clientLinks.listIsolatedIds(draft.getNodeTable(), now);
+    Predicate<NodeInfo> isUp =
+        node -> node.state() == NodeState.UP && !unreachableIds.contains(node.id());
     Set<String> isolatedIds =
         brokenLinks.chooseIsolatedNodes(
             nodeId ->
@@ -86,6 +105,8 @@ final class Scheduler {
       placement.assignOrphans(isTarget);
       placement.evacuateNodes(isUsable.negate(), isTarget);
     }
+    placement.evacuateNodes(
+        node -> node.state() == NodeState.DRAINING, node -> node.state() == NodeState.UP);
     placement.assignOrphans(NodeInfo::isRunning);
     placement.moveTasks(
         task -> draft.getJobTable().isCurrentEpoch(task, stalledEpochs.getOrDefault(task, 0L)),
@@ -109,6 +130,7 @@ final class Scheduler {
     long now = context.getLoop().nowNanos();
     return now < nextRebalanceNanos
         || !brokenLinks.isEmpty()
+        || !clientLinks.isEmpty()
         || context.replica().getNodes().stream()
             .anyMatch(
                 node ->

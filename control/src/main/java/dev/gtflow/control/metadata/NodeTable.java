@@ -43,8 +43,12 @@ public final class NodeTable {
     return Collections.unmodifiableCollection(nodes.values());
   }
 
+  public Optional<NodeRecord> findRecord(String nodeId) {
+    return Optional.ofNullable(nodes.get(nodeId));
+  }
+
   public Optional<NodeInfo> findNode(String nodeId) {
-    return Optional.ofNullable(nodes.get(nodeId)).map(NodeRecord::info);
+    return findRecord(nodeId).map(NodeRecord::info);
   }
 
   /** Returns the node if {@code startId} is its latest run, whether that is up or down. */
