@@ -127,8 +127,8 @@ final class PartitionSender {
     if (processed.isEmpty() && inFlight.isEmpty() && backoffTimer == null) {
       return;
     }
-    if (isProbeUnanswered) {
-      session.routes.refreshRoutes();
+    if (isProbeUnanswered && address != null) {
+      session.routes.suspectOwner(address);
     }
     if (loop.nowNanos() - lastContactNanos >= PROBE_INTERVAL_NANOS) {
       lastContactNanos = loop.nowNanos();

@@ -41,6 +41,7 @@ public final class RouteWatcher {
   private final EventLoop loop;
   private final List<Peer> servers;
   private final String jobName;
+  private final OwnerMonitor ownerMonitor;
 
   private final Set<Runnable> listeners = new LinkedHashSet<>();
   private final Set<Peer> polledServers = new HashSet<>();
@@ -62,6 +63,7 @@ public final class RouteWatcher {
     this.jobName = jobName;
 
     loop = connection.getLoop();
+    ownerMonitor = new OwnerMonitor(this, connection, servers);
     nextServerIndex = connection.getRandom().nextInt(servers.size());
     loop.execute(this::startPolls);
     loop.schedule(3 * RETRY_NANOS, this::refreshUntilResolved);
@@ -142,6 +144,18 @@ public final class RouteWatcher {
     }
   }
 
+  /** Looks for the successor of a silent owner, and reports the owner if it stays unreachable. */
+  public void suspectOwner(Peer owner) {
+    refreshRoutes();
+    ownerMonitor.suspectOwner(owner);
+  }
+
+  boolean isNeededOwner(Peer node) {
+    return !isStopped
+        && !listeners.isEmpty()
+        && owners.values().stream().anyMatch(owner -> owner.address().equals(node));
+  }
+
   @Nullable RequestException getFailure() {
     return failure;
   }
@@ -196,7 +210,7 @@ public final class RouteWatcher {
     return servers.get(nextServerIndex);
   }
 
-  private CompletableFuture<RouteRequest.Response> requestRoutes(Peer server, int waitMillis) {
+  CompletableFuture<RouteRequest.Response> requestRoutes(Peer server, int waitMillis) {
     CompletableFuture<RouteRequest.Response> call =
         connection
             .getMessenger()

@@ -152,7 +152,7 @@ public final class TaskCall<R extends Record & TaskResponse> {
 
   private void scheduleRetry(JobRoutes.Owner target) {
     if (!result.isDone() && target.equals(owner)) {
-      routes.refreshRoutes();
+      routes.suspectOwner(target.address());
       retryTimer = connection.getLoop().schedule(backoffNanos, () -> sendRequest(target));
       backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
     }

@@ -33,6 +33,7 @@ import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.route.UnreachableOwnerReport;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.runtime.checkpoint.CheckpointLimits;
@@ -118,6 +119,7 @@ public final class CopyJobCluster {
 
   public final Simulator simulator;
   public final MemoryLogStore logs = new MemoryLogStore();
+  public final List<Peer> reportedOwners = new ArrayList<>();
   private final Metrics metrics = new Metrics();
   private final RandomGenerator random;
   private final Map<String, NodeInfo> nodeInfos = new TreeMap<>();
@@ -312,6 +314,10 @@ public final class CopyJobCluster {
             new JobInfo(JOB_ID, "job", 0, JobState.DEPLOYING, List.of(), Bytes.EMPTY),
             nodeInfos);
     Messenger messenger = new Messenger(process);
+    messenger.subscribe(
+        UnreachableOwnerReport.class,
+        Permission.ANY,
+        (sender, report) -> reportedOwners.add(report.owner()));
     NodeServices services =
         new NodeServices(
             process, messenger, view, view, logs.createService(process.getMainLoop()), metrics);

@@ -1,0 +1,60 @@
+package dev.gtflow.client.route;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.route.UnreachableOwnerReport;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Reports task owners that this client cannot reach. The controller cannot see that by itself if
+ * the other nodes reach them. It probes the node, because a silent task may only be restoring.
+ */
+final class OwnerMonitor {
+  private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
+  private static final long REPORT_DELAY_NANOS = SECONDS.toNanos(6);
+
+  private final RouteWatcher routes;
+  private final List<Peer> servers;
+  private final EventLoop loop;
+  private final Messenger messenger;
+  private final Set<Peer> suspects = new HashSet<>();
+
+  OwnerMonitor(RouteWatcher routes, ClusterConnection connection, List<Peer> servers) {
+    this.routes = routes;
+    this.servers = servers;
+    loop = connection.getLoop();
+    messenger = connection.getMessenger();
+  }
+
+  void suspectOwner(Peer owner) {
+    long nowNanos = loop.nowNanos();
+    if (nowNanos - messenger.getLastReceiveNanos(owner) >= PROBE_INTERVAL_NANOS
+        && suspects.add(owner)) {
+      probeOwner(owner, nowNanos);
+    }
+  }
+
+  private void probeOwner(Peer owner, long startNanos) {
+    if (messenger.getLastReceiveNanos(owner) >= startNanos || !routes.isNeededOwner(owner)) {
+      suspects.remove(owner);
+      return;
+    }
+    // A client that reaches few nodes has a problem of its own.
+    boolean isCredible = suspects.size() <= Math.max(1, routes.getNodeCount() / 2);
+    if (isCredible && loop.nowNanos() - startNanos >= REPORT_DELAY_NANOS) {
+      Peer server =
+          Collections.max(servers, Comparator.comparingLong(messenger::getLastReceiveNanos));
+      messenger.send(server, new UnreachableOwnerReport(owner));
+    }
+    routes.requestRoutes(owner, 0);
+    loop.schedule(PROBE_INTERVAL_NANOS, () -> probeOwner(owner, startNanos));
+  }
+}
