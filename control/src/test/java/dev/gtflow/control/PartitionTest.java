@@ -2,8 +2,12 @@ package dev.gtflow.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.control.metadata.Failover;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.route.UnreachableOwnerReport;
 import dev.gtflow.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
@@ -96,9 +100,11 @@ class PartitionTest {
 
   @Test
   void clientThatReachesNobodyEmptiesOneNodeForTenMinutes() {
-    FailureReporter reporter = cluster.getLastNode().getControl().getFailureReporter();
+    Messenger client = new Messenger(cluster.simulator.startClient(Permission.PRODUCE));
     for (int second = 0; second < 20; second++) {
-      cluster.nodes.forEach(node -> reporter.reportUnreachableFromClient(node.id));
+      cluster.nodes.forEach(
+          node ->
+              client.send(cluster.getLastNode().address, new UnreachableOwnerReport(node.address)));
       cluster.simulator.runFor(Duration.ofSeconds(1));
       if (second < 3) {
         assertThat(cluster.listEpochs(job)).containsOnly(1L);
@@ -107,6 +113,9 @@ class PartitionTest {
     cluster.simulator.runFor(Duration.ofMinutes(5));
 
     assertThat(cluster.listTaskCounts()).containsOnlyOnce(0);
+    assertThat(cluster.getLastNode().getControl().getRecentFailovers())
+        .extracting(Failover::cause)
+        .containsExactly("unreachable from a client");
     cluster.simulator.runFor(Duration.ofMinutes(5));
     assertThat(cluster.listTaskCounts()).containsOnly(1);
   }

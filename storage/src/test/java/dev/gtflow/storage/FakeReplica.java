@@ -154,9 +154,6 @@ final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
   public void reportUnresponsive(String id) {}
 
   @Override
-  public void reportUnreachableFromClient(String nodeId) {}
-
-  @Override
   public void reportCommitStall(TaskId task, long epoch) {}
 
   @Override

@@ -9,11 +9,15 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.route.UnreachableOwnerReport;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * This node's own opinion of the nodes that it talks to. A broken connection or a complaint from
@@ -51,12 +55,19 @@ public final class ReachabilityTracker implements FailureReporter {
     this.channel = channel;
     context
         .messenger()
+        .subscribe(
+            UnreachableOwnerReport.class,
+            Permission.ANY,
+            (client, report) ->
+                findNodesAt(report.owner())
+                    .map(NodeInfo::id)
+                    .forEach(this::reportUnreachableFromClient));
+    context
+        .messenger()
         .addDisconnectListener(
             (peer, cause, detail) -> {
               if (!peer.isClient()) {
-                replica.getNodes().stream()
-                    .filter(node -> node.address().equals(peer))
-                    .forEach(this::startProbing);
+                findNodesAt(peer).forEach(this::startProbing);
               }
             });
   }
@@ -68,8 +79,7 @@ public final class ReachabilityTracker implements FailureReporter {
     }
   }
 
-  @Override
-  public void reportUnreachableFromClient(String nodeId) {
+  private void reportUnreachableFromClient(String nodeId) {
     if (!isSuspected(nodeId) && recentlyReportedByClientIds.add(nodeId)) {
       loop.schedule(
           context.timeouts().getHeartbeatNanos(), () -> recentlyReportedByClientIds.remove(nodeId));
@@ -94,6 +104,10 @@ public final class ReachabilityTracker implements FailureReporter {
     Doubt doubt = doubts.get(nodeId);
     return (doubt != null && doubt.isUnreachable && isRunning(doubt.node))
         || !replica.findNode(nodeId).map(NodeInfo::isRunning).orElse(false);
+  }
+
+  private Stream<NodeInfo> findNodesAt(Peer address) {
+    return replica.getNodes().stream().filter(node -> node.address().equals(address));
   }
 
   private boolean isRunning(NodeInfo node) {

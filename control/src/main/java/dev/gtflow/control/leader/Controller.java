@@ -111,7 +111,11 @@ public final class Controller {
       scheduleStep(context.timeouts().getHeartbeatNanos());
     } else if (input instanceof LeaderInput.BrokenClientLink report
         && scheduler.addBrokenClientLink(report)) {
-      scheduleStep(0);
+      proposeCommand(
+          new Command.RecordFailover(
+              report.nodeId(),
+              "unreachable from a client",
+              context.environment().getWallClockMillis()));
     } else if (input instanceof LeaderInput.CommitStall report
         && scheduler.addCommitStall(report)) {
       scheduleStep(0);

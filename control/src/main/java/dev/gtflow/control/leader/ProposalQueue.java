@@ -4,8 +4,10 @@ import dev.gtflow.control.metadata.Command;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.raft.RaftGroup;
 import dev.gtflow.protocol.wire.WireFormat;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -25,11 +27,14 @@ final class ProposalQueue {
 
   private final Map<Key, QueuedCommand> commands = new LinkedHashMap<>();
   private final Map<String, Command.MarkDown> failures = new LinkedHashMap<>();
+  private final List<Command> notices = new ArrayList<>();
   private int queuedBytes;
 
   void addCommand(Command command) {
     if (command instanceof Command.MarkDown failure) {
       failures.put(failure.nodeId(), failure);
+    } else if (command instanceof Command.RecordFailover) {
+      notices.add(command);
     } else if (command instanceof Command.Request request) {
       putCommand(new Key(request.startId(), request.sequence()), command);
     } else if (command instanceof Command.Register register) {
@@ -53,6 +58,8 @@ final class ProposalQueue {
       }
     }
     failures.clear();
+    notices.forEach(batch);
+    notices.clear();
     int batchBytes = 0;
     Iterator<QueuedCommand> queue = commands.values().iterator();
     while (queue.hasNext() && batchBytes < TARGET_BATCH_BYTES) {

@@ -6,7 +6,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import java.util.List;
 import java.util.Map;
 
-/** One step of the metadata state machine. Applying a command twice does no harm. */
+/** One step of the metadata state machine. Those that nodes submit may be repeated. */
 public sealed interface Command {
   /** The content of one Raft entry. */
   record Batch(List<Command> commands) {}
@@ -41,4 +41,7 @@ public sealed interface Command {
   record Request(
       String nodeId, long startId, long sequence, long firstPendingSequence, Change change)
       implements Command {}
+
+  /** Tells operators why a node that stays up loses its tasks. */
+  record RecordFailover(String nodeId, String cause, long timeMillis) implements Command {}
 }

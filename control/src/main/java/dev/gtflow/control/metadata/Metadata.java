@@ -143,6 +143,8 @@ public final class Metadata {
       nodes.registerNode(register, index);
     } else if (command instanceof Command.MarkDown markDown) {
       markDown(markDown);
+    } else if (command instanceof Command.RecordFailover failover) {
+      recordFailover(failover.nodeId(), failover.cause(), failover.timeMillis());
     } else if (command instanceof Command.Assign assign) {
       assign
           .owners()
@@ -169,11 +171,14 @@ public final class Metadata {
     String nodeId = command.nodeId();
     if (nodes.isRunning(nodeId, command.startId())) {
       nodes.markDown(nodeId, index);
-      failovers.addLast(
-          new Failover(command.timeMillis(), nodeId, command.cause(), jobs.countTasks(nodeId)));
-      if (failovers.size() > MAX_FAILOVER_COUNT) {
-        failovers.removeFirst();
-      }
+      recordFailover(nodeId, command.cause(), command.timeMillis());
+    }
+  }
+
+  private void recordFailover(String nodeId, String cause, long timeMillis) {
+    failovers.addLast(new Failover(timeMillis, nodeId, cause, jobs.countTasks(nodeId)));
+    if (failovers.size() > MAX_FAILOVER_COUNT) {
+      failovers.removeFirst();
     }
   }
 

@@ -5,9 +5,6 @@ public interface FailureReporter {
   /** Reports that a node has not answered in time. The controller seeks corroboration. */
   void reportUnresponsive(String nodeId);
 
-  /** Passes on that a client gets no answer from a node. Lasting reports move its tasks away. */
-  void reportUnreachableFromClient(String nodeId);
-
   /** Reports that a local task cannot commit, so that the controller may move it. */
   void reportCommitStall(TaskId task, long epoch);
 

@@ -98,9 +98,6 @@ public final class MemoryClusterView implements ClusterView, FailureReporter {
   public void reportUnresponsive(String nodeId) {}
 
   @Override
-  public void reportUnreachableFromClient(String nodeId) {}
-
-  @Override
   public void reportCommitStall(TaskId task, long epoch) {}
 
   @Override
