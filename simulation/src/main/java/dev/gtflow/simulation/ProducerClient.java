@@ -3,6 +3,7 @@ package dev.gtflow.simulation;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedProcess;
@@ -52,6 +53,10 @@ final class ProducerClient {
 
   Optional<ResumeToken> findSavedToken() {
     return savedToken;
+  }
+
+  Peer getAddress() {
+    return process.getAddress();
   }
 
   private void startInstance() {
