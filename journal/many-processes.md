@@ -1,0 +1,71 @@
+# 400 processes on one machine
+
+## Problem
+
+300 truck tasks and 100 ledger tasks, one per JVM, must hold 1.5 million events/s on 12 cores with a p99 of 1 s. Each
+truck task sees only 5,000 events/s, so fixed costs dominate.
+
+## Message budget
+
+Estimated messages per second, with 9-wide stripes and 4 producers:
+
+| Traffic | 200 ms ticks | 500 ms ticks |
+|---|---|---|
+| Truck checkpoints: 9 shards and 9 replies each | 27,000 | 10,800 |
+| Ledger checkpoints, one per source tick | 9,000 | 3,600 |
+| Producer batches every 250 ms, and their acknowledgments | 9,600 | 7,200 |
+| Shuffle: 6,000 charges/s, nearly one per frame, and delayed acknowledgments | 9,000 | 8,000 |
+| Readers of the three busy sinks | 7,000 | 2,800 |
+| Total | 62,000 | 32,000 |
+
+At an assumed 200 us per message for both ends, that is 12 cores or 6.5, so the interval had to be 500 ms.
+
+## The estimate was wrong
+
+The first run at 500 ms took 18.6 cores. Two thirds were the workers' main loops: 28,000 wake-ups/s at 450 us each. The
+expectation was that the kernel's TCP path would dominate. A profile of workers showed the main loop spending three times
+as long in Java code as in the kernel, and no compiled method above 1%. Each process runs for an instant and then yields
+its core to a dozen others, each with its own copy of the compiled code, so the likely cause is that every wake-up starts
+with cold caches and TLBs. The thing to minimize is wake-ups, and only then messages.
+
+## Changes
+
+JVM options, on three 40-process clusters running side by side at the same load per task. Cores used by the workers:
+
+| Options | Main loop | Truck task | Compiler |
+|---|---|---|---|
+| Before | 0.51 | 0.31 | 0.14 |
+| Transparent huge pages | 0.45 | 0.24 | 0.08 |
+| Also compile thresholds at a tenth, more inlining and a 3 MiB young generation | 0.42 | 0.21 | 0.03 |
+
+Huge pages and the lower thresholds were kept, with a 6 MiB young generation. The last row's parts were not separated.
+
+On 400 processes at the peak load, JDK 17, one run each:
+
+| Version | Cores | Wake-ups/s of workers' main loops | `billing` p99 |
+|---|---|---|---|
+| 500 ms ticks | 18.6 | 28,000 | 7.6 s; still catching up after 90 s (JDK 25: 15.8 cores, 955 ms) |
+| JVM options; producers send together, every 250 ms | 11.6 | 25,700 | 944 ms |
+| Busy workers poll their sockets every 30 ms | 7.9 | 15,200 | 979 ms, across a kill |
+| Base interval raised for small clusters, which made this one 550 ms | 8.5 to 9.8 | | 1,089 to 1,113 ms, across faults |
+| 500 ms again, with ticks 150 ms after the producers send | 6.7 | 13,000 | 808 ms |
+
+The last two rows also contain unrelated work on the operator chain and the readers. At 550 ms the ticks were out of
+phase with the producers, so a record could wait a whole linger and then a whole interval.
+
+Relaying the shuffle through each machine's server was not built. It would replace about 20,000 connections with 400,
+which would shorten the cold start. In steady state it would merge a worker's frames into fewer wake-ups, which polling
+does without another hop and without making workers depend on one server.
+
+## Failures that appeared only at this size
+
+**A failover loop.** When a ledger task moves, up to 300 senders connect to its new owner at once. On a saturated machine
+a cold JVM needs more than 2 s for those handshakes. Senders reported the link as broken, the controller took that for a
+partial partition, and the next owner met the same storm. One task moved seven times in 30 s, and some records waited
+39 s. A link to a worker now counts as broken only after four failure timeouts.
+
+**A slow deploy.** The jar's log was placed on a worker, which 400 nodes then dialed while it had a fraction of a core.
+Deploys took 19 s. With the log on a server, to which the nodes connect anyway, they take 9 s.
+
+**Not fixed.** While a cold cluster saturates the machine, a few workers miss their heartbeats and are replaced: between
+0 and 8 of 391 with polling, and up to 29 without it. That costs time only.
