@@ -10,11 +10,12 @@ a user can run during a fault, and with deliberate bugs.
 | A log entry was lost after two servers' files were truncated in turn | 1 of about 5,000 seeds | Peers witnessed the sum of two journals' positions, so unseen writes in one hid a lost batch of the other. Each is now witnessed by itself |
 | A reader stalled for over 10 s with 12 of 25 machines destroyed | The first run | It asked one server for routes per timeout, and the dead ones were adjacent in its list. It now asks until one answers |
 | A node removal succeeded but reported failure | 5 of 600 | The client's repeat found no such node. Removal is now idempotent |
+| A running removal reported that no majority would remain | 2 of 6,000 | First taken for a rightful refusal, and the check was relaxed. The timestamps showed a repeat of an accepted request. Repeats now succeed, and the check is strict again |
 | A replaced relay suspended itself with an error | About 1 of 500 | Its producer was fenced before the task was. It now checks its ownership first |
 | `resume` directly after `stop` was refused as a concurrent change | 1 of about 2,000 | The job's version was read from a lagging replica |
 
-Four failures were errors of the model. A producer paused before it took an epoch rightly fences its successor. The last
-running node rightly refuses a drain, and a bare majority a removal. A founder that has never started cannot be told from one that lost its disk, so it
+Three failures were errors of the model. A producer paused before it took an epoch rightly fences its successor. The last
+running node rightly refuses a drain. A founder that has never started cannot be told from one that lost its disk, so it
 counts against the tolerance.
 
 ## Deliberate bugs

@@ -128,18 +128,10 @@ final class Administrator {
     cluster.beginRemoval(server);
     startCommand(
         "the removal of " + server,
-        () -> removeServer(server).thenRun(() -> cluster.finishRemoval(server)));
-  }
-
-  /** Repeats the request while the cluster refuses it because too many other servers are down. */
-  private CompletableFuture<Void> removeServer(SimulatedNode server) {
-    return admin
-        .changeNode(server.getId(), ChangeNode.Action.REMOVE, NODE_CHANGE_TIMEOUT)
-        .exceptionallyCompose(
-            cause -> {
-              tolerateRefusal(cause, NodeCatalog.NODE_CONFLICT);
-              return removeServer(server);
-            });
+        () ->
+            admin
+                .changeNode(server.getId(), ChangeNode.Action.REMOVE, NODE_CHANGE_TIMEOUT)
+                .thenRun(() -> cluster.finishRemoval(server)));
   }
 
   private CompletableFuture<Void> requestDeployment(String jobName) {

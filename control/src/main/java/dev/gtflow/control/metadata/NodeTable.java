@@ -123,7 +123,8 @@ public final class NodeTable {
 
   Outcome drainNode(Change.DrainNode change) {
     NodeRecord target = nodes.get(change.nodeId());
-    if (target == null && change.isRemoval() && removed.containsKey(change.nodeId())) {
+    if (change.isRemoval()
+        && (target == null ? removed.containsKey(change.nodeId()) : target.isLeaving())) {
       // A client repeats a removal whose outcome it did not learn.
       return Outcome.SUCCESS;
     }
