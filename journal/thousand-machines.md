@@ -35,3 +35,5 @@ than messages, therefore look like the next limit. Placement by measured load is
   compressed, as half the machines did in that run.
 - **Opening the shuffle's 30,000 connections under load** stalled keys for 15 to 58 s, in the runs in which tunnels failed. A
   two-level relay would cut the peers of a ledger's machine from about 400 to under 100, and is worth building for that reason.
+- **A flaw in the runs with 5 and 25 machines.** A few servers of the previous cluster were still running, and each machine
+  refused about six connections a second from them. That is small against their 1,500 segments a second.
