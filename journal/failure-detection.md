@@ -52,3 +52,4 @@ repeated commands never reach the log.
 | Servers that failed with the leader cost a second full timeout | A new leader at once probes connected servers that ignored the election | 300 simulated voters, 45% lost: 5.0 s to 3.8 s |
 | In `LargeClusterTest` with 1,000 whole nodes, about 90 tasks were rebalanced during the recovery from losing the leader and 45% | Rebalancing waits 30 ms per server after a failover | Output for every key: 25.9 s to 22.1 s (two more seeds: 21.1 and 22.4 s) |
 | That shorter delay was wrong for 400 processes: a cold worker dialled by 300 senders looked cut off, and so did each next owner of its task (7 moves, stalls of 30-39 s) | Four timeouts, except between the servers of a small cluster | Not measured by itself |
+| On 1,000 real machines one owner was unreachable from most clients but not from its peers, and their producers stalled indefinitely | Clients report it, and a capped number of such nodes is kept free of tasks | Exact within 30 s in `UnreachableOwnerTest`; not repeated on real machines |
