@@ -25,6 +25,7 @@ final class CoalescingIoHandler implements IoHandler {
   private volatile @Nullable Thread loopThread;
   private long lastPollNanos = System.nanoTime();
   private int recentPollCount;
+  private boolean mayHaveMoreEvents;
 
   CoalescingIoHandler(IoHandler delegate, long intervalNanos) {
     this.delegate = delegate;
@@ -39,6 +40,10 @@ final class CoalescingIoHandler implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
+    if (mayHaveMoreEvents) {
+      // Netty's epoll transport accepts only one connection in each poll.
+      return pollSockets(new NonBlockingContext());
+    }
     long nowNanos = System.nanoTime();
     long remainingNanos = lastPollNanos + intervalNanos - nowNanos;
     if (recentPollCount == UNDELAYED_POLL_COUNT && remainingNanos > 0) {
@@ -47,7 +52,7 @@ final class CoalescingIoHandler implements IoHandler {
       }
       return 0;
     }
-    int eventCount = delegate.run(context);
+    int eventCount = pollSockets(context);
     long endNanos = System.nanoTime();
     boolean wasIdle = endNanos - lastPollNanos > IDLE_INTERVAL_COUNT * intervalNanos;
     recentPollCount = wasIdle ? 0 : Math.min(UNDELAYED_POLL_COUNT, recentPollCount + 1);
@@ -79,5 +84,28 @@ final class CoalescingIoHandler implements IoHandler {
   @Override
   public void destroy() {
     delegate.destroy();
+  }
+
+  private int pollSockets(IoHandlerContext context) {
+    int count = delegate.run(context);
+    mayHaveMoreEvents = count > 0;
+    return count;
+  }
+
+  private static final class NonBlockingContext implements IoHandlerContext {
+    @Override
+    public boolean canBlock() {
+      return false;
+    }
+
+    @Override
+    public long delayNanos(long nowNanos) {
+      return 0;
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return -1;
+    }
   }
 }

@@ -48,14 +48,16 @@ public final class Sockets {
 
   /** Creates a loop with one daemon thread. */
   public static EventLoopGroup createLoop(String threadName) {
+    return createLoop(threadName, POLL_INTERVAL_NANOS);
+  }
+
+  static EventLoopGroup createLoop(String threadName, long pollIntervalNanos) {
     IoHandlerFactory direct =
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     IoHandlerFactory coalescing =
-        executor -> new CoalescingIoHandler(direct.newHandler(executor), POLL_INTERVAL_NANOS);
+        executor -> new CoalescingIoHandler(direct.newHandler(executor), pollIntervalNanos);
     return new MultiThreadIoEventLoopGroup(
-        1,
-        new DefaultThreadFactory(threadName, true),
-        POLL_INTERVAL_NANOS > 0 ? coalescing : direct);
+        1, new DefaultThreadFactory(threadName, true), pollIntervalNanos > 0 ? coalescing : direct);
   }
 
   /** Returns a bootstrap for a listening socket that can reuse a killed process's port. */
