@@ -40,7 +40,21 @@ We expected the second row to be nearly pure Huffman coding at a third of the co
 Negative levels turn Huffman coding off, and zstd-jni has no setting to turn it back on. In a
 profile, compression took 476 ns per event, and all disk and socket calls together 304 ns, most of
 them for blocks; uncompressed blocks would multiply those by about 2.5, and the disk space too. That
-variant and a coder of our own were not built. Compression remains the largest cost of archiving.
+variant and a coder of our own were not built. Compression was the largest item in that profile.
+
+## Result: target missed
+
+Three alternating pairs on an otherwise idle 8-core virtual machine that also ran the load generator
+(`bench --warmup 40 --duration 20`), all exact:
+
+| | Thousand events per CPU-second |
+|---|---|
+| Without the archive | 1,872, 1,927, 1,969 |
+| `--archive` | 479, 461, 495 |
+
+The target was about 1,065. Archiving adds about 1,570 ns per event there, while the profile above
+accounts for about half of that. The rest was not profiled on that machine; garbage collection of
+retained raw chunks and costlier disk calls are the first suspects.
 
 ## One log per sink, and no index
 
