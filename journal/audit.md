@@ -69,3 +69,42 @@ Each connector ran as a process for 110 s at 30,000 events/s. Twice over, it was
 paused, replaced and continued; and the other system was killed. PostgreSQL then held exactly the 309,763 billing
 records. All 335,969 segments came back through Kafka into a second job once each, in each truck's order. Every
 replaced instance exited with an error that named the cause.
+
+## Second audit
+
+After the fixes and the speed work, nine 2-core machines ran the job unfused over TLS. All 20,547,780 events were
+reflected exactly, and no record changed.
+
+| Fault | Oldest unread record, s |
+|---|---|
+| Power loss of one machine | under 1.5 |
+| One disk at 10 IOPS for 25 s; `status` named it | under 1.5 |
+| Four cut off; clients reach both sides | 3.2 |
+| One owner cut off from the clients only, for 35 s | 14.9 |
+| Power loss of all 3 s into a repartitioning, started again after 3 s | 15.0 |
+| The same during an upgrade | 16.3 |
+| One-way partition of four | 3.1 |
+| No majority for 10 s | 13.3 |
+| Clocks stepped by an hour, in opposite directions | under 1.5 |
+| All disks full for 23 s; `status` named them | 3.9 |
+| Four wiped at once, and their return | under 1.5 |
+| After repair, four others cut off and wiped | 6.2 |
+
+The last row did not improve, although the controller now probes silent servers at once; its cause is not known.
+Output continued on full disks, presumably in recycled journal files, so this run did not exercise the resumption
+after space is freed. The first audit's nine machines did.
+
+The 46 tests of this audit on real processes ran again on idle 8-core machines, and 45 passed. The one with 25 machines failed
+before any fault: nodes could not bind their ports, probably because that machine takes ephemeral ports from the
+same range.
+
+## Stall trials
+
+[Failover times](../docs/failover.md) has the result. An earlier set of 20 kills and 20 pauses ran side by side on a
+32-core machine whose load average was 55 to 125. Their medians were 1.8 s and 3.7 s for the failed node's keys,
+and their worst trials 11.7 s and 11.4 s. Both clusters fell behind at the same instants, so those trials measured
+the machine; the last three kills took 0.6 to 0.9 s.
+
+On the 8-core machine, the cluster used about 1.1 cores when warm, and 1.7 to 2.3 for the 10 s after a node's return.
+The two worst kills followed such a return, and one of them began with the output already 1.7 s behind. Not tried:
+delaying the return of tasks to a new JVM, moving them one at a time, and standby owners.
