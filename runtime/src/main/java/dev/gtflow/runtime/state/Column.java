@@ -18,6 +18,12 @@ interface Column {
   /** Applies an update, without counting it as a change. */
   void readUpdate(int slot, Decoder decoder);
 
+  /** Consumes an update of a key that is not kept. The slot is empty before and after. */
+  default void skipUpdate(int slot, Decoder decoder) {
+    readUpdate(slot, decoder);
+    discard(slot);
+  }
+
   /** Drops the slot's content, without counting that as a change. */
   void discard(int slot);
 }

@@ -142,6 +142,14 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
     }
   }
 
+  // A snapshot slice cannot be applied without the slices before it.
+  @Override
+  public void skipUpdate(int slot, Decoder decoder) {
+    decoder.readUnsigned();
+    skipRange(decoder);
+    skipRange(decoder);
+  }
+
   @Override
   public void discard(int slot) {
     Cell cell = cells.get(slot);
@@ -172,7 +180,16 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
               + elements.getHeadIndex());
     }
     elements.prepend(missingCount, decoder);
-    for (long remaining = count - missingCount; remaining > 0; remaining--) {
+    skipElements(decoder, count - missingCount);
+  }
+
+  private static void skipRange(Decoder decoder) {
+    decoder.readUnsigned();
+    skipElements(decoder, decoder.readUnsigned());
+  }
+
+  private static void skipElements(Decoder decoder, long count) {
+    for (long remaining = count; remaining > 0; remaining--) {
       Codecs.TEXT.read(decoder);
     }
   }

@@ -96,9 +96,10 @@ final class SectionReader {
     }
     for (long number = decoder.readUnsigned(); number != 0; number = decoder.readUnsigned()) {
       Column column = sectionColumns.get((int) number - 1);
-      column.readUpdate(slot, decoder);
       if (isForeign) {
-        column.discard(slot);
+        column.skipUpdate(slot, decoder);
+      } else {
+        column.readUpdate(slot, decoder);
       }
     }
     finishUpdate(slot);

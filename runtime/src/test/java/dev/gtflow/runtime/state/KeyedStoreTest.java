@@ -154,6 +154,24 @@ class KeyedStoreTest {
     assertThat(keyCounts.stream().mapToInt(count -> count).sum()).isEqualTo(100);
   }
 
+  @Test
+  void anImportSkipsAnotherPartitionsListThatSpansSnapshotSlices() {
+    States source = new States(1);
+    source.selectKey("key");
+    IntStream.range(0, 100).forEach(index -> source.list.add("x".repeat(100)));
+    source.writeSection();
+    KeyedStore owner = new States(1).store;
+    KeyedStore other = new States(1).store;
+    source.store.beginSnapshot();
+    while (!source.store.isSnapshotComplete()) {
+      Bytes section = source.writeSection();
+      owner.importSection(section, hash -> true);
+      other.importSection(section, hash -> false);
+    }
+    assertThat(owner.getListSizes()).containsEntry("list", 100L);
+    assertThat(other.getKeyCount()).isZero();
+  }
+
   private static void invokeRandomly(
       States states, Map<String, Model> models, String key, Random random) {
     Model model = models.computeIfAbsent(key, unused -> new Model());
