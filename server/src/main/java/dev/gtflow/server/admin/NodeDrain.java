@@ -43,7 +43,16 @@ public final class NodeDrain {
     boolean hasSuccessor =
         context.getCluster().getServers().stream()
             .anyMatch(server -> server.state() == NodeState.UP && !server.id().equals(nodeId));
-    if (hasSuccessor && context.control().findLeaderId().orElse(nodeId).equals(nodeId)) {
+    // A restart ends the drain, and the node may then lead again.
+    boolean isDraining =
+        context
+            .getCluster()
+            .findNode(nodeId)
+            .filter(node -> node.state() == NodeState.DRAINING)
+            .isPresent();
+    if (isDraining
+        && hasSuccessor
+        && context.control().findLeaderId().orElse(nodeId).equals(nodeId)) {
       throw Retries.createUnavailable("no other node is the controller yet");
     }
     return CompletableFuture.completedFuture(null);
