@@ -94,9 +94,9 @@ The last row did not improve, although the controller now probes silent servers 
 Output continued on full disks, presumably in recycled journal files, so this run did not exercise the resumption
 after space is freed. The first audit's nine machines did.
 
-The 46 tests of this audit on real processes ran again on idle 8-core machines, and 45 passed. The one with 25 machines failed
+The 44 tests of this audit on real processes ran again on idle 8-core machines, and 43 passed. The one with 25 machines failed
 before any fault: nodes could not bind their ports, probably because that machine takes ephemeral ports from the
-same range.
+same range. It passed unchanged on a machine with the default range: output waited 3.5 s after each loss of 12.
 
 ## Stall trials
 
@@ -106,5 +106,5 @@ and their worst trials 11.7 s and 11.4 s. Both clusters fell behind at the same 
 the machine; the last three kills took 0.6 to 0.9 s.
 
 On the 8-core machine, the cluster used about 1.1 cores when warm, and 1.7 to 2.3 for the 10 s after a node's return.
-The two worst kills followed such a return, and one of them began with the output already 1.7 s behind. Not tried:
+One of the two worst kills began with the output already 1.7 s behind. Not tried:
 delaying the return of tasks to a new JVM, moving them one at a time, and standby owners.
