@@ -67,5 +67,11 @@ partial partition, and the next owner met the same storm. One task moved seven t
 **A slow deploy.** The jar's log was placed on a worker, which 400 nodes then dialed while it had a fraction of a core.
 Deploys took 19 s. With the log on a server, to which the nodes connect anyway, they take 9 s.
 
+**Both explanations were incomplete.** With a process killed every 5 s, some records still waited 4 to 13 s, although
+every task was restored within a second. Netty's epoll transport accepts one connection per poll, and raising its limit
+of messages per read changed nothing. At one poll per 30 ms, 300 senders took 9 s to connect and 400 jar requests 12 s.
+So the coalescing had caused most of what was blamed on cold JVMs. The loop now polls until no event is left before it
+sleeps.
+
 **Not fixed.** While a cold cluster saturates the machine, a few workers miss their heartbeats and are replaced: between
 0 and 8 of 391 with polling, and up to 29 without it. That costs time only.
