@@ -3,10 +3,12 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.WireFormat;
 import java.util.List;
 import java.util.Optional;
 
@@ -48,7 +50,10 @@ record TaskSpec(
   }
 
   boolean isCheckpointed() {
-    return plan.findChain(group.id()).map(ChainPlan::checkpointed).orElse(true);
+    return plan.findChain(group.id())
+        .or(this::findReplacedChain)
+        .map(ChainPlan::checkpointed)
+        .orElse(true);
   }
 
   boolean hasSource() {
@@ -61,5 +66,12 @@ record TaskSpec(
 
   List<ChannelPlan> getOutboundChannels() {
     return findActiveChain().map(ChainPlan::outboundChannels).orElse(List.of());
+  }
+
+  /** A stateless one must not create a log: after a rollback, no task would open and repair it. */
+  private Optional<ChainPlan> findReplacedChain() {
+    return job.state() == JobState.IMPORTING
+        ? WireFormat.of(JobDefinition.class).decode(job.definition()).plan().findChain(group.id())
+        : Optional.empty();
   }
 }
