@@ -52,3 +52,9 @@ With `archive=true` or `--no-fusion`, retained batches outlive a young collectio
 after every full collection then cost 220 to 240 ns per event, a third of it in the kernel. Nodes now have larger survivor
 spaces, and keep 60% to 90% of the old generation free. That raised the default run's resident memory from 850 to
 1,120 MiB. A young generation of 24 MiB, meant to fit the shared cache, raised collection from 7 to 35 ns and gained nothing.
+
+## Result
+
+Timed in turn with the `baseline` tag, three runs each, all changes together gave 1.64 times its efficiency (2.13-2.30
+against 1.33-1.41 million events per CPU-second), for 90 ms more p99 latency. The target needed 3.37 million. Even with
+6 s between checkpoints the figure is only 2.56 million, so the remaining cost is per record, not per checkpoint.
