@@ -5,11 +5,13 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** Maps each declared type that {@link WireFormat} supports to its encoding. */
 final class ValueFormats {
@@ -89,7 +91,11 @@ final class ValueFormats {
   }
 
   private static ValueFormat createSealedFormat(Class<?> type) {
-    List<Class<?>> subtypes = List.of(type.getPermittedSubclasses());
+    // The order of permitted subclasses is unspecified, and differs between versions of javac.
+    List<Class<?>> subtypes =
+        Stream.of(type.getPermittedSubclasses())
+            .sorted(Comparator.comparing(Class::getSimpleName))
+            .toList();
     return combine(
         (out, value) -> {
           int index = 0;

@@ -6,7 +6,7 @@ package dev.gtflow.protocol.wire;
  * <p>Supported are boolean, int, long, double, String, {@link Bytes}, byte[], int[], long[], enums,
  * List, Map, Optional, records of these, and sealed interfaces of such records. A component may be
  * null only if it is annotated as nullable. The form is positional: changing a record's components,
- * or reordering enum constants or permitted subtypes, needs a new format version.
+ * reordering enum constants, or adding or renaming a permitted subtype, needs a new format version.
  */
 public final class WireFormat<T> {
   private final Class<T> type;

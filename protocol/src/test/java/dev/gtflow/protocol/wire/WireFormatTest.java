@@ -88,7 +88,7 @@ class WireFormatTest {
   void keepsTheEncodingOfStoredData() {
     Bytes encoded = FORMAT.encode(createSample(-2, 300, true));
     assertThat(HexFormat.of().formatHex(encoded.toArray()))
-        .isEqualTo("0103d804000000000000e03f01016e01700101680201016b01d80401d804010301010001");
+        .isEqualTo("0103d804000000000000e03f01016e01700101680201016b01d80401d804010300010101");
   }
 
   private static Sample createSample(int count, long offset, boolean flag) {
