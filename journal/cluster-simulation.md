@@ -32,3 +32,8 @@ showed gaps:
 
 `simulation/check-mutations.sh` holds the 21 that the simulation detects. Read its output: twice a "detection" was really one
 of the defects above, hit by a high seed.
+
+## The stored-format fixture
+
+Its first run on a JDK 25 build failed. Sealed types were numbered in the order of `getPermittedSubclasses`, which javac 17
+and 25 emit differently, so a rebuilt node could not read its own Raft log. Subtypes are now numbered by name.
