@@ -57,3 +57,8 @@ sometimes wipe a sealed member and move it to the old owner's side.
 
 With that fault, all 20 are found: 18 within 900 seeds, an ignored rollback at seed 8,942, and the
 new incarnation's appends at seed 16,946. The unchanged code passes 100,000 seeds.
+
+It nevertheless missed a real bug, which the cluster simulation found in 1 of 102,500 seeds. Recovery
+took the trim index before it read the tail, but counted replies that arrived during the read toward
+its quorum. The new owner then waited for ever for deleted entries. Recovery now starts over when a
+late reply has a higher trim index.

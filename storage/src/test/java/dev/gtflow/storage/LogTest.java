@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
@@ -244,6 +245,25 @@ class LogTest {
     cluster.startServers(cluster.servers);
 
     assertThat(server.getIncarnation()).isGreaterThan(Member.FIRST_INCARNATION);
+  }
+
+  @Test
+  void adoptsTheTrimOfAMemberThatAnswersWhileTheTailIsBeingRead() {
+    for (int seed = 0; seed < 100; seed++) {
+      cluster = TestCluster.startCluster(seed, 3, TestCluster.SMALL_FILES);
+      Log log = openLog(0);
+      appendEntries(log, 3);
+      cluster.simulator.getNetwork().isolate(getServer(2).getPeer());
+      log.trim(2);
+      cluster.simulator.runFor(Duration.ofSeconds(3));
+      cluster.controller.setState(getServer(1).getId(), NodeState.DOWN);
+      getServer(0).powerOff();
+      cluster.simulator.getNetwork().heal();
+      cluster.simulator.schedule(
+          20_000_000, () -> cluster.controller.setState(getServer(1).getId(), NodeState.UP));
+
+      assertThat(openLog(2).getFirstIndex()).as("seed %d", seed).isEqualTo(2);
+    }
   }
 
   @Test

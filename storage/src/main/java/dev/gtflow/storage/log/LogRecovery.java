@@ -79,11 +79,14 @@ final class LogRecovery {
     if (isReading || (waitNanos < REPLY_TIMEOUT_NANOS && isAwaitingUnsuspectedMember())) {
       return;
     }
-    LogMarks marks =
-        poll.getReplies().stream()
-            .map(MarksReply::marks)
-            .reduce(publishedMarks, LogMarks::mergeWith);
+    LogMarks marks = mergeReportedMarks();
     readTail(new Result(marks.trimIndex(), marks.durableIndex(), new ArrayList<>()));
+  }
+
+  private LogMarks mergeReportedMarks() {
+    return poll.getReplies().stream()
+        .map(MarksReply::marks)
+        .reduce(publishedMarks, LogMarks::mergeWith);
   }
 
   // A quorum would suffice if no disk ever lost its latest writes undetected.
@@ -124,6 +127,11 @@ final class LogRecovery {
   }
 
   private void finishIfAbsent(long index, Result result) {
+    // A reply that arrived during the read counts toward the quorum, so its trim must count too.
+    if (mergeReportedMarks().trimIndex() > result.trimIndex()) {
+      findTail();
+      return;
+    }
     long absentCount =
         poll.getReplies().stream().filter(reply -> provesAbsence(reply, index)).count();
     if (!isCancelled && absentCount > segment.members().size() - segment.writeQuorum()) {
