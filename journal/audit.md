@@ -108,3 +108,20 @@ the machine; the last three kills took 0.6 to 0.9 s.
 On the 8-core machine, the cluster used about 1.1 cores when warm, and 1.7 to 2.3 for the 10 s after a node's return.
 One of the two worst kills began with the output already 1.7 s behind. Not tried:
 delaying the return of tasks to a new JVM, moving them one at a time, and standby owners.
+
+## One hour at the peak load
+
+`bin/gtflow bench --warmup 5 --duration 3600 --fault random --fault-interval 45` ran on commit `175c724`, which
+predates the last fixes and speed work. Through 25 kills, 27 restarts and 28 pauses, all 68,087,839 records of
+5,409,046,396 events were exact, and a second read found them unchanged.
+
+| Quarter hour | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Median stall after a kill or restart, ms | 842 | 708 | 712 | 712 |
+| Longest latency, s | 15.6 | 4.8 | 2.6 | 2.7 |
+| Most resident memory, MiB | 1,065 | 967 | 969 | 918 |
+| Most open files | 191 | 193 | 191 | 195 |
+
+At the end each server held 163 to 198 MiB of checkpoint journal, and 1.7 to 1.8 GiB of sink records. The cluster was
+up to 15.6 s behind during the first 150 s, while the shared machine's load average was about 150; that sets the
+run's `billing` p99 of 10 s. Each JVM restarted every few minutes, so this run would not show a slow leak in one process.
