@@ -8,6 +8,7 @@ import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.FindJob;
 import dev.gtflow.protocol.admin.FindJob.JobVersion;
 import dev.gtflow.protocol.admin.FlushJob;
+import dev.gtflow.protocol.admin.GetNextJobId;
 import dev.gtflow.protocol.admin.GetStatus;
 import dev.gtflow.protocol.admin.Operation;
 import dev.gtflow.protocol.admin.RepartitionJob;
@@ -73,7 +74,14 @@ public final class AdminClient {
 
   /** Has the cluster check and start the job in {@code jar}. Completes when every task runs. */
   public CompletableFuture<Void> deployJob(String name, Bytes jar, DeployOptions options) {
-    return runWithJar(jar, operationId -> new DeployJob(operationId, name, options));
+    return caller
+        .callAnyServer(
+            CHANGE_TIMEOUT,
+            server -> caller.callServer(server, new GetNextJobId(), GetNextJobId.NextJobId.class))
+        .thenCompose(
+            next ->
+                runWithJar(
+                    jar, operationId -> new DeployJob(operationId, next.jobId(), name, options)));
   }
 
   /** Replaces a job's code and keeps its state. A refusal leaves the job untouched. */

@@ -9,6 +9,7 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** What the administration operations of a node share. Main loop only. */
 public record AdminContext(
@@ -49,6 +51,17 @@ public record AdminContext(
 
   JobCatalog getJobCatalog() {
     return control.getJobCatalog();
+  }
+
+  /** Returns the ids of existing and deleted jobs, from {@code firstId} on. */
+  LongStream streamUsedJobIds(long firstId) {
+    return LongStream.iterate(firstId, jobId -> jobId + 1)
+        .takeWhile(
+            jobId ->
+                getCluster().findJob(jobId).isPresent()
+                    || control
+                        .getLogCatalog()
+                        .isDeleted(new LogId(new TaskId(jobId, 0, 0), LogId.Kind.CHECKPOINT)));
   }
 
   JobInfo getJob(String name) {

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.admin.DeployJob;
 import dev.gtflow.protocol.admin.FindJob;
 import dev.gtflow.protocol.admin.FindJob.JobVersion;
 import dev.gtflow.protocol.admin.FlushJob;
+import dev.gtflow.protocol.admin.GetNextJobId;
 import dev.gtflow.protocol.admin.Operation;
 import dev.gtflow.protocol.admin.Operation.Progress;
 import dev.gtflow.protocol.admin.RepartitionJob;
@@ -59,6 +60,14 @@ public final class AdminService {
         FindJob.class,
         Permission.ADMIN,
         (peer, request) -> refreshView().thenApply(refreshed -> findJob(request)));
+    messenger.serve(
+        GetNextJobId.class,
+        Permission.ADMIN,
+        (peer, request) ->
+            refreshView()
+                .thenApply(
+                    refreshed ->
+                        new GetNextJobId.NextJobId(1 + context.streamUsedJobIds(1).count())));
     serveOperation(
         DeployJob.class,
         Permission.ADMIN,

@@ -103,6 +103,7 @@ final class Deployment {
     if (job != null && (job.state() != JobState.DEPLOYING || isOwnJob(job))) {
       return CompletableFuture.completedFuture(job);
     }
+    requireNotDeleted();
     TaskGroup group = createArtifactGroup(job == null ? List.of() : job.groups());
     Bytes definition =
         JobDefinitions.encodeDefinition(
@@ -138,6 +139,7 @@ final class Deployment {
     if (job.state() != JobState.DEPLOYING) {
       return CompletableFuture.completedFuture(job);
     }
+    requireNotDeleted();
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     List<TaskGroup> groups = new ArrayList<>(JobDefinitions.listChainGroups(definition.plan()));
     int relayCount = Math.min(MAX_RELAY_PARTITIONS, context.getCluster().getServers().size());
@@ -149,6 +151,17 @@ final class Deployment {
     return context
         .storeJar(job, definition.artifact(), jar, isActive)
         .thenCompose(stored -> context.getJobCatalog().updateJob(runningJob, false));
+  }
+
+  /** Keeps a delayed repeat of a finished deploy from recreating a job that was since deleted. */
+  private void requireNotDeleted() {
+    if (context
+        .streamUsedJobIds(request.minJobId())
+        .anyMatch(jobId -> context.getCluster().findJob(jobId).isEmpty())) {
+      throw new RequestException(
+          AdminErrors.CONCURRENT_CHANGE,
+          "a job was created and deleted during this deploy; deploy again");
+    }
   }
 
   private boolean isOwnJob(JobInfo job) {
