@@ -39,7 +39,7 @@ Wrong guess: that a node in contact with the controller is current enough. The c
 node and `resume` to another that had not yet seen it, and the second failed or did nothing. Every operation now begins
 with an empty commit, after which the node's metadata includes all earlier ones.
 
-Wrong guess: that repeating a finished deploy is harmless. In 10 of 102,500 seeds a delayed duplicate arrived after the
+Wrong guess: that repeating a finished deploy is harmless. In 10 of 102,500 seeds a delayed attempt ran after the
 job had been deleted, and deployed it again. A deploy now carries the next job id at its start, and stops if any job
 from that id on has been deleted. A node whose create was already in flight can still leave an empty job in state
 `deploying`, which the next deploy of that name replaces.

@@ -9,8 +9,11 @@ import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.admin.DeployJob;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.Operation;
 import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.protocol.admin.UploadChunk;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
@@ -123,6 +126,30 @@ class AdminServiceTest {
         cluster.deployJob(Map.of("factor", "0".repeat(2 << 20))),
         JobCatalog.JOB_CONFLICT,
         "shorten the job's parameters");
+  }
+
+  @Test
+  void delayedRepeatOfADeployDoesNotRecreateTheDeletedJob() {
+    deployAndSend("x,1");
+    cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.DELETE));
+    Messenger client = new Messenger(cluster.simulator.startClient(Permission.ADMIN));
+    Peer server = cluster.getProcess("a").getAddress();
+    long timeoutNanos = AdminCluster.TIMEOUT.toNanos();
+    DeployJob repeat =
+        new DeployJob(/* operationId= */ 7, /* minJobId= */ 1, JOB, DeployOptions.DEFAULT);
+
+    cluster.awaitResult(
+        client.call(
+            server,
+            new UploadChunk(repeat.operationId(), JAR.length(), 0, JAR),
+            UploadChunk.Receipt.class,
+            timeoutNanos));
+    assertFailure(
+        client.call(server, repeat, Operation.Progress.class, timeoutNanos),
+        AdminErrors.CONCURRENT_CHANGE,
+        "deleted");
+
+    assertThat(cluster.getStatus().jobs()).isEmpty();
   }
 
   @Test
