@@ -71,7 +71,8 @@ Deploys took 19 s. With the log on a server, to which the nodes connect anyway, 
 every task was restored within a second. Netty's epoll transport accepts one connection per poll, and raising its limit
 of messages per read changed nothing. At one poll per 30 ms, 300 senders took 9 s to connect and 400 jar requests 12 s.
 So the coalescing had caused most of what was blamed on cold JVMs. The loop now polls until no event is left before it
-sleeps.
+sleeps. The stall after killing 100 workers fell from 13.3 s to 6.6 s. The steady run afterwards took 7.5 cores at a p99
+of 947 ms; the extra poll and the machine's other load were not separated.
 
 **Not fixed.** While a cold cluster saturates the machine, a few workers miss their heartbeats and are replaced: between
 0 and 8 of 391 with polling, and up to 29 without it. That costs time only.
