@@ -5,7 +5,9 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.storage.witness.WitnessMessages.PositionReply;
 import dev.gtflow.storage.witness.WitnessMessages.QueryPosition;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +27,8 @@ final class WitnessQuery {
   private final Set<ServerAddress> askedPeers = new HashSet<>();
   private final Set<ServerAddress> answeredPeers = new HashSet<>();
   private final Set<ServerAddress> unreachablePeers = new HashSet<>();
-  private WitnessSet witnesses;
+  private final Set<WitnessSet> reportedSets = new LinkedHashSet<>();
+  private final WitnessSet witnesses;
 
   WitnessQuery(
       EventLoop loop,
@@ -42,7 +45,7 @@ final class WitnessQuery {
 
   /** Completes with the witnesses, as corrected by peers that have metadata. */
   CompletableFuture<WitnessSet> start() {
-    advanceQuery();
+    advanceQuery(witnesses);
     return result;
   }
 
@@ -51,22 +54,46 @@ final class WitnessQuery {
         .formatted(witnesses.quorum(), answeredPeers.size());
   }
 
-  private void advanceQuery() {
-    int answerCount = 0;
-    boolean isAwaitingPeer = false;
-    for (ServerAddress peer : witnesses.peers()) {
+  private void advanceQuery(WitnessSet learned) {
+    for (ServerAddress peer : learned.peers()) {
       if (askedPeers.add(peer)) {
         askPeer(peer);
       }
-      if (answeredPeers.contains(peer)) {
-        answerCount++;
-      } else {
-        isAwaitingPeer |= request.claim().isEmpty() && !unreachablePeers.contains(peer);
-      }
     }
-    if (answerCount >= witnesses.quorum() && !isAwaitingPeer) {
-      result.complete(witnesses);
+    boolean isAwaitingPeer =
+        request.claim().isEmpty()
+            && askedPeers.stream()
+                .anyMatch(
+                    peer -> !answeredPeers.contains(peer) && !unreachablePeers.contains(peer));
+    if (!isAwaitingPeer) {
+      // The claim that follows uses the result, so it must not need more servers either.
+      listCandidateSets().stream()
+          .filter(this::hasQuorum)
+          .min(Comparator.comparingInt(WitnessSet::quorum))
+          .ifPresent(result::complete);
     }
+  }
+
+  /**
+   * Peers correct the stored set, which may come from an old disk. But a restarted peer's metadata
+   * can predate a removal, and it cannot catch up until this server votes, so no single reply
+   * decides. The stored set also counts if it lacks just one server of a reported set.
+   */
+  private Set<WitnessSet> listCandidateSets() {
+    Set<WitnessSet> candidates = new LinkedHashSet<>(reportedSets);
+    if (reportedSets.isEmpty() || reportedSets.stream().anyMatch(this::precedesOneRemoval)) {
+      candidates.add(witnesses);
+    }
+    return candidates;
+  }
+
+  private boolean precedesOneRemoval(WitnessSet reported) {
+    return reported.peers().size() == witnesses.peers().size() + 1
+        && reported.peers().containsAll(witnesses.peers());
+  }
+
+  private boolean hasQuorum(WitnessSet candidate) {
+    return candidate.peers().stream().filter(answeredPeers::contains).count() >= candidate.quorum();
   }
 
   private void askPeer(ServerAddress peer) {
@@ -85,8 +112,8 @@ final class WitnessQuery {
     } else {
       answeredPeers.add(peer);
       reply.position().ifPresent(observer);
-      witnesses = reply.witnesses().orElse(witnesses);
+      reply.witnesses().ifPresent(reportedSets::add);
     }
-    advanceQuery();
+    advanceQuery(reply == null ? witnesses : reply.witnesses().orElse(witnesses));
   }
 }
