@@ -18,6 +18,20 @@ Three failures were errors of the model. A producer paused before it took an epo
 running node rightly refuses a drain. A founder that has never started cannot be told from one that lost its disk, so it
 counts against the tolerance.
 
+## Defects that needed 100,000 seeds
+
+After 6,000 seeds passed, a run of 102,500 had 21 failures, and the next, of 110,000, had 3. None gave wrong output.
+
+| Symptom | Seeds | Cause and fix |
+|---|---|---|
+| A deleted job came back | 10 | A delayed repeat of its deploy. A deploy now carries the next job id as of its start |
+| A repartitioned task could not restore | 4 | Another partition's list was discarded between snapshot slices, so the next slice did not join. Such slices are now skipped |
+| Log recovery never ended | 2 | A late seal reply counted toward the quorum, but its trim index was ignored |
+| A drain never ended | 2 | The node had restarted meanwhile |
+| Repair or a removal never ended | 2 | A repartitioning that rolled back left a log without an owner |
+| A bare majority never started | 1 | Restarted peers still listed a removed server, and raised a starting server's quorum. The first fix only changed the first of the check's two rounds, and the seed still failed |
+| A removal was refused | 2 | Not fixed. Other servers had just been killed, so the refusal is right and the check is too strict. Relaxing it once hid a real defect, so it stays |
+
 ## Deliberate bugs
 
 Of 23 bugs in checkpoints, channels, producers and sinks, 19 were detected at once, all within 116 seeds. The other four
