@@ -125,3 +125,10 @@ predates the last fixes and speed work. Through 25 kills, 27 restarts and 28 pau
 At the end each server held 163 to 198 MiB of checkpoint journal, and 1.7 to 1.8 GiB of sink records. The cluster was
 up to 15.6 s behind during the first 150 s, while the shared machine's load average was about 150; that sets the
 run's `billing` p99 of 10 s. Each JVM restarted every few minutes, so this run would not show a slow leak in one process.
+
+## Port conflicts in the fault tests
+
+The whole suite passed on 176ab5b. In the next run, after the change to the start-up quorum, two tests ended because a node
+could not bind its HTTP port (`Address already in use`), as one had in an earlier run; all others passed. The likely cause is that
+those machines give outgoing connections ports within the launcher's range, which assumes Linux's default of 32768 and up. That
+was not verified. The launcher should read `ip_local_port_range`.

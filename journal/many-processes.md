@@ -76,3 +76,8 @@ of 947 ms; the extra poll and the machine's other load were not separated.
 
 **Not fixed.** While a cold cluster saturates the machine, a few workers miss their heartbeats and are replaced: between
 0 and 8 of 391 with polling, and up to 29 without it. That costs time only.
+
+## The 10-minute restart run
+
+One attempt did not complete: after 195 s latency rose to 65 s while builds ran on all cores, and a status request timed out.
+The same command passed with other work confined to 8 cores. That supports CPU starvation as the cause, but does not prove it.
