@@ -19,9 +19,6 @@ public record ClusterLayout(int nodeCount, int machineCount, int basePort) {
 
   private static final int PORTS_PER_NODE = 2;
   private static final int MAX_NODE_COUNT = 2000;
-  // Below the range that Linux uses for outgoing connections.
-  private static final int FIRST_RANDOM_PORT = 22_000;
-  private static final int END_RANDOM_PORT = 32_768;
   private static final int MAX_PORT_ATTEMPTS = 100;
 
   public ClusterLayout {
@@ -33,10 +30,11 @@ public record ClusterLayout(int nodeCount, int machineCount, int basePort) {
   /** Returns a layout on a random range of ports that are free now. */
   public static ClusterLayout withFreePorts(int nodeCount, int machineCount) {
     checkRange("nodes", nodeCount, MAX_NODE_COUNT);
-    int endBasePort = END_RANDOM_PORT - PORTS_PER_NODE * nodeCount;
+    int portCount = PORTS_PER_NODE * nodeCount;
+    PortRange ports = PortRange.chooseListeningRange(PortRange.readEphemeralRange(), portCount);
     return ThreadLocalRandom.current()
-        .ints(MAX_PORT_ATTEMPTS, FIRST_RANDOM_PORT, endBasePort)
-        .mapToObj(basePort -> new ClusterLayout(nodeCount, machineCount, basePort))
+        .ints(MAX_PORT_ATTEMPTS, 0, ports.countPorts() - portCount + 1)
+        .mapToObj(offset -> new ClusterLayout(nodeCount, machineCount, ports.first() + offset))
         .filter(layout -> layout.findUsedPort().isEmpty())
         .findFirst()
         .orElseThrow(
