@@ -10,7 +10,9 @@ import dev.gtflow.bench.measure.ResourceMeter;
 import dev.gtflow.cli.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ExecutionException;
@@ -37,6 +39,9 @@ final class Benchmark {
   @Option(names = "--reread", description = "Read all sinks again at the end; implied by --fault.")
   private boolean isRereadRequested;
 
+  @Option(names = "--idle-duration", description = "Seconds of CPU measurement after the load.")
+  private int idleSeconds;
+
   @Mixin private LoadOptions load;
   @Mixin private FaultSchedule faults;
 
@@ -46,6 +51,7 @@ final class Benchmark {
 
   void checkOptions(boolean hasLocalCluster) throws IOException {
     load.listOwnGateways();
+    faults.checkOptions();
     if (warmupSeconds < 0 || durationSeconds < 1 || progressSeconds < 1) {
       throw new IllegalArgumentException(
           "--duration and --progress-interval must be positive, and --warmup must not be negative");
@@ -68,15 +74,23 @@ final class Benchmark {
       System.err.println(
           "The load starts at Unix time " + run.getClock().originUnixMillis() + " ms");
       Sample first = watchLoad(run, meter, startNanos);
-      FutureTask<Boolean> faultTask =
-          new FutureTask<>(() -> injectFaults(cluster, job, run, endNanos));
+      Random random = new Random(load.workload.seed);
+      FaultInjector injector =
+          cluster == null ? null : new FaultInjector(cluster, job, run, random);
+      FutureTask<List<String>> faultTask =
+          new FutureTask<>(
+              () ->
+                  injector == null
+                      ? List.of()
+                      : faults.injectFaults(injector, random, run.getClock(), endNanos));
       Thread faultThread = new Thread(faultTask, "faults");
       faultThread.setDaemon(true);
       faultThread.start();
       Sample last = watchLoad(run, meter, endNanos);
       networkBytes += fetchNetworkBytes(job, meter);
+      List<String> additionalLines = new ArrayList<>();
       if (listViolations(run).isEmpty()) {
-        faultTask.get();
+        additionalLines.addAll(faultTask.get());
         run.getClock().sleepUntil(last.elapsedNanos() + COOL_DOWN.toNanos());
         run.finishLoad();
       }
@@ -88,7 +102,11 @@ final class Benchmark {
       List<String> violations = listViolations(run);
       violations.forEach(violation -> System.out.println("FAILED: " + violation));
       if (violations.isEmpty()) {
-        new Report(System.out, run, first, last).printReport(networkBytes);
+        if (injector != null && meter != null) {
+          additionalLines.add(injector.describeFailovers(startNanos));
+          additionalLines.addAll(measureIdleCluster(run, meter));
+        }
+        new Report(System.out, run, first, last).printReport(networkBytes, additionalLines);
       }
       return violations.isEmpty();
     }
@@ -98,22 +116,32 @@ final class Benchmark {
     return faults.kind != FaultSchedule.Kind.NONE;
   }
 
-  /** Returns 0 if unknown: a node's counter is lost with the node. */
+  /**
+   * Returns 0 if unknown: a node's counter is lost with the node, and a scrape enlarges a worker.
+   */
   private long fetchNetworkBytes(JobHandle job, @Nullable ResourceMeter meter) throws IOException {
-    return meter == null || hasFaults() || job.getConfig().tlsAuthority().isPresent()
+    return meter == null
+            || meter.hasWorkers()
+            || hasFaults()
+            || job.getConfig().tlsAuthority().isPresent()
         ? 0
         : meter.fetchReceivedBytes(job.getConfig().token());
   }
 
-  private boolean injectFaults(
-      @Nullable LocalCluster cluster, JobHandle job, LoadRun run, long endNanos)
-      throws IOException, InterruptedException {
-    if (cluster != null) {
-      Random random = new Random(load.workload.seed);
-      faults.injectFaults(
-          new FaultInjector(cluster, job, run, random), random, run.getClock(), endNanos);
+  /** Returns the report lines of the figures that are taken after the load. */
+  private List<String> measureIdleCluster(LoadRun run, ResourceMeter meter)
+      throws InterruptedException {
+    List<String> lines = new ArrayList<>();
+    Sample first = Sample.takeSample(run, meter);
+    if (meter.hasWorkers()) {
+      lines.add("largest worker: " + (meter.getPeakWorkerResidentBytes() >> 20) + " MiB resident");
     }
-    return cluster != null;
+    if (idleSeconds > 0) {
+      TimeUnit.SECONDS.sleep(idleSeconds);
+      double idleCores = Sample.takeSample(run, meter).computeClusterCores(first);
+      lines.add(String.format(Locale.ROOT, "idle: %.2f cores", idleCores));
+    }
+    return lines;
   }
 
   /** Prints progress until {@code endNanos}, the end of the input or the first violation. */

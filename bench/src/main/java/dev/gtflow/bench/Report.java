@@ -33,7 +33,7 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
   }
 
   /** Prints the result of an exact run; {@code networkBytes} is 0 if unknown. */
-  void printReport(long networkBytes) {
+  void printReport(long networkBytes, List<String> additionalLines) {
     output.printf(
         "exact: %d events acknowledged, %d records read, %d of them matched one by one%n",
         run.getAcknowledgedEventCount(),
@@ -44,6 +44,7 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
       printLatency(sink.getName(), run.getLatencies().copyOutputLatencies(sink));
     }
     printStalls(run.getLatencies().listStalls());
+    additionalLines.forEach(output::println);
     output.printf("throughput: %.0f events/s%n", computeEventRate());
     if (hasClusterUsage()) {
       printFootprint(networkBytes);
@@ -82,10 +83,11 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
 
   private void printStallQuantile(String label, List<Stall> trials, int rank) {
     output.printf(
-        "stall after %s: affected keys %d ms, other keys %d ms; within 2 s after %d ms, p99 normal after %d ms%n",
+        "stall after %s: affected keys %d ms, other keys %d ms (billing p99 %d ms); within 2 s after %d ms, p99 normal after %d ms%n",
         label,
         selectRank(trials, rank, Stall::affectedMillis),
         selectRank(trials, rank, Stall::othersMillis),
+        selectRank(trials, rank, Stall::othersP99Millis),
         selectRank(trials, rank, Stall::catchUpMillis),
         selectRank(trials, rank, Stall::normalMillis));
   }

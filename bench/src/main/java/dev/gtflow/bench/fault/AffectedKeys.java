@@ -20,12 +20,8 @@ final class AffectedKeys implements Predicate<OutputRecord> {
 
   private final List<FailedTask> failedTasks;
 
-  AffectedKeys(JobSummary job, Collection<String> failedNodeIds) {
-    failedTasks =
-        job.tasks().stream()
-            .filter(task -> failedNodeIds.contains(task.node()))
-            .map(task -> describeTask(job, task))
-            .toList();
+  AffectedKeys(JobSummary job, Collection<TaskSummary> tasks) {
+    failedTasks = tasks.stream().map(task -> describeTask(job, task)).distinct().toList();
   }
 
   @Override

@@ -7,11 +7,16 @@ import dev.gtflow.bench.measure.StallWindow;
 import dev.gtflow.cli.local.LocalCluster;
 import dev.gtflow.cli.local.LocalNode;
 import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.admin.JobSummary;
+import dev.gtflow.protocol.admin.TaskSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Fails and restores nodes of a local cluster under load. Each action opens a stall window. */
@@ -20,6 +25,12 @@ public final class FaultInjector {
   private final JobHandle job;
   private final LoadRun run;
   private final Random random;
+  private final FailoverCounter failovers = new FailoverCounter();
+
+  /** The nodes that are paused or killed now, and the tasks that they had when they failed. */
+  private final Map<LocalNode, List<TaskSummary>> tasksByFailedNode = new HashMap<>();
+
+  private Predicate<OutputRecord> affectedKeys = record -> true;
 
   public FaultInjector(LocalCluster cluster, JobHandle job, LoadRun run, Random random) {
     this.cluster = cluster;
@@ -43,20 +54,26 @@ public final class FaultInjector {
   }
 
   public StallWindow killNodes(List<LocalNode> nodes) throws IOException {
-    StallWindow window = openFaultWindow("kill", nodes);
+    return killNodes(nodes, fetchStatus());
+  }
+
+  /** Kills without the delay of a status request; {@code status} must have the present owners. */
+  StallWindow killNodes(List<LocalNode> nodes, ClusterStatus status) throws IOException {
+    StallWindow window = openFaultWindow("kill", nodes, status);
     cluster.killNodes(nodes);
     return window;
   }
 
   public StallWindow restartNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
-    StallWindow window = openFaultWindow("restart", nodes);
+    StallWindow window = openFaultWindow("restart", nodes, fetchStatus());
+    nodes.forEach(tasksByFailedNode::remove);
     cluster.killNodes(nodes);
     cluster.startNodes(nodes);
     return window;
   }
 
   public StallWindow pauseNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
-    StallWindow window = openFaultWindow("pause", nodes);
+    StallWindow window = openFaultWindow("pause", nodes, fetchStatus());
     for (LocalNode node : nodes) {
       cluster.pauseNode(node);
     }
@@ -64,7 +81,7 @@ public final class FaultInjector {
   }
 
   public StallWindow resumeNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
-    StallWindow window = openWindow("resume", listIds(nodes).toString());
+    StallWindow window = openRepairWindow("resume", nodes);
     for (LocalNode node : nodes) {
       cluster.resumeNode(node);
     }
@@ -73,7 +90,7 @@ public final class FaultInjector {
 
   /** Starts nodes and waits until they are ready. The window includes their start-up time. */
   public StallWindow startNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
-    StallWindow window = openWindow("start", listIds(nodes).toString());
+    StallWindow window = openRepairWindow("start", nodes);
     cluster.startNodes(nodes);
     return window;
   }
@@ -88,9 +105,41 @@ public final class FaultInjector {
         .openWindow(kind, detail, run.getClock().getElapsedNanos(), isAffected);
   }
 
-  private StallWindow openFaultWindow(String kind, List<LocalNode> nodes) {
-    List<String> ids = listIds(nodes);
+  /** Returns the report line that counts the failovers that no injected fault caused. */
+  public String describeFailovers(long warmupNanos) {
+    fetchStatus();
+    return failovers.describeFailovers(
+        run.getClock().originUnixMillis() + TimeUnit.NANOSECONDS.toMillis(warmupNanos));
+  }
+
+  BacklogFaults createBacklogFaults() {
+    return new BacklogFaults(this, cluster, job, run);
+  }
+
+  /** A status lists only the latest failovers, so those of every status are counted. */
+  ClusterStatus fetchStatus() {
     ClusterStatus status = job.fetchStatus();
+    failovers.addFailovers(status.failovers());
+    return status;
+  }
+
+  /** The affected keys remain those of the fault, whose delayed records may still arrive. */
+  private StallWindow openRepairWindow(String kind, List<LocalNode> nodes) {
+    nodes.forEach(tasksByFailedNode::remove);
+    return openWindow(kind, listIds(nodes).toString(), affectedKeys);
+  }
+
+  private StallWindow openFaultWindow(String kind, List<LocalNode> nodes, ClusterStatus status) {
+    List<String> ids = listIds(nodes);
+    failovers.expectFailovers(ids);
+    JobSummary summary = status.findJob(job.getName()).orElseThrow();
+    for (LocalNode node : nodes) {
+      tasksByFailedNode.put(
+          node, summary.tasks().stream().filter(task -> task.node().equals(node.id())).toList());
+    }
+    affectedKeys =
+        new AffectedKeys(
+            summary, tasksByFailedNode.values().stream().flatMap(List::stream).toList());
     boolean hasController =
         status.nodes().stream().anyMatch(node -> node.controller() && ids.contains(node.id()));
     boolean hasLedger =
@@ -98,7 +147,7 @@ public final class FaultInjector {
     return openWindow(
         kind,
         ids + (hasController ? " controller" : "") + (hasLedger ? " ledger" : ""),
-        new AffectedKeys(status.findJob(job.getName()).orElseThrow(), ids));
+        affectedKeys);
   }
 
   private static List<String> listIds(List<LocalNode> nodes) {

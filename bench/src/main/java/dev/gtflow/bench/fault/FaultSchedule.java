@@ -3,6 +3,7 @@ package dev.gtflow.bench.fault;
 import dev.gtflow.bench.load.LoadClock;
 import dev.gtflow.cli.local.LocalNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -22,8 +23,12 @@ public final class FaultSchedule {
     PAUSE,
     /** SIGKILL and an immediate start. */
     RESTART,
-    /** One of the other faults each time, with a random part of the duration. */
-    RANDOM
+    /** One of the faults above each time, with a random part of the duration. */
+    RANDOM,
+    /** Once: a pause for the duration, SIGKILL, and SIGKILL of the next owner during the replay. */
+    STORM,
+    /** Once: a sender of the target is paused with a full buffer, replaced, and resumed. */
+    ZOMBIE
   }
 
   @Option(names = "--fault", description = "One of ${COMPLETION-CANDIDATES}.")
@@ -41,11 +46,26 @@ public final class FaultSchedule {
   @Option(names = "--fault-interval", description = "Seconds from one fault to the next.")
   public int intervalSeconds = 30;
 
-  /** Injects faults until {@code endNanos}, and returns with every node restored. */
-  public void injectFaults(FaultInjector injector, Random random, LoadClock clock, long endNanos)
+  public void checkOptions() {
+    if (needsBacklog() && !target.isStage()) {
+      throw new IllegalArgumentException(
+          "--fault " + kind + " needs --fault-target JOIN, WINDOW or LEDGER, got " + target);
+    }
+  }
+
+  /** Injects faults until {@code endNanos}, and returns additional lines for the report. */
+  public List<String> injectFaults(
+      FaultInjector injector, Random random, LoadClock clock, long endNanos)
       throws IOException, InterruptedException {
     long durationNanos = TimeUnit.SECONDS.toNanos(durationSeconds);
     long faultNanos = clock.getElapsedNanos() + STEADY_NANOS;
+    if (needsBacklog()) {
+      clock.sleepUntil(faultNanos);
+      BacklogFaults faults = injector.createBacklogFaults();
+      return kind == Kind.STORM
+          ? faults.injectReplayStorm(target, Duration.ofNanos(durationNanos))
+          : faults.injectZombie(target, Duration.ofNanos(durationNanos));
+    }
     while (kind != Kind.NONE && faultNanos + durationNanos < endNanos) {
       clock.sleepUntil(faultNanos);
       if (kind == Kind.RANDOM) {
@@ -57,6 +77,11 @@ public final class FaultSchedule {
       faultNanos =
           Math.max(faultNanos + TimeUnit.SECONDS.toNanos(intervalSeconds), clock.getElapsedNanos());
     }
+    return List.of();
+  }
+
+  private boolean needsBacklog() {
+    return kind == Kind.STORM || kind == Kind.ZOMBIE;
   }
 
   private void injectFault(FaultInjector injector, Kind chosenKind, long durationNanos)

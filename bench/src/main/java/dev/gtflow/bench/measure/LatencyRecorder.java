@@ -5,8 +5,10 @@ import dev.gtflow.bench.check.OutputRecord;
 import dev.gtflow.bench.check.Sink;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
@@ -21,6 +23,8 @@ public final class LatencyRecorder {
   private final Histogram acknowledgments = new Histogram(3);
   private final Map<Sink, Histogram> outputs = new EnumMap<>(Sink.class);
   private final List<StallWindow> windows = new ArrayList<>();
+  private final Map<Predicate<OutputRecord>, CompletableFuture<Long>> billingWaiters =
+      new HashMap<>();
   private long normalP99Millis;
   private long recentMaxMillis;
 
@@ -39,6 +43,18 @@ public final class LatencyRecorder {
     if (!windows.isEmpty() && match.triggerNanos() < endNanos) {
       windows.get(windows.size() - 1).recordOutput(match, receiveNanos);
     }
+    if (sink == Sink.BILLING && !billingWaiters.isEmpty()) {
+      billingWaiters
+          .entrySet()
+          .removeIf(
+              waiter ->
+                  waiter.getKey().test(match.record()) && waiter.getValue().complete(receiveNanos));
+    }
+  }
+
+  /** Returns the time at which the next billing line that matches {@code filter} is received. */
+  public synchronized CompletableFuture<Long> awaitBillingLine(Predicate<OutputRecord> filter) {
+    return billingWaiters.computeIfAbsent(filter, key -> new CompletableFuture<>());
   }
 
   /** Attributes the output from now until the next window to the event {@code kind}. */

@@ -1,15 +1,21 @@
 package dev.gtflow.bench.measure;
 
+import dev.gtflow.cli.local.LocalNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** One scrape of a node's Prometheus endpoint. */
 public record NodeMetrics(List<String> lines) {
-  private static final int TIMEOUT_MILLIS = 2000;
+  private static final int TIMEOUT_MILLIS = 10_000;
+
+  public static NodeMetrics fetchMetrics(LocalNode node, String token) throws IOException {
+    return fetchMetrics("http://127.0.0.1:" + node.httpPort(), token);
+  }
 
   public static NodeMetrics fetchMetrics(String httpUrl, String token) throws IOException {
     URLConnection connection = URI.create(httpUrl).resolve("/metrics").toURL().openConnection();
@@ -24,9 +30,19 @@ public record NodeMetrics(List<String> lines) {
 
   /** Returns the sum of the samples whose name and labels start with {@code prefix}. */
   public long sumSamples(String prefix) {
+    return selectSamples(prefix).sum();
+  }
+
+  /** Returns the highest of the samples whose name and labels start with {@code prefix}. */
+  public long findMaxSample(String prefix) {
+    return selectSamples(prefix)
+        .max()
+        .orElseThrow(() -> new IllegalStateException("the node has no metric " + prefix));
+  }
+
+  private LongStream selectSamples(String prefix) {
     return lines.stream()
         .filter(line -> line.startsWith(prefix))
-        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-        .sum();
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))));
   }
 }

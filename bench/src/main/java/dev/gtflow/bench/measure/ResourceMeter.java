@@ -2,6 +2,7 @@ package dev.gtflow.bench.measure;
 
 import dev.gtflow.cli.local.LocalCluster;
 import dev.gtflow.cli.local.LocalNode;
+import dev.gtflow.protocol.cluster.NodeRole;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ public final class ResourceMeter {
   private final LocalCluster cluster;
   private final Map<Long, Long> cpuNanosByPid = new HashMap<>();
   private final Map<Long, Long> writtenBytesByPid = new HashMap<>();
+  private long peakWorkerResidentBytes;
 
   public ResourceMeter(LocalCluster cluster) {
     this.cluster = cluster;
@@ -48,6 +50,10 @@ public final class ResourceMeter {
         writtenBytesByPid.merge(
             process.pid(), readField(directory.resolve("io"), "write_bytes:"), Math::max);
         residentBytes += 1024 * readField(directory.resolve("status"), "VmRSS:");
+        if (node.role() == NodeRole.WORKER) {
+          long peakBytes = 1024 * readField(directory.resolve("status"), "VmHWM:");
+          peakWorkerResidentBytes = Math.max(peakWorkerResidentBytes, peakBytes);
+        }
         openFileCount += listFiles(directory.resolve("fd").toFile()).size();
       }
     }
@@ -59,13 +65,21 @@ public final class ResourceMeter {
         storedBytes);
   }
 
+  public boolean hasWorkers() {
+    return cluster.getLayout().nodeCount() > cluster.getLayout().machineCount();
+  }
+
+  /** Returns the highest resident size that any sampled worker has ever had. */
+  public long getPeakWorkerResidentBytes() {
+    return peakWorkerResidentBytes;
+  }
+
   /** Returns the bytes that nodes have received since they started. Every node must be running. */
   public long fetchReceivedBytes(String token) throws IOException {
     long byteCount = 0;
     for (LocalNode node : cluster.getNodes()) {
       byteCount +=
-          NodeMetrics.fetchMetrics("http://127.0.0.1:" + node.httpPort(), token)
-              .sumSamples("gtflow_network_received_bytes");
+          NodeMetrics.fetchMetrics(node, token).sumSamples("gtflow_network_received_bytes");
     }
     return byteCount;
   }

@@ -4,6 +4,7 @@ import dev.gtflow.bench.check.ExpectedRecord;
 import dev.gtflow.bench.check.OutputRecord;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.HdrHistogram.Histogram;
 
 /** Measures the output from one fault or repair until the next. Thread-safe. */
 public final class StallWindow {
@@ -15,6 +16,7 @@ public final class StallWindow {
    *
    * @param affectedMillis the longest latency of a record that passes through a failed node
    * @param othersMillis the longest latency of any other record
+   * @param othersP99Millis the p99 latency of the billing lines among those
    * @param resumeMillis the longest latency, counting only the part after the event
    * @param catchUpMillis from the event until the last record that was over 2 s late
    * @param normalMillis from the event until p99 stays below twice its value before the first event
@@ -26,6 +28,7 @@ public final class StallWindow {
       long recordCount,
       long affectedMillis,
       long othersMillis,
+      long othersP99Millis,
       long resumeMillis,
       long catchUpMillis,
       long normalMillis) {}
@@ -35,6 +38,7 @@ public final class StallWindow {
   private final long startNanos;
   private final long normalP99Millis;
   private final Predicate<OutputRecord> isAffected;
+  private final Histogram otherBillingMillis = new Histogram(3);
   private long recordCount;
   private long affectedMillis;
   private long othersMillis;
@@ -67,6 +71,7 @@ public final class StallWindow {
         recordCount,
         affectedMillis,
         othersMillis,
+        otherBillingMillis.getValueAtPercentile(99),
         resumeMillis,
         catchUpMillis,
         computeNormalMillis());
@@ -80,6 +85,9 @@ public final class StallWindow {
       affectedMillis = Math.max(affectedMillis, latencyMillis);
     } else {
       othersMillis = Math.max(othersMillis, latencyMillis);
+      if (match.record() instanceof OutputRecord.BillingLine) {
+        otherBillingMillis.recordValue(Math.max(0, latencyMillis));
+      }
     }
     resumeMillis = Math.max(resumeMillis, Math.min(latencyMillis, elapsedMillis));
     if (latencyMillis > LATE_MILLIS) {

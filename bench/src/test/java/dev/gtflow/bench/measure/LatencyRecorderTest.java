@@ -7,6 +7,7 @@ import dev.gtflow.bench.check.ExpectedRecord;
 import dev.gtflow.bench.check.OutputRecord.BillingLine;
 import dev.gtflow.bench.check.Sink;
 import dev.gtflow.bench.measure.StallWindow.Stall;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class LatencyRecorderTest {
@@ -26,8 +27,20 @@ class LatencyRecorderTest {
     recordLine("healthy", 20_000, 29_000);
 
     assertThat(recorder.listStalls())
-        .containsExactly(new Stall("kill", "", 5000, 4, 2600, 300, 2500, 2500, 3000));
+        .containsExactly(new Stall("kill", "", 5000, 4, 2600, 300, 300, 2500, 2500, 3000));
     assertThat(recorder.copyOutputLatencies(Sink.BILLING).getTotalCount()).isEqualTo(5);
+  }
+
+  @Test
+  void reportsOnlyTheNextMatchingBillingLine() {
+    recordLine("failed", 1000, 1200);
+    CompletableFuture<Long> next =
+        recorder.awaitBillingLine(record -> record.truckId().equals("failed"));
+    recordLine("healthy", 2000, 2200);
+    recordLine("failed", 2000, 3000);
+    recordLine("failed", 2100, 3100);
+
+    assertThat(next).isCompletedWithValue(MILLISECONDS.toNanos(3000));
   }
 
   private void recordLine(String truckId, long triggerMillis, long receiveMillis) {

@@ -55,6 +55,13 @@ public final class Metrics {
     return () -> gauges.remove(id, source);
   }
 
+  /** Returns the high-water mark of this series, creating it on first use. */
+  public HighWaterMark getHighWaterMark(String name, String help, String... labels) {
+    helpByName.putIfAbsent(name, help);
+    return (HighWaterMark)
+        gauges.computeIfAbsent(new SeriesId(name, List.of(labels)), id -> new HighWaterMark());
+  }
+
   /** Counts a message from a superseded epoch that {@code component} rejected. */
   public void countStaleEpochRejection(String component) {
     getStaleEpochCounter(component).increment();

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.channel;
 
 import dev.gtflow.protocol.metrics.Counter;
+import dev.gtflow.protocol.metrics.HighWaterMark;
 import dev.gtflow.protocol.metrics.Metrics;
 
 /** What one channel costs, summed over the tasks of a node. */
@@ -19,6 +20,9 @@ public final class ChannelMetrics {
   final Counter creditWaits;
   final Counter creditRevocations;
   final Counter staleEpochRejections;
+  final HighWaterMark inFlightBytes;
+  final HighWaterMark inFlightLimitBytes;
+  final HighWaterMark senderPositions;
 
   private final Metrics metrics;
   private final String[] labels;
@@ -37,6 +41,17 @@ public final class ChannelMetrics {
     creditWaits = createCounter("credit_waits", "Times that a sender ran out of credit.");
     creditRevocations = createCounter("credit_revocations", "Unused grants that were revoked.");
     staleEpochRejections = metrics.getStaleEpochCounter(COMPONENT);
+    inFlightBytes =
+        createHighWaterMark(
+            "peak_in_flight_bytes", "The most unprocessed input and unused credit of one task.");
+    inFlightLimitBytes =
+        createHighWaterMark("in_flight_limit_bytes", "One task's budget and reserved credit.");
+    senderPositions =
+        createHighWaterMark("peak_sender_positions", "The most deduplication entries of one task.");
+  }
+
+  private HighWaterMark createHighWaterMark(String name, String help) {
+    return metrics.getHighWaterMark("gtflow_channel_" + name, help, labels);
   }
 
   private Counter createCounter(String name, String help) {

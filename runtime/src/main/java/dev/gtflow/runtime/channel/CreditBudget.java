@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /**
  * The bytes that a channel's senders may have in flight or queued at one receiver, beyond their
@@ -19,9 +20,15 @@ final class CreditBudget {
   private final Collection<LinkReceiver> links;
   private final Set<LinkReceiver> waitingLinks = new LinkedHashSet<>();
   private final DeadlineTimer revocationTimer;
+  private final LongConsumer usageListener;
   private long usedBytes;
 
-  CreditBudget(long capacityBytes, EventLoop loop, Collection<LinkReceiver> links) {
+  CreditBudget(
+      long capacityBytes,
+      EventLoop loop,
+      Collection<LinkReceiver> links,
+      LongConsumer usageListener) {
+    this.usageListener = usageListener;
     this.capacityBytes = capacityBytes;
     this.links = links;
     revocationTimer = new DeadlineTimer(loop, this::revokeUnusedGrants);
@@ -33,6 +40,7 @@ final class CreditBudget {
 
   void addUsage(long deltaBytes) {
     usedBytes += deltaBytes;
+    usageListener.accept(usedBytes);
   }
 
   void enqueue(LinkReceiver link) {

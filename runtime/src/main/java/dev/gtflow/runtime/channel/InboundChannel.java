@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /**
  * The receiving end of a channel in one task. Input is acknowledged when the checkpoint that covers
@@ -54,13 +55,18 @@ public final class InboundChannel implements CheckpointParticipant {
       RecordConsumer consumer,
       long budgetBytes) {
     EventLoop loop = context.getLoop();
+    metrics.inFlightLimitBytes.recordValue(budgetBytes + channel.totalReservedCreditBytes());
+    long reservedBytesPerLink = channel.getReservedCredit();
+    LongConsumer usageListener =
+        usedBytes ->
+            metrics.inFlightBytes.recordValue(usedBytes + links.size() * reservedBytesPerLink);
     shared =
         new Shared(
             channel,
             context,
             metrics,
             consumer,
-            new CreditBudget(budgetBytes, loop, links.values()),
+            new CreditBudget(budgetBytes, loop, links.values(), usageListener),
             new DeadlineTimer(loop, () -> links.values().forEach(LinkReceiver::sendDelayedAck)),
             changedLinks);
   }
@@ -120,6 +126,11 @@ public final class InboundChannel implements CheckpointParticipant {
   }
 
   private LinkReceiver getLink(int senderPartition) {
-    return links.computeIfAbsent(senderPartition, partition -> new LinkReceiver(shared, partition));
+    return links.computeIfAbsent(senderPartition, this::createLink);
+  }
+
+  private LinkReceiver createLink(int senderPartition) {
+    shared.metrics().senderPositions.recordValue(links.size() + 1L);
+    return new LinkReceiver(shared, senderPartition);
   }
 }
