@@ -125,13 +125,15 @@ final class Administrator {
       return;
     }
     SimulatedNode server = servers.get(random.nextInt(servers.size()));
-    cluster.beginRemoval(server);
     startCommand(
         "the removal of " + server,
         () ->
-            admin
-                .changeNode(server.getId(), ChangeNode.Action.REMOVE, NODE_CHANGE_TIMEOUT)
-                .thenRun(() -> cluster.finishRemoval(server)));
+            ServerRemoval.removeServer(
+                cluster,
+                server,
+                () ->
+                    admin.changeNode(
+                        server.getId(), ChangeNode.Action.REMOVE, NODE_CHANGE_TIMEOUT)));
   }
 
   private CompletableFuture<Void> requestDeployment(String jobName) {

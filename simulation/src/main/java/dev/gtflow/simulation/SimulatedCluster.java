@@ -14,14 +14,18 @@ import dev.gtflow.server.Node;
 import dev.gtflow.server.NodeSettings;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** The production node assembly on every machine of a simulator. */
 final class SimulatedCluster {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
   private final Simulator simulator;
   private final ClusterShape shape;
   private final LoadedJob job;
@@ -98,11 +102,20 @@ final class SimulatedCluster {
         .allMatch(
             server -> {
               Node node = server.getNode();
-              return server.getProcess().isAlive()
-                  && node.getControl().isConnected()
+              return server.isConnected()
                   && node.getControl().isVoter()
                   && node.getStorage().getTolerance().present() >= getTolerance();
             });
+  }
+
+  /** Completes when every server runs and is registered with the controller. */
+  CompletableFuture<Void> waitUntilServersConnected() {
+    if (servers.stream().allMatch(SimulatedNode::isConnected)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    simulator.schedule(POLL_INTERVAL.toNanos(), () -> delay.complete(null));
+    return delay.thenCompose(elapsed -> waitUntilServersConnected());
   }
 
   SimulatedProcess startClient(Permission permission) {

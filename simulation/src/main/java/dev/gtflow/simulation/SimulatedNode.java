@@ -54,6 +54,10 @@ final class SimulatedNode {
     return node;
   }
 
+  boolean isConnected() {
+    return process.isAlive() && node.getControl().isConnected();
+  }
+
   /** Kills the process and swaps the disk. */
   void replaceDisk(SimulatedDisk replacement) {
     process.kill();
