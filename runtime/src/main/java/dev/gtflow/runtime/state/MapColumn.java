@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.MapState;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Map state. A checkpoint holds only the changed entries. */
+/** Map state. An update holds the changed entries and, during a snapshot, a slice of the others. */
 final class MapColumn<M, V> extends CellColumn<MapColumn.Cell> implements MapState<M, V> {
   private static final int CELL_BYTES = 112;
   private static final int ENTRY_BYTES = 88;
@@ -23,6 +24,9 @@ final class MapColumn<M, V> extends CellColumn<MapColumn.Cell> implements MapSta
   static final class Cell {
     final Map<Text, byte[]> entries = new LinkedHashMap<>(2);
     @Nullable Set<Text> changedKeys;
+
+    /** The keys that the current snapshot still lacks. Keys added since are logged as changes. */
+    @Nullable Iterator<Text> snapshotKeys;
   }
 
   private final Codec<M> keyCodec;
@@ -77,8 +81,9 @@ final class MapColumn<M, V> extends CellColumn<MapColumn.Cell> implements MapSta
     Set<Text> keys = cell.changedKeys == null ? new LinkedHashSet<>() : cell.changedKeys;
     cell.changedKeys = null;
     if (isFull) {
-      keys.addAll(cell.entries.keySet());
+      cell.snapshotKeys = List.copyOf(cell.entries.keySet()).iterator();
     }
+    addSnapshotSlice(slot, cell, keys);
     encoder.writeUnsigned(keys.size());
     for (Text key : keys) {
       Codecs.TEXT.write(encoder, key);
@@ -102,6 +107,28 @@ final class MapColumn<M, V> extends CellColumn<MapColumn.Cell> implements MapSta
     if (cell != null) {
       List.copyOf(cell.entries.keySet()).forEach(key -> replace(cell, key, null));
       releaseIfEmpty(slot, cell);
+    }
+  }
+
+  private void addSnapshotSlice(int slot, Cell cell, Set<Text> keys) {
+    Iterator<Text> missingKeys = cell.snapshotKeys;
+    if (missingKeys == null) {
+      return;
+    }
+    // A slice at least as large as the changes bounds the log's growth during a pass.
+    int minKeyCount = 2 * keys.size();
+    long remainingBytes = store.getSnapshotSliceBytes();
+    while (missingKeys.hasNext() && (remainingBytes > 0 || keys.size() < minKeyCount)) {
+      Text key = missingKeys.next();
+      byte[] value = cell.entries.get(key);
+      if (value != null && keys.add(key)) {
+        remainingBytes -= key.getLength() + value.length;
+      }
+    }
+    if (missingKeys.hasNext()) {
+      store.continueSnapshotWith(() -> markChanged(slot));
+    } else {
+      cell.snapshotKeys = null;
     }
   }
 

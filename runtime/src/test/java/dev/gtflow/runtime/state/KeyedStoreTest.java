@@ -134,6 +134,36 @@ class KeyedStoreTest {
   }
 
   @Test
+  void aLargeMapIsSnapshottedInSlicesWhileItChanges() {
+    States states = new States(1);
+    Model model = new Model();
+    states.selectKey("key");
+    for (long mapKey = 0; mapKey < 5000; mapKey++) {
+      model.map().put(mapKey, "x".repeat(100));
+    }
+    model.map().forEach(states.map::put);
+    states.writeSection();
+
+    States restored = new States(3);
+    Random random = new Random(0);
+    states.store.beginSnapshot();
+    while (!states.store.isSnapshotComplete()) {
+      long removedKey = random.nextInt(6000);
+      long changedKey = random.nextInt(6000);
+      states.selectKey("key");
+      states.map.remove(removedKey);
+      model.map().remove(removedKey);
+      states.map.put(changedKey, "changed");
+      model.map().put(changedKey, "changed");
+      Bytes section = states.writeSection();
+      assertThat(section.length()).isLessThan(1000);
+      restored.store.restoreSection(section);
+    }
+
+    assertMatches(restored, Map.of("key", model));
+  }
+
+  @Test
   void anImportDividesTheKeysAmongPartitions() {
     States source = new States(1);
     for (int index = 0; index < 100; index++) {
