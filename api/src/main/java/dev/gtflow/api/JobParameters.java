@@ -44,6 +44,10 @@ public final class JobParameters {
     return Boolean.parseBoolean(value);
   }
 
+  Set<String> getNames() {
+    return values.keySet();
+  }
+
   void checkAllRequested() {
     for (String name : values.keySet()) {
       if (!requestedNames.contains(name)) {

@@ -44,6 +44,7 @@ public final class Jobs {
     Pipeline pipeline = new Pipeline();
     JobParameters jobParameters = new JobParameters(parameters);
     job.define(pipeline, jobParameters);
+    DeadLetterSinks.addRequestedSinks(pipeline, jobParameters);
     jobParameters.checkAllRequested();
     return pipeline.buildJob(job.getClass().getClassLoader());
   }

@@ -8,6 +8,7 @@ import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.graph.StageKind;
+import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.api.plan.StageCode;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The job graph under construction. A job starts with its sources and continues on their flows. */
 public final class Pipeline {
@@ -60,10 +62,40 @@ public final class Pipeline {
     channels.addAll(inboundChannels);
   }
 
+  /** Replaces {@code stage} by one that also has {@code output}, and returns that. */
+  Stage addOutput(Stage stage, Output<?> output) {
+    Stage.OutputPort port = new Stage.OutputPort(output.name(), output.codec().getSchema());
+    Stage extended =
+        new Stage(
+            stage.name(),
+            stage.kind(),
+            stage.key(),
+            stage.keyRule(),
+            stage.inputs(),
+            appendElement(stage.outputs(), port),
+            stage.states());
+    stages.set(stages.indexOf(stage), extended);
+    codeByStage.computeIfPresent(
+        stage.name(),
+        (name, code) ->
+            new StageCode(
+                code.inputCodecs(),
+                appendElement(code.outputCodecs(), StageBuilder.eraseCodec(output.codec())),
+                code.keyCodec(),
+                code.keySelectors(),
+                code.operatorFactory()));
+    return extended;
+  }
+
+  JobGraph buildGraph() {
+    return new JobGraph(List.copyOf(stages), List.copyOf(channels));
+  }
+
   LoadedJob buildJob(ClassLoader classLoader) {
-    return new LoadedJob(
-        new JobGraph(List.copyOf(stages), List.copyOf(channels)),
-        Collections.unmodifiableMap(codeByStage),
-        classLoader);
+    return new LoadedJob(buildGraph(), Collections.unmodifiableMap(codeByStage), classLoader);
+  }
+
+  private static <T> List<T> appendElement(List<T> list, T element) {
+    return Stream.concat(list.stream(), Stream.of(element)).toList();
   }
 }

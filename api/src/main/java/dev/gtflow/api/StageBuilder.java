@@ -124,7 +124,7 @@ final class StageBuilder {
   }
 
   @SuppressWarnings("unchecked") // The signatures of the fluent API have matched the types.
-  private static Codec<Object> eraseCodec(Codec<?> codec) {
+  static Codec<Object> eraseCodec(Codec<?> codec) {
     return (Codec<Object>) codec;
   }
 

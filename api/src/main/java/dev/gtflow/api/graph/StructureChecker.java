@@ -99,7 +99,7 @@ final class StructureChecker {
     return switch (stage.kind()) {
       case SOURCE ->
           inputCount == 0
-              && stage.outputs().size() == 1
+              && !stage.outputs().isEmpty()
               && isKeyed == (stage.keyRule().kind() != SourceKeyRule.Kind.NONE);
       case SINK -> inputCount == 1 && stage.outputs().isEmpty() && !isKeyed;
       case TRANSFORM -> inputCount == 1 && !isKeyed;

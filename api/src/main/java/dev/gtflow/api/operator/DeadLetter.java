@@ -4,17 +4,32 @@ package dev.gtflow.api.operator;
  * An invocation that threw, and whose state changes and output were discarded.
  *
  * @param error the exception's class and message
- * @param record the input record as text, or the key for a timer or resumption
+ * @param record the input record as text, or the key for a timer or resumption; hexadecimal bytes
+ *     if a source of encoded records failed
  */
 public record DeadLetter(String stage, String error, String record) {
   /** The output that a stage has if it declares a dead-letter channel. */
   public static final Output<DeadLetter> OUTPUT = Output.of("dead-letters", DeadLetter.class);
 
+  /**
+   * Followed by a stage's name, a boolean parameter that every job has. It writes that stage's dead
+   * letters to the sink {@code STAGE-dead-letters}.
+   */
+  public static final String PARAMETER_PREFIX = "gtflow.dead-letters.";
+
   /** At three bytes per character, two texts of this length fit the record size limit. */
   private static final int MAX_TEXT_LENGTH = 131_072;
 
   public DeadLetter {
-    error = error.substring(0, Math.min(error.length(), MAX_TEXT_LENGTH));
-    record = record.substring(0, Math.min(record.length(), MAX_TEXT_LENGTH));
+    error = truncateText(error);
+    record = truncateText(record);
+  }
+
+  private static String truncateText(String text) {
+    if (text.length() <= MAX_TEXT_LENGTH) {
+      return text;
+    }
+    String suffix = "... (truncated from " + text.length() + " characters)";
+    return text.substring(0, MAX_TEXT_LENGTH - suffix.length()) + suffix;
   }
 }

@@ -1,18 +1,33 @@
 package dev.gtflow.runtime.chain;
 
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.graph.StageKind;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.plan.StageCode;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes each invocation of one stage atomic. Output is held until the stage returns; if it throws,
- * its state changes are rolled back and a dead letter is emitted instead.
+ * Makes each invocation of one stage atomic. Output is held until the stage returns; if it throws
+ * or emits a record that cannot be written, its state changes are rolled back and a dead letter is
+ * emitted instead.
  */
 final class DeadLetterGuard {
+  /** Reads the records for {@link #wrapSource}, as views of their bytes. */
+  @SuppressWarnings("unchecked") // It is used only for reading.
+  static final Codec<Object> UNDECODED = (Codec<Object>) (Codec<?>) Codecs.TEXT;
+
   private record Emission(Emitter<Object> target, Object record) {}
 
   private final Stage stage;
@@ -20,10 +35,51 @@ final class DeadLetterGuard {
   private final Emitter<Object> deadLetters;
   private final List<Emission> emissions = new ArrayList<>();
 
-  DeadLetterGuard(Stage stage, KeyedStore store, Emitter<Object> deadLetters) {
+  private DeadLetterGuard(Stage stage, KeyedStore store, Emitter<Object> deadLetters) {
     this.stage = stage;
     this.store = store;
     this.deadLetters = deadLetters;
+  }
+
+  static @Nullable DeadLetterGuard createIfDeclared(
+      Stage stage, KeyedStore store, List<Emitter<Object>> outputs) {
+    int index = stage.findDeadLetterIndex();
+    return index < 0 ? null : new DeadLetterGuard(stage, store, outputs.get(index));
+  }
+
+  /** Returns an emitter that decodes a source's records, as one invocation each. */
+  Emitter<Object> wrapSource(Codec<Object> codec, Emitter<Object> target) {
+    Emitter<Object> output = wrapEmitter(target);
+    OneInputOperator<Object> decoder =
+        record -> {
+          Text bytes = (Text) record;
+          output.emit(codec.decode(bytes.getArray(), bytes.getOffset(), bytes.getLength()));
+        };
+    Function<Object, String> formatter =
+        codec.getSchema().kind() == Schema.Kind.STRING
+            ? Object::toString
+            : record -> "0x" + HexFormat.of().formatHex(((Text) record).toByteArray());
+    return record -> invoke(decoder, record, formatter);
+  }
+
+  /** Returns an emitter that turns a record without a valid key into a dead letter. */
+  Emitter<Object> wrapInput(StageCode code, int inputIndex, Emitter<Object> input) {
+    Codec<Object> keyCodec = code.keyCodec();
+    if (keyCodec == null) {
+      return input;
+    }
+    Function<Object, Object> keySelector = code.keySelectors().get(inputIndex);
+    Encoder keyEncoder = new Encoder();
+    return record -> {
+      try {
+        keyEncoder.reset();
+        keyCodec.writeRecord(keyEncoder, keySelector.apply(record));
+      } catch (RuntimeException e) {
+        emitDeadLetter(e, String.valueOf(record));
+        return;
+      }
+      input.emit(record);
+    };
   }
 
   Emitter<Object> wrapEmitter(Emitter<Object> target) {
@@ -31,20 +87,32 @@ final class DeadLetterGuard {
   }
 
   void invoke(OneInputOperator<Object> operator, Object record) {
-    if (stage.key().isPresent()) {
+    invoke(operator, record, String::valueOf);
+  }
+
+  private void invoke(
+      OneInputOperator<Object> operator, Object record, Function<Object, String> formatter) {
+    if (stage.key().isPresent() && stage.kind() != StageKind.SOURCE) {
       store.beginTransaction();
     }
     try {
       operator.process(record);
+      for (Emission emission : emissions) {
+        CheckedEmitter.checkRecord(emission.target(), emission.record());
+      }
       store.commitTransaction();
     } catch (RuntimeException e) {
       store.rollBackTransaction();
       emissions.clear();
-      deadLetters.emit(new DeadLetter(stage.name(), e.toString(), record.toString()));
+      emitDeadLetter(e, formatter.apply(record));
     }
     for (Emission emission : emissions) {
       emission.target().emit(emission.record());
     }
     emissions.clear();
+  }
+
+  private void emitDeadLetter(RuntimeException failure, String record) {
+    deadLetters.emit(new DeadLetter(stage.name(), failure.toString(), record));
   }
 }

@@ -145,12 +145,21 @@ public final class OperatorChain {
             .mapToObj(index -> createOutput(name, index))
             .toList();
     if (stage.kind() == StageKind.SOURCE) {
-      sourceInputs.put(name, createInput(name, code.outputCodecs().get(0), outputs.get(0)));
+      sourceInputs.put(name, createSourceInput(stage, code.outputCodecs().get(0), outputs));
     } else if (stage.kind() == StageKind.SINK) {
       getReachableOutputs(name).add(sinkOutputs.computeIfAbsent(name, environment::getSinkOutput));
     } else {
       runnersByStage.put(name, new StageRunner(stage, code, invocation, environment, outputs));
     }
+  }
+
+  private ChainInput createSourceInput(
+      Stage source, Codec<Object> codec, List<Emitter<Object>> outputs) {
+    DeadLetterGuard guard = DeadLetterGuard.createIfDeclared(source, invocation.store, outputs);
+    return guard == null
+        ? createInput(source.name(), codec, outputs.get(0))
+        : createInput(
+            source.name(), DeadLetterGuard.UNDECODED, guard.wrapSource(codec, outputs.get(0)));
   }
 
   private ChainInput createInput(String stageName, Codec<Object> codec, Emitter<Object> target) {
@@ -179,14 +188,7 @@ public final class OperatorChain {
         getReachableOutputs(stageName).add(output);
       }
     }
-    return consumers.stream().reduce(OperatorChain::combineEmitters).orElse(record -> {});
-  }
-
-  private static Emitter<Object> combineEmitters(Emitter<Object> first, Emitter<Object> second) {
-    return record -> {
-      first.emit(record);
-      second.emit(record);
-    };
+    return consumers.stream().reduce(CheckedEmitter.Pair::new).orElse(record -> {});
   }
 
   private Emitter<Object> createReceiver(Channel channel) {

@@ -5,14 +5,13 @@ import static dev.gtflow.protocol.wire.RecordCursor.MAX_RECORD_BYTES;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
-import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.plan.StageCode;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /** Encodes the records that leave a chain, and chooses their partition. */
-final class RecordWriter implements Emitter<Object> {
+final class RecordWriter implements CheckedEmitter {
 
   private final Codec<Object> codec;
   private final ChainOutput output;
@@ -41,6 +40,16 @@ final class RecordWriter implements Emitter<Object> {
 
   @Override
   public void emit(Object record) {
+    int partition = encodeAndRoute(record);
+    output.write(partition, encoder.getArray(), 0, encoder.getLength());
+  }
+
+  @Override
+  public void checkRecord(Object record) {
+    encodeAndRoute(record);
+  }
+
+  private int encodeAndRoute(Object record) {
     encoder.reset();
     codec.writeRecord(encoder, record);
     if (encoder.getLength() > MAX_RECORD_BYTES) {
@@ -50,6 +59,6 @@ final class RecordWriter implements Emitter<Object> {
               + " bytes; the limit is "
               + MAX_RECORD_BYTES);
     }
-    output.write(router.applyAsInt(record), encoder.getArray(), 0, encoder.getLength());
+    return router.applyAsInt(record);
   }
 }

@@ -43,11 +43,7 @@ final class StageRunner implements KeyedContext<Object> {
     this.invocation = invocation;
     this.environment = environment;
     this.outputs = outputs;
-    int deadLetterIndex = stage.findDeadLetterIndex();
-    guard =
-        deadLetterIndex < 0
-            ? null
-            : new DeadLetterGuard(stage, invocation.store, outputs.get(deadLetterIndex));
+    guard = DeadLetterGuard.createIfDeclared(stage, invocation.store, outputs);
     timers = stage.key().isEmpty() ? null : invocation.store.createTimers(stage.name() + "#timer");
     resumptions =
         stage.key().isEmpty() ? null : invocation.store.createTimers(stage.name() + "#resume");
@@ -73,7 +69,7 @@ final class StageRunner implements KeyedContext<Object> {
     if (stage.key().isPresent()) {
       invocation.addBufferedInput(emitter);
     }
-    return emitter;
+    return guard == null ? emitter : guard.wrapInput(code, inputIndex, emitter);
   }
 
   long getNextTimerMillis() {

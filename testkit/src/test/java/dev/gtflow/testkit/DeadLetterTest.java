@@ -1,0 +1,140 @@
+package dev.gtflow.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.Job;
+import dev.gtflow.api.Jobs;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.operator.DeadLetter;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The dead-letter sinks that parameters add to a job which declares none. */
+class DeadLetterTest {
+  private static final Key<String> KEY = Key.ofString("key");
+  private static final String LONG_LINE = "a," + "x".repeat(600_000);
+
+  /** Emits the concatenation of a key's lines so far. A line without a comma has no key. */
+  private static final Job CONCATENATION =
+      (pipeline, parameters) ->
+          pipeline
+              .readLines("lines", KEY, ',', 0)
+              .map("parse", Codecs.STRING, line -> requireValid(line.toString()))
+              .keyBy(KEY, line -> line.substring(0, line.indexOf(',')))
+              .reduceCommutative("concatenate", String::concat)
+              .writeTo("output", Guarantee.unordered().exactlyOnce());
+
+  @Test
+  void aRecordOnWhichAFunctionThrowsIsKeptInTheSink() {
+    JobTester.forEachSeed(
+        CONCATENATION,
+        enableStages("parse"),
+        tester -> {
+          tester.sendLines("lines", "a,1", "a,invalid", "a,2");
+          tester.flush();
+          assertThat(tester.readSink("output", Codecs.STRING))
+              .containsExactlyInAnyOrder("a,1", "a,1a,2");
+          assertThat(readDeadLetters(tester, "parse"))
+              .containsExactly(
+                  new DeadLetter(
+                      "parse", "java.lang.IllegalArgumentException: a,invalid", "a,invalid"));
+        });
+  }
+
+  @Test
+  void oversizedOutputRollsBackTheInvocation() {
+    JobTester tester = new JobTester(CONCATENATION, enableStages("concatenate"), 0);
+    tester.sendLines("lines", LONG_LINE, LONG_LINE, "a,1");
+    tester.flush();
+
+    assertThat(tester.readSink("output", Codecs.STRING))
+        .extracting(String::length)
+        .containsExactlyInAnyOrder(600_002, 600_005);
+    assertThat(readDeadLetters(tester, "concatenate"))
+        .singleElement()
+        .matches(letter -> letter.error().contains("1200004 bytes"))
+        .matches(letter -> letter.record().endsWith("(truncated from 600002 characters)"));
+  }
+
+  @Test
+  void aRecordWithoutAKeyIsADeadLetterOfTheStageThatSelectsItsKey() {
+    JobTester.forEachSeed(
+        CONCATENATION,
+        enableStages("parse", "concatenate"),
+        tester -> {
+          tester.sendLines("lines", "a,1", "a", "a,2");
+          tester.flush();
+          assertThat(tester.readSink("output", Codecs.STRING))
+              .containsExactlyInAnyOrder("a,1", "a,1a,2");
+          assertThat(readDeadLetters(tester, "parse", "concatenate"))
+              .extracting(DeadLetter::record)
+              .containsExactly("a");
+        });
+  }
+
+  @Test
+  void aSourceKeepsTheBytesThatItCannotDecode() {
+    Codec<Long> codec =
+        Codecs.ofConverted(Codecs.LONG, value -> value * value / value, value -> value);
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readRecords("numbers", codec)
+                .map("format", Codecs.STRING, String::valueOf)
+                .writeTo("output", Guarantee.unordered().exactlyOnce());
+    JobTester.forEachSeed(
+        job,
+        enableStages("numbers"),
+        tester -> {
+          Stream.of(3L, 0L, 6L).forEach(value -> tester.sendRecord("numbers", codec, value));
+          tester.flush();
+          assertThat(tester.readSink("output", Codecs.STRING)).containsExactlyInAnyOrder("3", "6");
+          assertThat(readDeadLetters(tester, "numbers"))
+              .extracting(DeadLetter::record)
+              .containsExactly("0x00");
+        });
+  }
+
+  @Test
+  void aDisabledSinkStaysAndTheStageFailsAgain() {
+    JobTester tester =
+        new JobTester(CONCATENATION, Map.of(DeadLetter.PARAMETER_PREFIX + "parse", "false"), 0);
+    tester.sendLines("lines", "a,invalid");
+
+    assertThatThrownBy(tester::flush).hasMessageContaining("stage \"parse\" threw");
+    assertThat(readDeadLetters(tester, "parse")).isEmpty();
+  }
+
+  @Test
+  void theParameterMustNameAStageThatRunsCode() {
+    assertThatThrownBy(() -> Jobs.build(CONCATENATION, enableStages("missing")))
+        .hasMessageContaining("the job has no stage \"missing\"");
+    assertThatThrownBy(() -> Jobs.build(CONCATENATION, enableStages("output")))
+        .hasMessageContaining("names a sink");
+  }
+
+  private static String requireValid(String line) {
+    if (line.contains("invalid")) {
+      throw new IllegalArgumentException(line);
+    }
+    return line;
+  }
+
+  private static Map<String, String> enableStages(String... stages) {
+    return Stream.of(stages)
+        .collect(Collectors.toMap(stage -> DeadLetter.PARAMETER_PREFIX + stage, stage -> "true"));
+  }
+
+  private static List<DeadLetter> readDeadLetters(JobTester tester, String... stages) {
+    return Stream.of(stages)
+        .flatMap(stage -> tester.readSink(stage + "-dead-letters", DeadLetter.class).stream())
+        .toList();
+  }
+}
