@@ -94,7 +94,7 @@ final class Scenario implements AfterEachCallback {
   }
 
   void startLoad() throws IOException {
-    run = new LoadRun(job, load, Duration.ofHours(1), new LatencyRecorder(0, Long.MAX_VALUE));
+    run = new LoadRun(job, load, Duration.ofDays(1), new LatencyRecorder(0, Long.MAX_VALUE));
     faults = new FaultInjector(cluster, job, run, new Random(load.workload.seed));
   }
 
