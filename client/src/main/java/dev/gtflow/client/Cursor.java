@@ -10,7 +10,8 @@ import java.util.TreeMap;
 /**
  * A position in one sink. It stays valid across failovers, upgrades and repartitioning.
  *
- * @param offsets the next offset of each partition; an absent partition is at its start
+ * @param offsets the next offset of each partition; an absent partition is at offset 0, and {@link
+ *     ReadRequest#EARLIEST} marks one that a reader without a cursor has not reached yet
  */
 public record Cursor(long jobId, String sinkName, Map<TaskId, Long> offsets) {
   private static final int FORMAT_VERSION = 1;

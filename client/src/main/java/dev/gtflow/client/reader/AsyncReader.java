@@ -156,12 +156,28 @@ public final class AsyncReader {
       if (!current.equals(sink)) {
         // End offsets that were confirmed before a repartitioning are not final.
         sink = current;
+        if (offsets.isEmpty()) {
+          startAtOldestRecords(current);
+        }
         startGeneration();
         opened.complete(null);
       }
     } catch (RequestException e) {
       stop(e);
     }
+  }
+
+  /** Partitions that are created later start at offset 0, so deleted records are reported. */
+  private void startAtOldestRecords(JobEndpoints.Endpoint endpoint) {
+    for (JobEndpoints.Generation generation : endpoint.generations()) {
+      routes
+          .listTasks(generation.groupId())
+          .forEach(task -> offsets.put(task, ReadRequest.EARLIEST));
+    }
+  }
+
+  private long getOffset(Partition partition) {
+    return offsets.getOrDefault(partition.task, 0L);
   }
 
   private void startGeneration() {
@@ -184,7 +200,7 @@ public final class AsyncReader {
       return;
     }
     bulkPartitions.remove(partition);
-    long offset = offsets.getOrDefault(partition.task, 0L);
+    long offset = Math.max(0, getOffset(partition));
     if (offset >= partition.endOffset) {
       unfinishedPartitions.remove(partition);
     } else if (offset < partition.committedOffset) {
@@ -230,10 +246,10 @@ public final class AsyncReader {
         new ReadRequest(
             partition.task,
             sinkName,
-            offsets.getOrDefault(partition.task, ReadRequest.EARLIEST),
+            getOffset(partition),
             isBulk ? MAX_FETCH_BYTES : PREFETCH_BYTES / partitionCount,
             !isBulk,
-            isFollowing ? POLL_MILLIS : 0,
+            isFollowing && getOffset(partition) != ReadRequest.EARLIEST ? POLL_MILLIS : 0,
             !isFollowing && partition.endOffset == UNKNOWN_END);
     CompletableFuture<ReadRequest.Response> call =
         TaskCall.start(
@@ -262,9 +278,9 @@ public final class AsyncReader {
     }
     partition.chunk = response.chunk().orElse(null);
     if (partition.chunk != null) {
-      offsets.putIfAbsent(partition.task, partition.chunk.firstOffset());
+      offsets.replace(partition.task, ReadRequest.EARLIEST, partition.chunk.firstOffset());
     } else if (!request.isSizeStrict() || response.endOffset() == 0) {
-      offsets.putIfAbsent(partition.task, response.endOffset());
+      offsets.replace(partition.task, ReadRequest.EARLIEST, response.endOffset());
     }
     continuePartition(partition);
     wakeWaiter();

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.sink;
 import static dev.gtflow.runtime.route.CopyJobCluster.createLines;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.client.Cursor;
@@ -186,6 +187,56 @@ class ReaderProtocolTest {
     cluster.simulator.runFor(Duration.ofSeconds(40));
 
     assertThat(cluster.readSink(SINK)).hasSizeBetween(1_000, 1_040).endsWith("key19,1999");
+  }
+
+  @Test
+  void cursorReportsDeletedRecordsOfLaterGeneration() {
+    cluster.setRetention(SINK, Duration.ofSeconds(10));
+    cluster.sendLines(producer, createLines(0, 10));
+    AsyncReader first = client.createReader(SINK, ReaderOptions.TO_END);
+    cluster.readToEnd(first);
+    addExpiredGeneration();
+
+    AsyncReader resumed =
+        client.createReader(SINK, ReaderOptions.TO_END.withCursor(first.getCursor()));
+
+    assertThatThrownBy(() -> cluster.readToEnd(resumed)).hasMessageContaining("were deleted");
+  }
+
+  @Test
+  void pagedReadWithoutCursorSkipsDeletedRecordsOfEveryGeneration() {
+    cluster.setRetention(SINK, Duration.ofSeconds(10));
+    cluster.sendLines(producer, createLines(0, 10));
+    addExpiredGeneration();
+    AsyncReader first = client.createReader(SINK, ReaderOptions.TO_END);
+    int firstCount = cluster.await(first.readNext()).orElseThrow().recordCount();
+    Cursor saved = Cursor.decode(first.getCursor().encode());
+
+    List<String> rest =
+        cluster.readToEnd(client.createReader(SINK, ReaderOptions.TO_END.withCursor(saved)));
+
+    List<String> stored = cluster.readSink(SINK);
+    assertThat(rest)
+        .hasSizeLessThan(1_000)
+        .containsExactlyInAnyOrderElementsOf(stored.subList(firstCount, stored.size()));
+  }
+
+  @Test
+  void followerOfEmptyPartitionHasExactCursorAtOnce() {
+    cluster.await(producer.whenOpen());
+    AsyncReader reader = client.createReader(SINK, ReaderOptions.FOLLOW);
+
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(reader.getCursor().offsets()).isEqualTo(Map.of(cluster.getTask(0), 0L));
+  }
+
+  private void addExpiredGeneration() {
+    cluster.repartitionJob(2);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    cluster.sendLines(producer, createLines(10, 2_000));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    cluster.sendLines(producer, createLines(2_000, 2_100));
   }
 
   private long countBlocks() {
