@@ -8,14 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -25,7 +20,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -65,19 +59,18 @@ final class KafkaInstance {
     KafkaProducer<String, byte[]> producer = null;
     try {
       TopicDescription topic = prepareTopics(options, statePartition.topic());
-      if (hasClaimedOwnership
-          && !instanceId.equals(
-              readState(options, statePartition, IsolationLevel.READ_UNCOMMITTED).get(OWNER_KEY))) {
-        throw ConnectorException.createFencedError(connectorName);
+      if (hasClaimedOwnership) {
+        requireOwnership(
+            readState(options, statePartition, IsolationLevel.READ_UNCOMMITTED), connectorName);
       }
       producer = options.createProducer(statePartition.topic());
       producer.initTransactions();
-      KafkaSession session =
-          new KafkaSession(
-              producer,
-              statePartition,
-              topic,
-              readState(options, statePartition, IsolationLevel.READ_COMMITTED));
+      Map<String, String> state = readState(options, statePartition, IsolationLevel.READ_COMMITTED);
+      if (hasClaimedOwnership) {
+        // A newer instance may have started since the first check. It reconnects by itself.
+        requireOwnership(state, connectorName);
+      }
+      KafkaSession session = new KafkaSession(producer, statePartition, topic, state);
       session.commitState(Map.of(OWNER_KEY, instanceId));
       hasClaimedOwnership = true;
       body.copyRecords(session);
@@ -90,24 +83,16 @@ final class KafkaInstance {
     }
   }
 
+  private void requireOwnership(Map<String, String> state, String connectorName) {
+    if (!instanceId.equals(state.get(OWNER_KEY))) {
+      throw ConnectorException.createFencedError(connectorName);
+    }
+  }
+
   private static TopicDescription prepareTopics(KafkaOptions options, String stateTopic)
       throws IOException {
     try (Admin admin = options.createAdmin()) {
-      Set<String> names = awaitResult(admin.listTopics().names());
-      if (!names.contains(options.getTopic())) {
-        throw new ConnectorException(
-            "Kafka has no topic \"" + options.getTopic() + "\"; create it first");
-      }
-      if (!names.contains(stateTopic)) {
-        NewTopic topic =
-            new NewTopic(stateTopic, Optional.of(1), Optional.empty())
-                .configs(Map.of("cleanup.policy", "compact", "segment.bytes", "16777216"));
-        awaitResult(admin.createTopics(List.of(topic)).all());
-      }
-      return awaitResult(admin.describeTopics(List.of(options.getTopic())).allTopicNames())
-          .values()
-          .iterator()
-          .next();
+      return new KafkaTopics(admin).prepareTopics(options.getTopic(), stateTopic);
     }
   }
 
@@ -131,16 +116,6 @@ final class KafkaInstance {
                     state.put(record.key(), new String(record.value(), StandardCharsets.UTF_8)));
       }
       return state;
-    }
-  }
-
-  private static <T> T awaitResult(Future<T> future) {
-    try {
-      return future.get();
-    } catch (ExecutionException e) {
-      throw new KafkaException(e.getCause());
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
     }
   }
 

@@ -19,6 +19,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,10 @@ class KafkaConnectorTest {
               new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
         admin
             .createTopics(
-                List.of(new NewTopic("input", 3, (short) 1), new NewTopic("output", 2, (short) 1)))
+                List.of(
+                    new NewTopic("input", 3, (short) 1),
+                    new NewTopic("output", 2, (short) 1).configs(Map.of("flush.messages", "1000")),
+                    new NewTopic("gtflow-connector-expiring", 1, (short) 1)))
             .all()
             .get();
         output.assign(List.of(new TopicPartition("output", 0), new TopicPartition("output", 1)));
@@ -104,6 +108,22 @@ class KafkaConnectorTest {
                     .startConnector(KafkaMain.class, source.replace("input", "missing"))
                     .awaitExit(1))
             .contains("Kafka has no topic \"missing\"");
+        assertThat(
+                cluster
+                    .startConnector(KafkaMain.class, sink.replace("=out ", "=expiring "))
+                    .awaitExit(1))
+            .contains("cleanup.policy=delete");
+        ConfigResource stateTopic =
+            new ConfigResource(ConfigResource.Type.TOPIC, "gtflow-connector-out");
+        assertThat(
+                admin
+                    .describeConfigs(List.of(stateTopic))
+                    .all()
+                    .get()
+                    .get(stateTopic)
+                    .get("flush.messages")
+                    .value())
+            .isEqualTo("1000");
       }
     }
   }

@@ -1,0 +1,91 @@
+package dev.gtflow.connectors.kafka;
+
+import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
+import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
+
+import dev.gtflow.connectors.common.ConnectorException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InterruptException;
+
+/**
+ * Provides the topic for a connector's position. It must be as durable as the data topic: if the
+ * position is lost while the records survive, a sink copies them again.
+ */
+final class KafkaTopics {
+  private static final List<String> DURABILITY_KEYS =
+      List.of(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG);
+
+  private final Admin admin;
+
+  KafkaTopics(Admin admin) {
+    this.admin = admin;
+  }
+
+  /** Creates or checks {@code stateTopic}, and returns the description of {@code dataTopic}. */
+  TopicDescription prepareTopics(String dataTopic, String stateTopic) {
+    Set<String> names = awaitResult(admin.listTopics().names());
+    if (!names.contains(dataTopic)) {
+      throw new ConnectorException("Kafka has no topic \"" + dataTopic + "\"; create it first");
+    }
+    TopicDescription description =
+        Objects.requireNonNull(
+            awaitResult(admin.describeTopics(List.of(dataTopic)).allTopicNames()).get(dataTopic));
+    if (names.contains(stateTopic)) {
+      requireCompaction(stateTopic);
+    } else {
+      createStateTopic(stateTopic, description);
+    }
+    return description;
+  }
+
+  private void createStateTopic(String name, TopicDescription dataTopic) {
+    Map<String, String> config = new HashMap<>();
+    config.put(CLEANUP_POLICY_CONFIG, CLEANUP_POLICY_COMPACT);
+    config.put(TopicConfig.SEGMENT_BYTES_CONFIG, "16777216");
+    Config dataConfig = fetchConfig(dataTopic.name());
+    dataConfig.entries().stream()
+        .filter(entry -> DURABILITY_KEYS.contains(entry.name()) && !entry.isDefault())
+        .forEach(entry -> config.put(entry.name(), entry.value()));
+    short replicaCount = (short) dataTopic.partitions().get(0).replicas().size();
+    awaitResult(
+        admin.createTopics(List.of(new NewTopic(name, 1, replicaCount).configs(config))).all());
+  }
+
+  private void requireCompaction(String stateTopic) {
+    String policy = fetchConfig(stateTopic).get(CLEANUP_POLICY_CONFIG).value();
+    if (!policy.equals(CLEANUP_POLICY_COMPACT)) {
+      throw new ConnectorException(
+          "topic \"%s\" has cleanup.policy=%s, so Kafka would delete the connector's position; set it to compact"
+              .formatted(stateTopic, policy));
+    }
+  }
+
+  private Config fetchConfig(String topic) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    return Objects.requireNonNull(
+        awaitResult(admin.describeConfigs(List.of(resource)).all()).get(resource));
+  }
+
+  private static <T> T awaitResult(Future<T> future) {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw new KafkaException(e.getCause());
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+  }
+}
