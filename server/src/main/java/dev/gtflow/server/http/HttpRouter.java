@@ -47,7 +47,9 @@ final class HttpRouter {
 
   /** Returns the request's route, or throws an {@link HttpException}. */
   Match matchRequest(HttpRequest request) {
-    QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+    // By default a semicolon ends a value, which would merge the producers "a;1" and "a;2".
+    QueryStringDecoder uri =
+        QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
     List<String> allowedMethods = new ArrayList<>();
     try {
       for (HttpRoute route : routes) {

@@ -26,7 +26,7 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
   private static final JsonFactory JSON = new JsonFactory();
 
   /** In encoded form; the JSON is several times larger. */
-  private static final int MAX_RECORD_BYTES = 1 << 20;
+  private static final int TARGET_PAGE_BYTES = 1 << 20;
 
   /** How long a page with records waits for more: from slow partitions, or after a long poll. */
   private static final long SLOW_PARTITION_MILLIS = 2_000;
@@ -102,7 +102,7 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
 
     void collectBatches() {
       try {
-        while (byteCount < MAX_RECORD_BYTES && !reader.isAtEnd()) {
+        while (byteCount < TARGET_PAGE_BYTES && !reader.isAtEnd()) {
           Optional<SinkBatch> batch = reader.pollBatch();
           if (batch.isEmpty()) {
             reader.whenReadable().thenRun(this::collectBatches);

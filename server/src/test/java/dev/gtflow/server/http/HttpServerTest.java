@@ -63,10 +63,10 @@ class HttpServerTest {
   @Test
   void decodesPathQueryAndChunkedBody() throws IOException {
     String head =
-        AUTHORIZED_POST.replace("/a", "/a%2Fb+c?q=x%26y") + "Transfer-Encoding: chunked\r\n\r\n";
+        AUTHORIZED_POST.replace("/a", "/a%2Fb+c?q=x%26y;z") + "Transfer-Encoding: chunked\r\n\r\n";
 
     assertThat(exchangeText(head + "2\r\nab\r\n3\r\ncde\r\n0\r\n\r\n" + FINAL_REQUEST))
-        .contains("[\"a/b+c\",\"x&y\",\"abcde\"]");
+        .contains("[\"a/b+c\",\"x&y;z\",\"abcde\"]");
   }
 
   @Test
