@@ -7,12 +7,15 @@ import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.server.artifact.JobDefinitions;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -87,6 +90,34 @@ class RepartitionTest {
     workload.awaitOperation("repartition", operation);
     assertThat(getPlan(workload).chains()).extracting(ChainPlan::partitionCount).containsOnly(5);
     verifyOutput(workload);
+  }
+
+  /** After a rollback, no task would open such a log, so its repair would never end. */
+  @Test
+  void createsNoLogForAStatelessTaskThatItReplaces() {
+    Simulator simulator = new Simulator(7);
+    Workload workload = new Workload(simulator, ClusterShape.createSmallest(3));
+    workload.awaitCommand();
+    workload.runFor(Duration.ofSeconds(3));
+    List<Integer> statelessGroupIds =
+        getPlan(workload).chains().stream()
+            .filter(chain -> !chain.checkpointed())
+            .map(ChainPlan::groupId)
+            .toList();
+    LogCatalog logs =
+        workload.getCluster().getServers().get(0).getNode().getControl().getLogCatalog();
+    Set<Integer> groupIdsWithLog = new HashSet<>();
+
+    CompletableFuture<Void> operation = repartitionJob(workload, 2);
+    simulator.runUntil(
+        () -> {
+          logs.getChains().keySet().forEach(log -> groupIdsWithLog.add(log.task().groupId()));
+          return operation.isDone();
+        },
+        TIMEOUT);
+
+    assertThat(operation).isCompleted();
+    assertThat(statelessGroupIds).isNotEmpty().doesNotContainAnyElementsOf(groupIdsWithLog);
   }
 
   @Test

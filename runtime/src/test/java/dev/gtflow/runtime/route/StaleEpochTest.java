@@ -1,0 +1,56 @@
+package dev.gtflow.runtime.route;
+
+import static dev.gtflow.runtime.route.CopyJobCluster.createLines;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.simulator.SimulatedProcess;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A replaced owner wakes up, and answers the requests that it got before its replacement. */
+class StaleEpochTest {
+  private final CopyJobCluster cluster = new CopyJobCluster(1, 1);
+  private final CopyJobCluster.Client client = cluster.startClient();
+  private final SimulatedProcess oldOwner = cluster.getOwner(0);
+
+  @Test
+  void aProducerRejectsTheStatusOfASupersededEpoch() {
+    AsyncProducer producer = client.createProducer("keyed", ProducerOptions.DEFAULT);
+    cluster.await(producer.whenOpen());
+    cluster.sendLines(producer, createLines(0, 10));
+    oldOwner.pause();
+    CopyJobCluster.appendLines(producer, createLines(10, 20));
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    cluster.moveTasks(oldOwner);
+    cluster.await(producer.flush());
+
+    assertRejectionAfterWakeUp();
+
+    assertThat(producer.getAcknowledgedCount()).isEqualTo(20);
+    cluster.verifyOutput(createLines(0, 20));
+  }
+
+  @Test
+  void aReaderRejectsTheResponseOfASupersededEpoch() {
+    AsyncReader reader = client.createReader("keyed-out", ReaderOptions.FOLLOW);
+    var firstBatch = reader.readNext();
+    cluster.simulator.runFor(Duration.ofMillis(500));
+    cluster.moveTasks(oldOwner);
+
+    assertRejectionAfterWakeUp();
+
+    cluster.sendLines(cluster.openProducer(ProducerOptions.DEFAULT), createLines(0, 1));
+    assertThat(cluster.await(firstBatch)).isPresent();
+  }
+
+  private void assertRejectionAfterWakeUp() {
+    assertThat(client.connection().getStaleEpochRejectionCount()).isZero();
+    oldOwner.resume();
+    cluster.simulator.runFor(Duration.ofSeconds(30));
+    assertThat(client.connection().getStaleEpochRejectionCount()).isPositive();
+  }
+}
