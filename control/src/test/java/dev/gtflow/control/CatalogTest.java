@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
@@ -68,6 +69,23 @@ class CatalogTest {
         jobs.createJob("long", job.state(), job.groups(), Bytes.wrap(new byte[2 << 20])),
         JobCatalog.JOB_CONFLICT,
         "the limit is 1048576");
+  }
+
+  @Test
+  void refusesACreationThatWasInFlightWhileAJobWasCreatedAndDeleted() {
+    JobCatalog leaderJobs = cluster.getLeader().getControl().getJobCatalog();
+    List<TaskGroup> groups = List.of(new TaskGroup(0, TaskGroup.Kind.ARTIFACT, 1));
+    cluster.simulator.getNetwork().isolate(worker.address);
+    CompletableFuture<JobInfo> delayed =
+        jobs.createJob("job", JobState.DEPLOYING, groups, Bytes.EMPTY);
+    JobInfo job =
+        cluster.awaitResult(leaderJobs.createJob("job", JobState.DEPLOYING, groups, Bytes.EMPTY));
+    cluster.awaitResult(leaderJobs.deleteJob(job.id()));
+
+    cluster.simulator.getNetwork().heal();
+
+    assertRefused(delayed, JobCatalog.JOB_CONFLICT, "another job was created meanwhile");
+    assertThat(worker.getView().getJobs()).isEmpty();
   }
 
   @Test

@@ -57,10 +57,8 @@ public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
   @Override
   public CompletableFuture<JobInfo> createJob(
       String name, JobState state, List<TaskGroup> groups, Bytes definition) {
-    List<TaskGroup> created = List.copyOf(groups);
-    return client
-        .submitChange(new Change.CreateJob(name, state, created, definition))
-        .thenApply(outcome -> new JobInfo(outcome.jobId(), name, 1, state, created, definition));
+    long jobId = replica.getMetadata().getJobTable().getNextJobId();
+    return updateJob(new JobInfo(jobId, name, 0, state, List.copyOf(groups), definition), false);
   }
 
   @Override

@@ -12,11 +12,11 @@ import java.util.Optional;
 
 /** A call to one of the catalogs, as data. */
 public sealed interface Change {
-  /** See {@code JobCatalog.createJob}. */
+  /** An unconditional creation, which only the Raft logs of earlier releases hold. */
   record CreateJob(String name, JobState state, List<TaskGroup> groups, Bytes definition)
       implements Change {}
 
-  /** See {@code JobCatalog.updateJob}. */
+  /** See {@code JobCatalog.updateJob}. Version 0 creates the job, if its id is the next one. */
   record UpdateJob(JobInfo job, boolean restartTasks, Optional<Long> expectedEpochSum)
       implements Change {}
 

@@ -64,6 +64,10 @@ public final class JobTable {
         chains.toSnapshot());
   }
 
+  public long getNextJobId() {
+    return nextJobId;
+  }
+
   public List<JobInfo> getJobs() {
     return jobs.values().stream().map(JobRecord::info).toList();
   }
@@ -109,15 +113,25 @@ public final class JobTable {
   }
 
   Outcome createJob(Change.CreateJob change) {
-    JobInfo job =
+    return createJob(
         new JobInfo(
-            nextJobId, change.name(), 1, change.state(), change.groups(), change.definition());
+            nextJobId, change.name(), 1, change.state(), change.groups(), change.definition()));
+  }
+
+  private Outcome createJob(JobInfo job) {
+    if (job.id() != nextJobId) {
+      return refuseJob(
+          job, "was not created, because another job was created meanwhile; try again");
+    }
     Outcome outcome = putJob(new JobRecord(job, List.of()));
     return outcome.isSuccess() ? new Outcome("", "", nextJobId++) : outcome;
   }
 
   Outcome updateJob(Change.UpdateJob change) {
     JobInfo job = change.job();
+    if (job.version() == 0) {
+      return createJob(job.withNextVersion());
+    }
     JobRecord current = jobs.get(job.id());
     if (current == null) {
       return refuseJob(job, "no longer exists");

@@ -15,7 +15,10 @@ public interface JobCatalog {
   /** Error code of {@link #updateUnmovedJob}. */
   String TASK_MOVED = "task_moved";
 
-  /** Creates a job with a new identifier, and assigns its tasks. */
+  /**
+   * Creates a job with a new identifier, and assigns its tasks. It is a conflict if a job has been
+   * created that the local view does not show yet, even one that has been deleted again.
+   */
   CompletableFuture<JobInfo> createJob(
       String name, JobState state, List<TaskGroup> groups, Bytes definition);
 

@@ -122,10 +122,7 @@ final class Deployment {
             .createJob(request.name(), JobState.DEPLOYING, List.of(group), definition)
         : context
             .getJobCatalog()
-            .updateJob(
-                new JobInfo(
-                    job.id(), job.name(), job.version(), job.state(), List.of(group), definition),
-                false);
+            .updateJob(job.withContent(job.state(), List.of(group), definition), false);
   }
 
   private CompletableFuture<JobInfo> createTasks(JobInfo job) {
@@ -139,15 +136,12 @@ final class Deployment {
     if (job.state() != JobState.DEPLOYING) {
       return CompletableFuture.completedFuture(job);
     }
-    requireNotDeleted();
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     List<TaskGroup> groups = new ArrayList<>(JobDefinitions.listChainGroups(definition.plan()));
     int relayCount = Math.min(MAX_RELAY_PARTITIONS, context.getCluster().getServers().size());
     groups.add(new TaskGroup(JobDefinition.RELAY_GROUP_ID, TaskGroup.Kind.RELAY, relayCount));
     groups.addAll(job.groups());
-    JobInfo runningJob =
-        new JobInfo(
-            job.id(), job.name(), job.version(), JobState.RUNNING, groups, job.definition());
+    JobInfo runningJob = job.withContent(JobState.RUNNING, groups, job.definition());
     return context
         .storeJar(job, definition.artifact(), jar, isActive)
         .thenCompose(stored -> context.getJobCatalog().updateJob(runningJob, false));

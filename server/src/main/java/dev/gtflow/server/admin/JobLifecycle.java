@@ -38,9 +38,7 @@ final class JobLifecycle {
     }
     return context
         .getJobCatalog()
-        .updateJob(
-            new JobInfo(job.id(), job.name(), job.version(), state, job.groups(), job.definition()),
-            true);
+        .updateJob(job.withContent(state, job.groups(), job.definition()), true);
   }
 
   private CompletableFuture<Void> restartStalledTasks(JobInfo job) {

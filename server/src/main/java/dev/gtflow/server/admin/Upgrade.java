@@ -79,9 +79,7 @@ final class Upgrade {
     JobDefinition.Artifact artifact = new JobDefinition.Artifact(newGroup.id(), jar.length());
     return context
         .getJobCatalog()
-        .updateJob(
-            new JobInfo(job.id(), job.name(), job.version(), job.state(), groups, job.definition()),
-            false)
+        .updateJob(job.withContent(job.state(), groups, job.definition()), false)
         .thenCompose(
             staged ->
                 context
@@ -106,13 +104,8 @@ final class Upgrade {
     return context
         .getJobCatalog()
         .updateJob(
-            new JobInfo(
-                job.id(),
-                job.name(),
-                job.version(),
-                job.state(),
-                List.copyOf(groups),
-                JobDefinitions.encodeDefinition(definition)),
+            job.withContent(
+                job.state(), List.copyOf(groups), JobDefinitions.encodeDefinition(definition)),
             true);
   }
 

@@ -116,23 +116,29 @@ public final class AdminCluster {
   }
 
   Map<String, Long> readTotals(String sink) {
+    Map<String, Long> totals = new TreeMap<>();
+    readSink(sink, SumJob.Sum.class).forEach(sum -> totals.put(sum.key(), sum.total()));
+    return totals;
+  }
+
+  <T extends Record> List<T> readSink(String sink, Class<T> type) {
     ClusterConnection connection = createConnection(Permission.READ);
     EventLoop loop = connection.getLoop();
     AsyncReader reader =
         awaitResult(
             CompletableFuture.supplyAsync(
                 () -> new AsyncReader(connection, JOB, sink, ReaderOptions.TO_END), loop));
-    Map<String, Long> totals = new TreeMap<>();
-    Stream.generate(
-            () ->
-                awaitResult(
-                    CompletableFuture.supplyAsync(reader::readNext, loop)
-                        .thenCompose(batch -> batch)))
-        .takeWhile(Optional::isPresent)
-        .flatMap(batch -> batch.get().decode(Codecs.ofRecord(SumJob.Sum.class)).stream())
-        .forEach(sum -> totals.put(sum.key(), sum.total()));
+    List<T> records =
+        Stream.generate(
+                () ->
+                    awaitResult(
+                        CompletableFuture.supplyAsync(reader::readNext, loop)
+                            .thenCompose(batch -> batch)))
+            .takeWhile(Optional::isPresent)
+            .flatMap(batch -> batch.get().decode(Codecs.ofRecord(type)).stream())
+            .toList();
     loop.execute(reader::close);
-    return totals;
+    return records;
   }
 
   private ClusterConnection createConnection(Permission permission) {

@@ -4,6 +4,7 @@ import static dev.gtflow.server.admin.AdminCluster.JAR;
 import static dev.gtflow.server.admin.AdminCluster.JOB;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
@@ -184,6 +185,26 @@ class AdminServiceTest {
 
     assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 2 * (1 + 255L)));
     assertThat(cluster.getJob().stallCause()).isNull();
+  }
+
+  @Test
+  void aDeadLetterParameterPassesAPoisonRecordUntilItIsDisabled() {
+    deployAndSend("x,1");
+    CompletableFuture<Void> poisonRecord = cluster.sendLines("x,ff", "x,2");
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(poisonRecord).isNotDone();
+
+    cluster.awaitResult(cluster.upgradeJob(Map.of("gtflow.dead-letters.parse", "true")));
+    cluster.awaitResult(poisonRecord);
+    cluster.awaitResult(cluster.upgradeJob(Map.of("gtflow.dead-letters.parse", "false")));
+
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 3L));
+    assertThat(cluster.readSink("parse-dead-letters", DeadLetter.class))
+        .extracting(DeadLetter::record)
+        .containsExactly("x,ff");
+    cluster.sendLines("x,ff");
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getJob().stallCause()).contains("parse", "NumberFormatException");
   }
 
   @Test
