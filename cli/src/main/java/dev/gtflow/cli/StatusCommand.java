@@ -7,6 +7,8 @@ import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.server.http.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -20,6 +22,9 @@ import picocli.CommandLine.Spec;
     name = "status",
     description = "Prints the nodes, jobs and tasks, their lag, and the cause of any stall.")
 final class StatusCommand implements Callable<Integer> {
+  private static final int MAX_FAILOVER_COUNT = 5;
+  private static final Duration MAX_FAILOVER_AGE = Duration.ofMinutes(10);
+
   @Spec private CommandSpec command;
   @Mixin private ClientOptions client;
 
@@ -34,6 +39,7 @@ final class StatusCommand implements Callable<Integer> {
       output.println(Json.encode(status).decodeUtf8());
     } else {
       printNodes(status, output);
+      printFailovers(status, output);
       status.jobs().forEach(job -> printJob(job, output));
     }
     return 0;
@@ -59,6 +65,19 @@ final class StatusCommand implements Callable<Integer> {
           node.httpUrl());
     }
     table.printRows(output);
+  }
+
+  private static void printFailovers(ClusterStatus status, PrintWriter output) {
+    List<ClusterStatus.FailoverSummary> failovers = status.failovers();
+    for (ClusterStatus.FailoverSummary failover :
+        failovers.subList(Math.max(0, failovers.size() - MAX_FAILOVER_COUNT), failovers.size())) {
+      Duration age = Duration.ofMillis(Math.max(0, status.timeMillis() - failover.timeMillis()));
+      if (age.compareTo(MAX_FAILOVER_AGE) <= 0) {
+        output.printf(
+            "Failover %d s ago: %d tasks left %s: %s%n",
+            age.toSeconds(), failover.taskCount(), failover.node(), failover.cause());
+      }
+    }
   }
 
   private static void printJob(JobSummary job, PrintWriter output) {

@@ -35,6 +35,7 @@ import dev.gtflow.protocol.net.Peer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 public final class ControlPlane {
   /** Identifiers stay exact in JSON. */
   private static final long START_ID_BOUND = 1L << 53;
+
+  private static final long CLIENT_REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(6);
 
   private final ControlSettings settings;
   private final ControlContext context;
@@ -139,6 +142,11 @@ public final class ControlPlane {
 
   public FailureReporter getFailureReporter() {
     return reachability;
+  }
+
+  /** Returns the running nodes that a client has recently told this node it cannot reach. */
+  public List<String> listNodesUnreachableFromClients() {
+    return reachability.listReportedByClients(CLIENT_REPORT_LIFETIME_NANOS);
   }
 
   /** Returns the Raft leader, or empty if this node has no contact with one. */

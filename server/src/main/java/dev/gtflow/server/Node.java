@@ -96,7 +96,11 @@ public final class Node {
     StatusCollector statuses =
         new StatusCollector(
             services,
-            () -> new StatusCollector.NodeReport(getTaskStatuses(), storage.findProblem()));
+            () ->
+                new StatusCollector.NodeReport(
+                    getTaskStatuses(),
+                    storage.findProblem(),
+                    control.listNodesUnreachableFromClients()));
     statusService = new StatusService(services, control, storage, statuses);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);
     adminService = new AdminService(adminContext, taskHost);

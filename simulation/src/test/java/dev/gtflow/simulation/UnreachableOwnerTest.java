@@ -31,12 +31,25 @@ class UnreachableOwnerTest {
             List.of(owner.getAddress()),
             workload.getProducers().stream().map(ProducerClient::getAddress).toList());
 
-    workload.finishInput(Duration.ofSeconds(30));
+    workload.runFor(Duration.ofSeconds(11));
+    assertThat(fetchWarnings(workload))
+        .singleElement()
+        .asString()
+        .startsWith(owner.getId() + ": a client cannot reach it");
+    workload.finishInput(Duration.ofSeconds(30 - 11));
 
     assertThat(workload.verifyStoredOutput()).isPositive();
     assertThat(owner.getNode().getControl().getRecentFailovers())
         .extracting(Failover::nodeId)
         .containsExactly(owner.getId());
+    workload.runFor(Duration.ofSeconds(6));
+    assertThat(fetchWarnings(workload)).isEmpty();
+  }
+
+  private static List<String> fetchWarnings(Workload workload) {
+    var status = workload.getAdmin().getStatus();
+    workload.awaitOperation("status", status);
+    return status.join().warnings();
   }
 
   private static long countSourceRecords(SimulatedNode node) {

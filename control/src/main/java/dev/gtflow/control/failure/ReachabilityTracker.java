@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -44,7 +45,7 @@ public final class ReachabilityTracker implements FailureReporter {
   private final Map<String, Doubt> doubts = new LinkedHashMap<>();
   private final Set<String> recentlyAliveIds = new HashSet<>();
   private final Set<TaskId> recentlyStalledTasks = new HashSet<>();
-  private final Set<String> recentlyReportedByClientIds = new HashSet<>();
+  private final Map<String, Long> clientReportNanos = new TreeMap<>();
   private long nextLinkReportNanos;
 
   public ReachabilityTracker(ControlContext context, Prober prober, LeaderChannel channel) {
@@ -79,10 +80,19 @@ public final class ReachabilityTracker implements FailureReporter {
     }
   }
 
+  /** Returns the nodes that this node reaches, but a client reported within {@code maxAgeNanos}. */
+  public List<String> listReportedByClients(long maxAgeNanos) {
+    clientReportNanos.keySet().removeIf(this::isSuspected);
+    return clientReportNanos.entrySet().stream()
+        .filter(report -> loop.nowNanos() - report.getValue() < maxAgeNanos)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   private void reportUnreachableFromClient(String nodeId) {
-    if (!isSuspected(nodeId) && recentlyReportedByClientIds.add(nodeId)) {
-      loop.schedule(
-          context.timeouts().getHeartbeatNanos(), () -> recentlyReportedByClientIds.remove(nodeId));
+    if (!isSuspected(nodeId)
+        && !listReportedByClients(context.timeouts().getHeartbeatNanos()).contains(nodeId)) {
+      clientReportNanos.put(nodeId, loop.nowNanos());
       channel.sendInput(new LeaderInput.BrokenClientLink(nodeId));
     }
   }

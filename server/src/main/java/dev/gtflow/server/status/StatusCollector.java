@@ -35,8 +35,9 @@ public final class StatusCollector {
   @MessageType(id = 530, urgent = true)
   record GetNodeReport() implements Message {}
 
-  /** A node's tasks, and the problem with its storage if it has one. */
-  public record NodeReport(List<TaskStatus> tasks, Optional<String> problem) {}
+  /** A node's tasks, the problem with its storage if any, and the nodes that clients reported. */
+  public record NodeReport(
+      List<TaskStatus> tasks, Optional<String> problem, List<String> unreachableNodeIds) {}
 
   private final ClusterView cluster;
   private final Messenger messenger;
@@ -112,6 +113,7 @@ public final class StatusCollector {
         .call(node.address(), new GetNodeReport(), NodeReport.class, CALL_TIMEOUT_NANOS)
         .exceptionally(
             cause ->
-                new NodeReport(List.of(), Optional.of(RequestException.from(cause).getMessage())));
+                new NodeReport(
+                    List.of(), Optional.of(RequestException.from(cause).getMessage()), List.of()));
   }
 }

@@ -78,6 +78,15 @@ public final class StatusService {
     reports.forEach(
         (nodeId, report) ->
             report.problem().ifPresent(problem -> warnings.add(nodeId + ": " + problem)));
+    reports.values().stream()
+        .flatMap(report -> report.unreachableNodeIds().stream())
+        .distinct()
+        .flatMap(nodeId -> cluster.findNode(nodeId).stream())
+        .forEach(
+            node ->
+                warnings.add(
+                    "%s: a client cannot reach it at %s, although other nodes can"
+                        .formatted(node.id(), node.address())));
     String leaderId = control.findLeaderId().orElse("");
     return new ClusterStatus(
         cluster.getLocalNodeId(),
