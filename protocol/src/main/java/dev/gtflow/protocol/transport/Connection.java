@@ -96,13 +96,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    close(classifyFailure(failure), String.valueOf(failure.getMessage()));
+    close(
+        failure.getCause() instanceof SSLException
+            ? classifyInvalidInput()
+            : classifyFailure(failure),
+        String.valueOf(failure.getMessage()));
   }
 
   static DisconnectCause classifyFailure(Throwable failure) {
-    if (failure.getCause() instanceof SSLException) {
-      return DisconnectCause.REJECTED;
-    }
     // Neither the JDK nor Netty has an exception type for each errno. The text depends on the
     // locale, but epoll adds the number: ECONNREFUSED 111, ECONNRESET 104, EPIPE 32.
     String text = String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT);
@@ -130,13 +131,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
       return frame;
     } catch (MalformedDataException e) {
-      close(
-          link == null ? DisconnectCause.REJECTED : DisconnectCause.MALFORMED,
-          String.valueOf(e.getMessage()));
+      close(classifyInvalidInput(), String.valueOf(e.getMessage()));
     } catch (Handshake.RejectedException e) {
       close(DisconnectCause.REJECTED, String.valueOf(e.getMessage()));
     }
     return null;
+  }
+
+  /** After the handshake, invalid input is corruption, which a new connection can avoid. */
+  private DisconnectCause classifyInvalidInput() {
+    return link == null ? DisconnectCause.REJECTED : DisconnectCause.MALFORMED;
   }
 
   private boolean mayBeNode() {

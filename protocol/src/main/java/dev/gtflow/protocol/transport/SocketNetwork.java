@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -261,7 +262,10 @@ public final class SocketNetwork implements Network {
       protected void initChannel(Channel channel) {
         Sockets.configure(channel);
         if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+          SslHandler handler = tls.newHandler(channel.alloc());
+          // Connection's timer covers this handshake too, and reports the peer as unreachable.
+          handler.setHandshakeTimeoutMillis(0);
+          channel.pipeline().addLast(handler);
         }
         channel.pipeline().addLast(new Connection(SocketNetwork.this, channel, dialedLink));
       }
