@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** A disk in memory that outlives its processes, and that can be slow, full, old or corrupt. */
@@ -23,6 +24,7 @@ public final class SimulatedDisk implements Disk {
   private long maxSyncNanos = 2_000_000;
   private boolean losesPowerAtNextSync;
   private boolean failsNextSync;
+  private Predicate<String> failsOpen = path -> false;
   private long syncCount;
 
   SimulatedDisk(Simulator simulator, RandomGenerator random) {
@@ -31,8 +33,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public DiskFile open(String path) {
+  public DiskFile open(String path) throws IOException {
     requirePower();
+    if (failsOpen.test(path)) {
+      throw new IOException("Too many open files");
+    }
     return new OpenFile(path, files.computeIfAbsent(path, key -> new FileContent()));
   }
 
@@ -102,6 +107,11 @@ public final class SimulatedDisk implements Disk {
 
   public void failNextSync() {
     failsNextSync = true;
+  }
+
+  /** Makes {@link #open} fail whenever {@code condition} accepts the path. */
+  public void failOpenIf(Predicate<String> condition) {
+    failsOpen = condition;
   }
 
   public void cancelSyncFaults() {

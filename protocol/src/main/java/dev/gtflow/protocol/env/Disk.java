@@ -19,7 +19,12 @@ public interface Disk {
   /** Returns the sorted names of the files in {@code directory}; none if it is missing. */
   List<String> list(String directory) throws IOException;
 
-  /** Atomically replaces {@code targetPath}, which must be in the same directory. */
+  /**
+   * Atomically replaces {@code targetPath}, which must be in the same directory.
+   *
+   * @throws java.io.UncheckedIOException if the new name is visible but may not be durable; the
+   *     process must not continue
+   */
   void rename(String sourcePath, String targetPath) throws IOException;
 
   /** Deletes the file if it exists. */

@@ -71,9 +71,16 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void rename(String sourcePath, String targetPath) throws IOException {
-    syncParent(
-        Files.move(
-            root.resolve(sourcePath), root.resolve(targetPath), StandardCopyOption.ATOMIC_MOVE));
+    Path target = root.resolve(targetPath);
+    // Opened first, so that an IOException means that nothing was renamed.
+    try (FileChannel directory = FileChannel.open(getParent(target), StandardOpenOption.READ)) {
+      Files.move(root.resolve(sourcePath), target, StandardCopyOption.ATOMIC_MOVE);
+      try {
+        directory.force(true);
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot sync the directory of " + target, e);
+      }
+    }
   }
 
   @Override

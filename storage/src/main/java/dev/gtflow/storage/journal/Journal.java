@@ -218,8 +218,6 @@ public final class Journal {
         || entryIndex < index.getMarks(segment.log()).deleteIndex();
   }
 
-  // A corrupt shard becomes a tombstone: dropped it would look absent, and copied, like a torn
-  // write.
   private void compactFiles() {
     if (isCompacting) {
       return;
@@ -237,16 +235,22 @@ public final class Journal {
         shards,
         data -> {
           for (int i = 0; i < shards.size(); i++) {
-            ShardHeader header = shards.get(i).header();
-            boolean isIntact = header.matchesData(data.get(i));
-            if (index.isLive(shards.get(i))) {
-              committer.addShard(
-                  isIntact ? header : header.toTombstone(),
-                  isIntact ? data.get(i) : Bytes.EMPTY,
-                  false);
-            }
+            moveShard(shards.get(i), data.get(i));
           }
           committer.awaitCommit(() -> isCompacting = false);
         });
+  }
+
+  // A corrupt shard becomes a tombstone: dropped it would look absent, and copied, like a torn
+  // write. An unreadable shard may be intact, so it stays until it is read or repaired.
+  private void moveShard(StoredShard shard, Optional<Bytes> data) {
+    if (data.isEmpty()) {
+      reader.recordCorruption(shard);
+    } else if (index.isLive(shard)) {
+      ShardHeader header = shard.header();
+      boolean isIntact = header.matchesData(data.get());
+      committer.addShard(
+          isIntact ? header : header.toTombstone(), isIntact ? data.get() : Bytes.EMPTY, false);
+    }
   }
 }

@@ -4,8 +4,10 @@ import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.DiskFile;
 import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,22 +27,26 @@ record JournalDirectory(Disk disk, String path) {
         .toList();
   }
 
-  /** Returns the shards' data, unverified. What cannot be read is zeros, and fails its checksum. */
-  List<Bytes> readShards(List<StoredShard> shards) {
-    List<Bytes> result =
-        shards.stream().map(shard -> Bytes.wrap(new byte[shard.header().length()])).toList();
-    int index = 0;
-    while (index < shards.size()) {
-      long fileId = shards.get(index).fileId();
+  /**
+   * Returns each shard's data, unverified, or empty if reading failed. That failure may be
+   * transient, as when file descriptors are exhausted, so it says nothing about the stored bytes.
+   */
+  List<Optional<Bytes>> readShards(List<StoredShard> shards) {
+    List<Optional<Bytes>> result = new ArrayList<>();
+    while (result.size() < shards.size()) {
+      long fileId = shards.get(result.size()).fileId();
       try (DiskFile file = disk.open(getFilePath(fileId))) {
-        for (; index < shards.size() && shards.get(index).fileId() == fileId; index++) {
-          file.read(shards.get(index).offset(), result.get(index).asByteBuffer());
+        while (result.size() < shards.size() && shards.get(result.size()).fileId() == fileId) {
+          StoredShard shard = shards.get(result.size());
+          Bytes data = Bytes.wrap(new byte[shard.header().length()]);
+          file.read(shard.offset(), data.asByteBuffer());
+          result.add(Optional.of(data));
         }
       } catch (IOException e) {
         LOG.warn("cannot read {}: {}", getFilePath(fileId), e.toString());
-        index++;
+        result.add(Optional.empty());
       }
     }
-    return result;
+    return result.subList(0, shards.size());
   }
 }

@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,11 +74,15 @@ final class JournalScanner {
     }
   }
 
-  private boolean isTorn(StoredBatch batch) {
-    List<StoredShard> shards = batch.listShards();
-    List<Bytes> data = directory.readShards(shards);
-    return IntStream.range(0, shards.size())
-        .anyMatch(i -> !shards.get(i).header().matchesData(data.get(i)));
+  private boolean isTorn(StoredBatch batch) throws IOException {
+    try (DiskFile file = directory.disk().open(directory.getFilePath(batch.fileId()))) {
+      for (StoredShard shard : batch.listShards()) {
+        if (!shard.header().matchesData(readBytes(file, shard.offset(), shard.header().length()))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void loadOlderFiles(List<Long> fileIds, List<StoredBatch> lastBatches)

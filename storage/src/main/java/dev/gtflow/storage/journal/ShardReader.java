@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,10 +48,10 @@ final class ShardReader {
    * Reads shards that are live now. Their files are recycled on the same loop, so not before this
    * read has finished.
    */
-  void readUnverified(List<StoredShard> shards, Consumer<List<Bytes>> callback) {
+  void readUnverified(List<StoredShard> shards, Consumer<List<Optional<Bytes>>> callback) {
     diskLoop.execute(
         () -> {
-          List<Bytes> data = directory.readShards(shards);
+          List<Optional<Bytes>> data = directory.readShards(shards);
           mainLoop.execute(() -> callback.accept(data));
         });
   }
@@ -63,10 +64,11 @@ final class ShardReader {
           List<Shard> intactPrefix = new ArrayList<>();
           for (int i = 0; i < shards.size(); i++) {
             ShardHeader header = shards.get(i).header();
-            if (header.isTombstone() || !header.matchesData(data.get(i))) {
+            if (header.isTombstone() || data.get(i).filter(header::matchesData).isEmpty()) {
               recordCorruption(shards.get(i));
             } else if (intactPrefix.size() == i) {
-              intactPrefix.add(new Shard(header.shardIndex(), header.entryLength(), data.get(i)));
+              intactPrefix.add(
+                  new Shard(header.shardIndex(), header.entryLength(), data.get(i).orElseThrow()));
             }
           }
           callback.accept(intactPrefix);
@@ -103,7 +105,8 @@ final class ShardReader {
         shards -> mainLoop.schedule(SCRUB_STEP_NANOS, () -> continueScrub(lastFileId)));
   }
 
-  private void recordCorruption(StoredShard shard) {
+  /** Requests the repair of a shard that is corrupt or unreadable. */
+  void recordCorruption(StoredShard shard) {
     ShardHeader header = shard.header();
     if (!lastCorruptIndexes.containsKey(header.segment())) {
       LOG.warn(

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +68,15 @@ class JournalTest {
 
     void writeKeptShards(int count) {
       LongStream.range(0, count).forEach(index -> assertThat(writeShard(KEPT, index, 0)).isTrue());
+    }
+
+    void writeUntilRecycled(String path) {
+      for (long index = 1; index < 1000 && disk.exists(path); index++) {
+        writeShard(TRIMMED, index, index);
+        if (index % 10 == 0) {
+          writeShard(KEPT, index / 10, 0);
+        }
+      }
     }
 
     List<Shard> readKeptShards() {
@@ -142,18 +152,47 @@ class JournalTest {
     machine.writeKeptShards(1);
     String path = machine.disk.listAllFiles().get(0);
     machine.disk.flipBit(path, 300);
-    for (long index = 1; index < 1000 && machine.disk.exists(path); index++) {
-      machine.writeShard(TRIMMED, index, index);
-      if (index % 10 == 0) {
-        machine.writeShard(KEPT, index / 10, 0);
-      }
-    }
+    machine.writeUntilRecycled(path);
     machine.restartProcess();
 
     assertThat(machine.disk.exists(path)).isFalse();
     assertThat(machine.journal.listIndexes(KEPT, 0)).startsWith(0, 1);
     assertThat(machine.readKeptShards()).isEmpty();
     assertThat(machine.journal.listCorruptSegments()).containsExactly(KEPT);
+  }
+
+  @Test
+  void keepsAShardThatIsUnreadableDuringCompaction() {
+    Machine machine = new Machine(1);
+    machine.writeKeptShards(1);
+    String firstPath = machine.disk.listAllFiles().get(0);
+    machine.disk.failOpenIf(firstPath::equals);
+    machine.writeUntilRecycled(firstPath);
+    assertThat(machine.journal.listCorruptSegments()).containsExactly(KEPT);
+
+    machine.disk.failOpenIf(path -> false);
+
+    assertThat(machine.readKeptShards()).isEqualTo(listShards(100));
+  }
+
+  @Test
+  void keepsTheLastBatchWhenAnOpenFailsDuringTheScan() {
+    for (int successCount = 0; successCount < 3; successCount++) {
+      Machine machine = new Machine(1);
+      machine.writeKeptShards(1);
+      machine.process.losePower();
+      AtomicInteger remainingCount = new AtomicInteger(successCount);
+      machine.disk.failOpenIf(path -> remainingCount.getAndDecrement() == 0);
+      SimulatedProcess process = machine.simulator.startNode(new Peer("host", 1), machine.disk);
+      process.setHaltHandler(cause -> {});
+      Journal.open(process, "journal", StorageSettings.DEFAULT, new Metrics(), () -> {});
+      machine.simulator.runFor(Duration.ofSeconds(1));
+      assertThat(process.isAlive()).isFalse();
+
+      machine.startProcess();
+
+      assertThat(machine.readKeptShards()).isEqualTo(listShards(1));
+    }
   }
 
   @Test
