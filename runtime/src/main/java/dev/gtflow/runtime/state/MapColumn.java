@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.MapState;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,9 +20,39 @@ import org.jspecify.annotations.Nullable;
 final class MapColumn<M, V> extends CellColumn<MapColumn.Cell> implements MapState<M, V> {
   private static final int CELL_BYTES = 112;
   private static final int ENTRY_BYTES = 88;
+  private static final int SINGLE_ENTRY_BYTES = 24;
+
+  /** One key's map. */
+  sealed interface Cell {}
+
+  /**
+   * A map that has had only one map key, in two objects instead of eleven.
+   *
+   * @param bytes the map key, followed by its value
+   * @param isPresent false for a removal that no checkpoint holds yet
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  record SingleEntry(byte[] bytes, int keyLength, boolean isPresent) implements Cell {
+    static SingleEntry create(Text key, byte @Nullable [] value) {
+      byte[] bytes = new byte[key.getLength() + (value == null ? 0 : value.length)];
+      System.arraycopy(key.getArray(), key.getOffset(), bytes, 0, key.getLength());
+      if (value != null) {
+        System.arraycopy(value, 0, bytes, key.getLength(), value.length);
+      }
+      return new SingleEntry(bytes, key.getLength(), value != null);
+    }
+
+    Text getKey() {
+      return Text.wrap(bytes, 0, keyLength);
+    }
+
+    byte @Nullable [] copyValue() {
+      return isPresent ? Arrays.copyOfRange(bytes, keyLength, bytes.length) : null;
+    }
+  }
 
   /** Text is comparable, so colliding map keys cost a logarithm, not a scan. */
-  static final class Cell {
+  static final class EntryMap implements Cell {
     final Map<Text, byte[]> entries = new LinkedHashMap<>(2);
     @Nullable Set<Text> changedKeys;
 
@@ -40,13 +71,13 @@ final class MapColumn<M, V> extends CellColumn<MapColumn.Cell> implements MapSta
 
   @Override
   public boolean isEmpty() {
-    return getEntries(store.currentSlot).isEmpty();
+    return !hasEntries(findCurrentCell());
   }
 
   @Override
   public @Nullable V get(M mapKey) {
-    byte[] encoded =
-        isEmpty() ? null : getEntries(store.currentSlot).get(store.encode(keyCodec, mapKey));
+    Cell cell = findCurrentCell();
+    byte[] encoded = cell == null ? null : findValue(cell, store.encode(keyCodec, mapKey));
     return encoded == null ? null : valueCodec.decode(encoded, 0, encoded.length);
   }
 
@@ -77,7 +108,14 @@ final class MapColumn<M, V> extends CellColumn<MapColumn.Cell> implements MapSta
 
   @Override
   void writeCell(int slot, boolean isFull, Encoder encoder) {
-    Cell cell = getOrCreateCell(slot);
+    if (cells.get(slot) instanceof SingleEntry entry) {
+      encoder.writeUnsigned(1);
+      Codecs.TEXT.write(encoder, entry.getKey());
+      writeOptionalBytes(encoder, entry.copyValue());
+      releaseIfEmpty(slot);
+      return;
+    }
+    EntryMap cell = getOrCreateMap(slot);
     Set<Text> keys = cell.changedKeys == null ? new LinkedHashSet<>() : cell.changedKeys;
     cell.changedKeys = null;
     if (isFull) {
@@ -89,28 +127,24 @@ final class MapColumn<M, V> extends CellColumn<MapColumn.Cell> implements MapSta
       Codecs.TEXT.write(encoder, key);
       writeOptionalBytes(encoder, cell.entries.get(key));
     }
-    releaseIfEmpty(slot, cell);
+    releaseIfEmpty(slot);
   }
 
   @Override
   public void readUpdate(int slot, Decoder decoder) {
-    Cell cell = getOrCreateCell(slot);
     for (int remaining = decoder.readLength(); remaining > 0; remaining--) {
-      replace(cell, Codecs.TEXT.read(decoder).copy(), readOptionalBytes(decoder));
+      setValue(slot, Codecs.TEXT.read(decoder).copy(), readOptionalBytes(decoder));
     }
-    releaseIfEmpty(slot, cell);
+    releaseIfEmpty(slot);
   }
 
   @Override
   public void discard(int slot) {
-    Cell cell = cells.get(slot);
-    if (cell != null) {
-      List.copyOf(cell.entries.keySet()).forEach(key -> replace(cell, key, null));
-      releaseIfEmpty(slot, cell);
-    }
+    List.copyOf(getEntries(slot).keySet()).forEach(key -> setValue(slot, key, null));
+    releaseIfEmpty(slot);
   }
 
-  private void addSnapshotSlice(int slot, Cell cell, Set<Text> keys) {
+  private void addSnapshotSlice(int slot, EntryMap cell, Set<Text> keys) {
     Iterator<Text> missingKeys = cell.snapshotKeys;
     if (missingKeys == null) {
       return;
@@ -139,46 +173,88 @@ final class MapColumn<M, V> extends CellColumn<MapColumn.Cell> implements MapSta
 
   private Map<Text, byte[]> getEntries(int slot) {
     Cell cell = cells.get(slot);
-    return cell == null ? Map.of() : cell.entries;
+    if (cell instanceof SingleEntry entry) {
+      byte[] value = entry.copyValue();
+      return value == null ? Map.of() : Map.of(entry.getKey(), value);
+    }
+    return cell instanceof EntryMap map ? map.entries : Map.of();
+  }
+
+  private static boolean hasEntries(@Nullable Cell cell) {
+    return cell instanceof SingleEntry entry
+        ? entry.isPresent()
+        : cell instanceof EntryMap map && !map.entries.isEmpty();
+  }
+
+  private static byte @Nullable [] findValue(@Nullable Cell cell, Text key) {
+    if (cell instanceof SingleEntry entry) {
+      return entry.getKey().equals(key) ? entry.copyValue() : null;
+    }
+    return cell instanceof EntryMap map ? map.entries.get(key) : null;
   }
 
   private void update(Text key, byte @Nullable [] value) {
-    Cell cell = getOrCreateCell(store.currentSlot);
-    byte[] previous = replace(cell, key, value);
+    int slot = store.currentSlot;
     if (store.isInTransaction()) {
-      store.addUndoAction(() -> replace(cell, key, previous));
+      byte[] previous = findValue(cells.get(slot), key);
+      store.addUndoAction(() -> setValue(slot, key, previous));
     }
-    if (cell.changedKeys == null) {
-      cell.changedKeys = new LinkedHashSet<>(2);
+    setValue(slot, key, value);
+    if (cells.get(slot) instanceof EntryMap map) {
+      if (map.changedKeys == null) {
+        map.changedKeys = new LinkedHashSet<>(2);
+      }
+      map.changedKeys.add(key);
     }
-    cell.changedKeys.add(key);
-    markChanged(store.currentSlot);
+    markChanged(slot);
   }
 
-  private byte @Nullable [] replace(Cell cell, Text key, byte @Nullable [] value) {
-    byte[] previous = value == null ? cell.entries.remove(key) : cell.entries.put(key, value);
-    store.account.addBytes(estimateBytes(key, value) - estimateBytes(key, previous));
-    return previous;
+  private void setValue(int slot, Text key, byte @Nullable [] value) {
+    Cell cell = cells.get(slot);
+    if (cell == null || (cell instanceof SingleEntry entry && entry.getKey().equals(key))) {
+      setCell(slot, SingleEntry.create(key, value));
+    } else {
+      Map<Text, byte[]> entries = getOrCreateMap(slot).entries;
+      byte[] previous = value == null ? entries.remove(key) : entries.put(key, value);
+      store.account.addBytes(estimateBytes(key, value) - estimateBytes(key, previous));
+    }
+  }
+
+  private EntryMap getOrCreateMap(int slot) {
+    Cell cell = cells.get(slot);
+    if (cell instanceof EntryMap map) {
+      return map;
+    }
+    EntryMap map = new EntryMap();
+    setCell(slot, map);
+    if (cell instanceof SingleEntry entry) {
+      Text key = entry.getKey().copy();
+      setValue(slot, key, entry.copyValue());
+      map.changedKeys = hasChanges(slot) ? new LinkedHashSet<>(List.of(key)) : null;
+    }
+    return map;
+  }
+
+  private void releaseIfEmpty(int slot) {
+    if (!hasEntries(cells.get(slot))) {
+      setCell(slot, null);
+    }
+  }
+
+  private void setCell(int slot, @Nullable Cell cell) {
+    store.account.addBytes(estimateCellBytes(cell) - estimateCellBytes(cells.get(slot)));
+    cells.set(slot, cell);
+  }
+
+  /** Excludes the entries of an {@link EntryMap}. */
+  private static long estimateCellBytes(@Nullable Cell cell) {
+    if (cell instanceof SingleEntry entry) {
+      return SINGLE_ENTRY_BYTES + SlotArray.estimateBytes(entry.bytes());
+    }
+    return cell == null ? 0 : CELL_BYTES;
   }
 
   private static long estimateBytes(Text key, byte @Nullable [] value) {
     return value == null ? 0 : SlotArray.estimateBytes(value) + ENTRY_BYTES + key.getLength();
-  }
-
-  private Cell getOrCreateCell(int slot) {
-    Cell cell = cells.get(slot);
-    if (cell == null) {
-      cell = new Cell();
-      cells.set(slot, cell);
-      store.account.addBytes(CELL_BYTES);
-    }
-    return cell;
-  }
-
-  private void releaseIfEmpty(int slot, Cell cell) {
-    if (cell.entries.isEmpty()) {
-      cells.set(slot, null);
-      store.account.addBytes(-CELL_BYTES);
-    }
   }
 }
