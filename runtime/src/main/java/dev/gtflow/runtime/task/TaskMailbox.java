@@ -25,6 +25,7 @@ final class TaskMailbox {
   private List<Runnable> heldActions = new ArrayList<>();
   private long heldBytes;
   private boolean isOpen;
+  private long openNanos;
   private boolean isTickScheduled;
   private boolean isDeliveryScheduled;
 
@@ -44,6 +45,7 @@ final class TaskMailbox {
   /** Starts delivering, once the task has restored its state. */
   void open() {
     isOpen = true;
+    openNanos = mainLoop.nowNanos();
     scheduleDelivery();
   }
 
@@ -70,9 +72,10 @@ final class TaskMailbox {
   }
 
   void scheduleTick() {
-    if (!isTickScheduled) {
+    if (isOpen && !isTickScheduled) {
       isTickScheduled = true;
-      mainLoop.schedule(ticks.getDelayNanos(mainLoop.nowNanos()), this::deliverTick);
+      long nowNanos = mainLoop.nowNanos();
+      mainLoop.schedule(ticks.getDelayNanos(nowNanos, nowNanos - openNanos), this::deliverTick);
     }
   }
 

@@ -9,7 +9,15 @@ package dev.gtflow.runtime.task;
  *     the phase
  */
 record TickSchedule(long intervalNanos, long wallClockOffsetNanos) {
-  long getDelayNanos(long nowNanos) {
-    return intervalNanos - Math.floorMod(nowNanos + wallClockOffsetNanos, intervalNanos);
+  private static final int FIRST_TICK_DIVISOR = 8;
+
+  /**
+   * Returns the time until the next tick. A task that has run for less than an interval gets
+   * earlier ones at doubling distances, because its replayed input is late already.
+   */
+  long getDelayNanos(long nowNanos, long runningNanos) {
+    return Math.min(
+        intervalNanos - Math.floorMod(nowNanos + wallClockOffsetNanos, intervalNanos),
+        Math.max(intervalNanos / FIRST_TICK_DIVISOR, runningNanos));
   }
 }

@@ -1,0 +1,20 @@
+package dev.gtflow.runtime.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class TickScheduleTest {
+  @Test
+  void aRestoredTaskTicksAtDoublingDistancesUntilItIsAligned() {
+    TickSchedule ticks = new TickSchedule(800, 0);
+    long openNanos = 1650;
+
+    LongStream tickNanos =
+        LongStream.iterate(openNanos, now -> now + ticks.getDelayNanos(now, now - openNanos));
+
+    assertThat(tickNanos.skip(1).limit(6))
+        .containsExactly(1750L, 1850L, 2050L, 2400L, 3150L, 3200L);
+  }
+}
