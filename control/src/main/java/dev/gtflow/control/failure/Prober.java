@@ -10,9 +10,11 @@ import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Finds out whether one run of a node answers, from here or, on request, for the leader. */
@@ -54,6 +56,10 @@ public final class Prober {
   private final Messenger messenger;
   private final Timeouts timeouts;
   private final Map<Long, Probe> probes = new LinkedHashMap<>();
+
+  /** Answers the leader's probe at once, since the transport delays a dial after a refused one. */
+  private final Set<Long> recentlyExitedStartIds = new HashSet<>();
+
   private long nextProbeId;
 
   public Prober(ControlContext context) {
@@ -93,6 +99,9 @@ public final class Prober {
   }
 
   private CompletableFuture<Verdict> startProbe(ProbeRequest request) {
+    if (recentlyExitedStartIds.contains(request.startId())) {
+      return CompletableFuture.supplyAsync(() -> Verdict.EXITED, loop);
+    }
     Probe probe = new Probe(request);
     long probeId = nextProbeId++;
     probes.put(probeId, probe);
@@ -141,8 +150,13 @@ public final class Prober {
 
   private void finishProbe(long probeId, Verdict verdict) {
     Probe probe = probes.remove(probeId);
-    if (probe != null) {
-      probe.result.complete(verdict);
+    if (probe == null) {
+      return;
     }
+    long startId = probe.request.startId();
+    if (verdict == Verdict.EXITED && recentlyExitedStartIds.add(startId)) {
+      loop.schedule(timeouts.getHeartbeatNanos() / 2, () -> recentlyExitedStartIds.remove(startId));
+    }
+    probe.result.complete(verdict);
   }
 }
