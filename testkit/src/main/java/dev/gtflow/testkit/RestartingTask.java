@@ -100,6 +100,7 @@ final class RestartingTask {
             random.nextLong());
     chain = chainFactory.apply(store);
     sections.forEach(store::restoreSection);
+    store.finishReplay();
     snapshotStartIndex = 0;
   }
 }

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.checkpoint;
 
 import dev.gtflow.protocol.wire.Bytes;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,23 +22,31 @@ final class CheckpointReplay {
   }
 
   CompletableFuture<Void> start() {
-    readFrom(log.getFirstIndex());
+    applyEntries(log.getFirstIndex(), startRead(log.getFirstIndex()));
     return completion;
   }
 
-  private void readFrom(long index) {
+  private CompletableFuture<List<Bytes>> startRead(long index) {
+    return index < log.getEndIndex()
+        ? log.read(index, READ_BYTES)
+        : CompletableFuture.completedFuture(List.of());
+  }
+
+  /** Applies the entries from {@code index} on, always with the next read in flight. */
+  private void applyEntries(long index, CompletableFuture<List<Bytes>> read) {
     if (index >= log.getEndIndex()) {
       completion.complete(null);
       return;
     }
-    log.read(index, READ_BYTES)
-        .thenAccept(
+    read.thenAccept(
             entries -> {
               if (entries.isEmpty()) {
                 throw new IllegalStateException("a later epoch has trimmed entry " + index);
               }
+              long nextIndex = index + entries.size();
+              CompletableFuture<List<Bytes>> nextRead = startRead(nextIndex);
               entries.forEach(decoder::decodeEntry);
-              readFrom(index + entries.size());
+              applyEntries(nextIndex, nextRead);
             })
         .exceptionally(
             failure -> {

@@ -151,7 +151,9 @@ public final class KeyedStore implements CheckpointParticipant {
 
   @Override
   public CheckpointSection writeSection() {
-    reader.releaseBindings();
+    if (!reader.isReplayFinished()) {
+      throw new IllegalStateException("writeSection was called before finishReplay");
+    }
     return new CheckpointSection(writer.writeSection(snapshotSliceBytes));
   }
 
@@ -170,6 +172,11 @@ public final class KeyedStore implements CheckpointParticipant {
         key ->
             isLocalHash.test(
                 Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength())));
+  }
+
+  /** Must follow the last restored or imported section, before any state is used. */
+  public void finishReplay() {
+    reader.finishReplay();
   }
 
   @Override

@@ -76,14 +76,20 @@ final class RowDeltas {
     return usedBits != 0;
   }
 
-  /** Reads one slot's delta into {@code differences}, which has an element for each field. */
-  static void readDelta(Decoder decoder, long[] differences) {
-    Arrays.fill(differences, 0);
-    for (int group = 0; group < differences.length; group += Long.SIZE) {
+  /**
+   * Appends one slot's differences, and their positions in the table, from index {@code count} on.
+   * Returns the new count.
+   */
+  static int readDelta(
+      Decoder decoder, int row, int[] wordIndexes, int[] positions, long[] differences, int count) {
+    int index = count;
+    for (int group = 0; group < wordIndexes.length; group += Long.SIZE) {
       for (long mask = decoder.readUnsigned(); mask != 0; mask &= mask - 1) {
-        differences[group + Long.numberOfTrailingZeros(mask)] = decoder.readLong();
+        positions[index] = row + wordIndexes[group + Long.numberOfTrailingZeros(mask)];
+        differences[index++] = decoder.readLong();
       }
     }
+    return index;
   }
 
   private int getFieldOffset(int slot) {

@@ -11,14 +11,14 @@ import java.util.stream.IntStream;
 
 /** Applies the sections that a {@link SectionWriter} wrote, in order. */
 final class SectionReader {
+  private static final int DIFFERENCE_BATCH_SIZE = 512;
+
   private final KeyedStore store;
   private final KeyTable table;
   private final ColumnSet columns;
   private final RowDeltas rowDeltas;
 
-  /** The keys by their writer's slots, which differ from this table's. */
-  private SlotArray<byte[]> boundKeys = new SlotArray<>();
-
+  private SlotBindings bindings = new SlotBindings();
   private long writerId;
 
   SectionReader(KeyedStore store, KeyTable table, ColumnSet columns, RowDeltas rowDeltas) {
@@ -41,7 +41,7 @@ final class SectionReader {
     long sectionWriterId = decoder.readUnsigned();
     if (sectionWriterId != writerId) {
       writerId = sectionWriterId;
-      releaseBindings();
+      finishReplay();
     }
     List<Column> sectionColumns =
         SectionWriter.NAMES_CODEC.read(decoder).stream().map(columns::getColumn).toList();
@@ -51,10 +51,23 @@ final class SectionReader {
     }
   }
 
-  void releaseBindings() {
-    boundKeys = new SlotArray<>();
+  /** Ends one writer's sections. Until then a bound key stays in the table even if it is empty. */
+  void finishReplay() {
+    SlotBindings finished = bindings;
+    bindings = new SlotBindings();
+    rowDeltas.ensureCapacity();
+    finished.forEachLocalSlot(
+        slot -> {
+          rowDeltas.markCheckpointed(slot);
+          removeIfUnused(slot);
+        });
   }
 
+  boolean isReplayFinished() {
+    return bindings.isUnused();
+  }
+
+  /** Decodes a batch of differences before applying any, so that the rows' cache misses overlap. */
   private void readRowDeltas(Decoder decoder, List<Column> sectionColumns) {
     int[] wordIndexes =
         sectionColumns.stream()
@@ -62,26 +75,30 @@ final class SectionReader {
                 column ->
                     column instanceof RowColumn<?> row ? row.getWordIndexes() : IntStream.empty())
             .toArray();
-    long[] differences = new long[wordIndexes.length];
+    int[] positions = new int[DIFFERENCE_BATCH_SIZE + wordIndexes.length];
+    long[] differences = new long[positions.length];
+    int count = 0;
     int writerSlot = -1;
     for (long distance = decoder.readUnsigned(); distance != 0; distance = decoder.readUnsigned()) {
       writerSlot += (int) distance;
-      RowDeltas.readDelta(decoder, differences);
-      byte[] key = boundKeys.get(writerSlot);
-      if (key != null) {
-        applyRowDelta(key, wordIndexes, differences);
+      int slot = bindings.findLocalSlot(writerSlot);
+      int endCount =
+          RowDeltas.readDelta(
+              decoder, table.getRowOffset(slot), wordIndexes, positions, differences, count);
+      count = slot == SlotBindings.NO_SLOT ? count : endCount;
+      if (count >= DIFFERENCE_BATCH_SIZE) {
+        addDifferences(positions, differences, count);
+        count = 0;
       }
     }
+    addDifferences(positions, differences, count);
   }
 
-  private void applyRowDelta(byte[] key, int[] wordIndexes, long[] differences) {
-    int result = store.findOrInsert(key, 0, key.length);
-    int slot = result < 0 ? ~result : result;
-    int row = table.getRowOffset(slot);
-    for (int field = 0; field < wordIndexes.length; field++) {
-      table.rows[row + wordIndexes[field]] += differences[field];
+  private void addDifferences(int[] positions, long[] differences, int count) {
+    long[] rows = table.rows;
+    for (int index = 0; index < count; index++) {
+      rows[positions[index]] += differences[index];
     }
-    finishUpdate(slot);
   }
 
   private void readKeyUpdate(
@@ -92,7 +109,11 @@ final class SectionReader {
     boolean isForeign = result < 0 && !isLocalKey.test(key);
     int writerSlot = (int) decoder.readUnsigned() - 1;
     if (writerSlot >= 0) {
-      boundKeys.set(writerSlot, isForeign ? null : key.toByteArray());
+      int previousSlot = bindings.findLocalSlot(writerSlot);
+      bindings.bindSlots(writerSlot, isForeign ? SlotBindings.NO_SLOT : slot);
+      if (previousSlot != SlotBindings.NO_SLOT) {
+        removeIfUnused(previousSlot);
+      }
     }
     for (long number = decoder.readUnsigned(); number != 0; number = decoder.readUnsigned()) {
       Column column = sectionColumns.get((int) number - 1);
@@ -102,13 +123,14 @@ final class SectionReader {
         column.readUpdate(slot, decoder);
       }
     }
-    finishUpdate(slot);
+    removeIfUnused(slot);
   }
 
-  private void finishUpdate(int slot) {
-    rowDeltas.ensureCapacity();
-    rowDeltas.markCheckpointed(slot);
-    if (columns.isEmpty(slot)) {
+  private void removeIfUnused(int slot) {
+    if (!bindings.isBound(slot) && columns.isEmpty(slot)) {
+      // The slot's next key must not inherit the copy of an earlier writer's row.
+      rowDeltas.ensureCapacity();
+      rowDeltas.markCheckpointed(slot);
       table.remove(slot);
     }
   }

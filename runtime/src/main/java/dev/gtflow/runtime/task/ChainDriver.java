@@ -119,6 +119,12 @@ final class ChainDriver implements TaskComponent {
   }
 
   @Override
+  public CompletableFuture<Void> finishRestore() {
+    store.finishReplay();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public Optional<String> getStallCause() {
     return isBlockedByState() ? Optional.of(memory.describeLimit()) : Optional.empty();
   }

@@ -39,7 +39,10 @@ final class LogBridge implements TaskLog {
 
   @Override
   public CompletableFuture<List<Bytes>> read(long fromIndex, int maxBytes) {
-    return loop.callMainLoop(() -> log.read(fromIndex, maxBytes));
+    CompletableFuture<List<Bytes>> entries = loop.callMainLoop(() -> log.read(fromIndex, maxBytes));
+    // The read then overlaps the rest of the caller's action.
+    loop.flushOutbox();
+    return entries;
   }
 
   @Override

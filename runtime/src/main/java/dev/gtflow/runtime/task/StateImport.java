@@ -46,7 +46,7 @@ final class StateImport {
         imported = imported.thenCompose(previous -> importPartition(source, oldCount));
       }
     }
-    return imported;
+    return imported.thenRun(store::finishReplay);
   }
 
   /** Returns the chains of {@code oldPlan} that hold keyed state of the stages of {@code chain}. */

@@ -75,7 +75,7 @@ final class TaskLoop implements EventLoop {
     }
   }
 
-  private void flushOutbox() {
+  void flushOutbox() {
     if (!outbox.isEmpty()) {
       List<Runnable> actions = outbox;
       outbox = new ArrayList<>();

@@ -73,6 +73,7 @@ class KeyedStoreRowTest {
         section ->
             target.store.importSection(
                 section, hash -> Partitioner.selectPartition(hash, 3) == partition));
+    target.store.finishReplay();
 
     model
         .keySet()
@@ -81,6 +82,24 @@ class KeyedStoreRowTest {
                 Partitioner.computePartition(Codecs.STRING.encode(key), 0, key.length(), 3)
                     != partition);
     target.assertMatches(model);
+  }
+
+  @Test
+  void aRestoredSlotIsReusedWithoutItsEarlierRow() {
+    List<Bytes> log = new ArrayList<>();
+    Rows rows = restoreRows(1, log);
+    log.add(setFirstField(rows, "removed", 7));
+    rows = restoreRows(2, log);
+    log.add(setFirstField(rows, "removed", 0));
+    log.add(setFirstField(rows, "second", 1));
+    rows = restoreRows(3, log);
+    log.add(setFirstField(rows, "third", 7));
+
+    rows = restoreRows(4, log);
+
+    assertThat(rows.store.getKeyCount()).isEqualTo(2);
+    rows.selectKey("third");
+    assertThat(rows.row.get(FIELDS[0])).isEqualTo(7);
   }
 
   @Test
@@ -96,6 +115,19 @@ class KeyedStoreRowTest {
     }
 
     assertThat(sectionBytes).isBetween(1000, 5100);
+  }
+
+  private static Rows restoreRows(long seed, List<Bytes> log) {
+    Rows rows = new Rows(seed, false);
+    log.forEach(rows.store::restoreSection);
+    rows.store.finishReplay();
+    return rows;
+  }
+
+  private static Bytes setFirstField(Rows rows, String key, long value) {
+    rows.selectKey(key);
+    rows.row.set(FIELDS[0], value);
+    return Bytes.wrap(rows.store.writeSection().data().toArray());
   }
 
   /** Appends one store's trimmed log to {@code sections}, and returns its expected rows. */
@@ -121,6 +153,7 @@ class KeyedStoreRowTest {
       if (random.nextInt(15) == 0) {
         rows = new Rows(random.nextLong(), checkpoint > 30);
         log.forEach(rows.store::restoreSection);
+        rows.store.finishReplay();
         passStart = -1;
         rows.assertMatches(model);
       }

@@ -96,6 +96,7 @@ class KeyedStoreTest {
         assertMatches(states, models);
         states = new States(random.nextLong());
         log.forEach(states.store::restoreSection);
+        states.store.finishReplay();
         passStart = -1;
         assertMatches(states, models);
       }
