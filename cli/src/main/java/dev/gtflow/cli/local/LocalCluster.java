@@ -128,11 +128,8 @@ public final class LocalCluster implements AutoCloseable {
       throw new IllegalStateException(node.id() + " is already running");
     }
     List<String> options = JvmOptions.selectOptions(node.role(), nodes.size(), jvmOverrides);
-    // Every task waits for the servers, which need more than an equal share of a saturated machine.
-    boolean isLowPriority =
-        node.role() == NodeRole.WORKER && JvmOptions.isLargeCluster(nodes.size());
     return createLauncher(node)
-        .launchProcess(directory.resolve(ClusterFiles.NODE_CONFIG_FILE), options, isLowPriority);
+        .launchProcess(directory.resolve(ClusterFiles.NODE_CONFIG_FILE), options);
   }
 
   /** Sends SIGKILL and waits until the process has exited. */

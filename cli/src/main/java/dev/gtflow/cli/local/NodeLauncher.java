@@ -36,14 +36,10 @@ final class NodeLauncher {
     return command;
   }
 
-  Process launchProcess(Path configFile, List<String> jvmOptions, boolean isLowPriority)
-      throws IOException {
+  Process launchProcess(Path configFile, List<String> jvmOptions) throws IOException {
     List<String> options = new ArrayList<>(jvmOptions);
     options.add(0, getReadyFileOption());
     List<String> command = createJavaCommand(options, NodeMain.class);
-    if (isLowPriority) {
-      command.addAll(0, List.of("nice", "-n", "10"));
-    }
     command.addAll(
         List.of(
             configFile.toString(),
