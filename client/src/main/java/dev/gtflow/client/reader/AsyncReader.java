@@ -14,6 +14,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.route.JobRoutes;
@@ -36,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class AsyncReader {
   private static final int POLL_MILLIS = 5_000;
   private static final int PREFETCH_BYTES = 8 << 20;
-  private static final int MAX_FETCH_BYTES = 1 << 20;
   private static final int MAX_BULK_FETCH_COUNT = 8;
   private static final long POLL_PERIOD_NANOS_PER_NODE = 250_000;
   private static final long MAX_POLL_PERIOD_NANOS = MILLISECONDS.toNanos(150);
@@ -44,7 +44,7 @@ public final class AsyncReader {
 
   private static final class Partition {
     final TaskId task;
-    @Nullable SinkChunk chunk;
+    final Deque<EncodedChunk> chunks = new ArrayDeque<>();
     long endOffset = UNKNOWN_END;
     long committedOffset;
     CompletableFuture<?> call = CompletableFuture.completedFuture(null);
@@ -114,8 +114,7 @@ public final class AsyncReader {
     if (partition == null) {
       return Optional.empty();
     }
-    SinkChunk chunk = requireNonNull(partition.chunk);
-    partition.chunk = null;
+    SinkChunk chunk = partition.chunks.remove().decode();
     offsets.put(partition.task, chunk.getEndOffset());
     continuePartition(partition);
     return Optional.of(
@@ -195,7 +194,7 @@ public final class AsyncReader {
   }
 
   private void continuePartition(Partition partition) {
-    if (partition.chunk != null) {
+    if (!partition.chunks.isEmpty()) {
       readyPartitions.add(partition);
       return;
     }
@@ -247,7 +246,8 @@ public final class AsyncReader {
             partition.task,
             sinkName,
             getOffset(partition),
-            isBulk ? MAX_FETCH_BYTES : PREFETCH_BYTES / partitionCount,
+            PREFETCH_BYTES
+                / (isBulk ? Math.min(partitionCount, MAX_BULK_FETCH_COUNT) : partitionCount),
             !isBulk,
             isFollowing && getOffset(partition) != ReadRequest.EARLIEST ? POLL_MILLIS : 0,
             !isFollowing && partition.endOffset == UNKNOWN_END);
@@ -276,9 +276,10 @@ public final class AsyncReader {
     if (request.confirmsEnd()) {
       partition.endOffset = response.endOffset();
     }
-    partition.chunk = response.chunk().orElse(null);
-    if (partition.chunk != null) {
-      offsets.replace(partition.task, ReadRequest.EARLIEST, partition.chunk.firstOffset());
+    partition.chunks.addAll(response.chunks());
+    if (!partition.chunks.isEmpty()) {
+      offsets.replace(
+          partition.task, ReadRequest.EARLIEST, partition.chunks.element().firstOffset());
     } else if (!request.isSizeStrict() || response.endOffset() == 0) {
       offsets.replace(partition.task, ReadRequest.EARLIEST, response.endOffset());
     }

@@ -4,7 +4,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.route.TaskResponse;
-import java.util.Optional;
+import java.util.List;
 
 /**
  * Reads committed records of one sink partition.
@@ -39,6 +39,6 @@ public record ReadRequest(
   public static final String CURSOR_TRIMMED = "cursor_trimmed";
 
   /** The records from the requested offset, and the partition's committed end. */
-  public record Response(long taskEpoch, Optional<SinkChunk> chunk, long endOffset)
+  public record Response(long taskEpoch, List<EncodedChunk> chunks, long endOffset)
       implements TaskResponse {}
 }

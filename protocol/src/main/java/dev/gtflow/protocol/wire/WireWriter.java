@@ -48,6 +48,11 @@ public final class WireWriter {
     return size;
   }
 
+  /** Discards the content. Earlier results of {@link #toBytes} must no longer be used. */
+  public void reset() {
+    size = 0;
+  }
+
   public void writeByte(int value) {
     ensureCapacity(1);
     buffer[size++] = (byte) value;

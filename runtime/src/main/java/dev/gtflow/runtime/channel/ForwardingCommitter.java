@@ -27,7 +27,7 @@ public final class ForwardingCommitter implements Committer {
   }
 
   @Override
-  public boolean hasCapacity() {
+  public boolean prepareCommit() {
     // The senders' retention limits bound the unacknowledged input, and with it the commits.
     return true;
   }

@@ -15,6 +15,14 @@ public interface CheckpointParticipant {
   boolean hasChanges();
 
   /**
+   * Called while a checkpoint is due, after every action of the task's loop. Returning false delays
+   * the checkpoint; the participant must bound that delay with a timer.
+   */
+  default boolean prepareSection() {
+    return true;
+  }
+
+  /**
    * Serializes the changes since the previous section and, during a snapshot pass, the next slice
    * of the full state. Called only if {@link #hasChanges} or not {@link #isSnapshotComplete}.
    */

@@ -81,8 +81,15 @@ public final class Checkpointer implements Committer {
   }
 
   @Override
-  public boolean hasCapacity() {
-    return inFlightCount < MAX_IN_FLIGHT_COUNT && inFlightBytes < MAX_IN_FLIGHT_BYTES;
+  public boolean prepareCommit() {
+    if (inFlightCount >= MAX_IN_FLIGHT_COUNT || inFlightBytes >= MAX_IN_FLIGHT_BYTES) {
+      return false;
+    }
+    boolean isReady = true;
+    for (CheckpointParticipant participant : participants.values()) {
+      isReady &= participant.prepareSection();
+    }
+    return isReady;
   }
 
   @Override

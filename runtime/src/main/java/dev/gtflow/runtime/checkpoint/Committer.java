@@ -7,8 +7,11 @@ public interface Committer {
   /** Returns whether {@link #commit} has anything to do. */
   boolean hasChanges();
 
-  /** Returns false while too many commits are in flight. Changes then accumulate. */
-  boolean hasCapacity();
+  /**
+   * Called repeatedly while a commit is due. Returns false while it must wait, as when too many are
+   * in flight. Changes then accumulate.
+   */
+  boolean prepareCommit();
 
   /** Starts a commit of all changes. Futures complete in order, on the task's loop. */
   CompletableFuture<Void> commit();

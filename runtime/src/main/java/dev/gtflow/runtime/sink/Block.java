@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.sink;
 
+import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.Compression;
@@ -8,9 +9,10 @@ import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
 
-/** One entry of a sink's output log: consecutive records, compressed with zstd. */
+/** One entry of a sink's output log: consecutive records, compressed. */
 record Block(Header header, int uncompressedBytes, Bytes compressedRecords) {
-  private static final int FORMAT_VERSION = 1;
+  /** Version 1 has the same layout, but always uses zstd. */
+  private static final int FORMAT_VERSION = 2;
 
   private static final WireFormat<Block> FORMAT = WireFormat.of(Block.class);
 
@@ -19,15 +21,15 @@ record Block(Header header, int uncompressedBytes, Bytes compressedRecords) {
 
   static Block compress(SinkChunk chunk, long createdMillis) {
     Header header = new Header(chunk.firstOffset(), chunk.getEndOffset(), createdMillis);
-    return new Block(header, chunk.records().length(), Compression.compress(chunk.records()));
+    return new Block(header, chunk.records().length(), Compression.compressBlock(chunk.records()));
   }
 
   static Block decode(Bytes entry) {
     WireReader reader = new WireReader(entry);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new MalformedDataException(
-          "a sink block has format version " + version + "; expected " + FORMAT_VERSION);
+          "a sink block has format version " + version + "; expected 1 to " + FORMAT_VERSION);
     }
     return FORMAT.read(reader);
   }
@@ -39,10 +41,11 @@ record Block(Header header, int uncompressedBytes, Bytes compressedRecords) {
     return writer.toBytes();
   }
 
-  SinkChunk decompress() {
-    return new SinkChunk(
+  EncodedChunk toChunk() {
+    return new EncodedChunk(
         header.firstOffset(),
         (int) (header.endOffset() - header.firstOffset()),
-        Compression.decompress(compressedRecords, uncompressedBytes));
+        uncompressedBytes,
+        compressedRecords);
   }
 }

@@ -1,7 +1,7 @@
 package dev.gtflow.runtime.sink;
 
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.read.SinkChunk;
+import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.TaskLog;
 import java.util.LinkedHashMap;
@@ -35,9 +35,11 @@ final class BlockLog {
     this.opener = opener;
   }
 
-  /** Returns the durable blocks. */
+  /** Returns the durable blocks, without the ranges that are known to be trimmed. */
   BlockRanges getRanges() {
-    return ranges;
+    return opening == null || !opening.isDone() || opening.isCompletedExceptionally()
+        ? ranges
+        : ranges.removeRangesBefore(opening.join().getFirstIndex());
   }
 
   void restoreRanges(BlockRanges restored) {
@@ -73,7 +75,7 @@ final class BlockLog {
   }
 
   /** Reads the first untrimmed block that ends after {@code offset}, if there is one. */
-  CompletableFuture<Optional<SinkChunk>> readBlockAt(long offset) {
+  CompletableFuture<Optional<EncodedChunk>> readBlockAt(long offset) {
     return enqueueSearch(
         log ->
             search(log, header -> header.endOffset() > offset)
@@ -86,7 +88,7 @@ final class BlockLog {
                           search.match != null
                               ? CompletableFuture.completedFuture(search.match)
                               : readBlock(log, search.low);
-                      return block.thenApply(found -> Optional.of(found.decompress()));
+                      return block.thenApply(found -> Optional.of(found.toChunk()));
                     }));
   }
 

@@ -21,6 +21,10 @@ record BlockRanges(List<Range> ranges) {
     return new BlockRanges(extended);
   }
 
+  BlockRanges removeRangesBefore(long logIndex) {
+    return new BlockRanges(ranges.stream().filter(range -> range.end() > logIndex).toList());
+  }
+
   long getBlockCount() {
     return countBlocksBefore(Long.MAX_VALUE);
   }

@@ -8,5 +8,10 @@ package dev.gtflow.runtime.sink;
  * @param cacheBytes committed records kept in memory for readers that follow the end
  */
 public record SinkConfig(int blockBytes, int bufferBytes, int cacheBytes) {
-  public static final SinkConfig DEFAULT = new SinkConfig(256 << 10, 8 << 20, 512 << 10);
+  public static final SinkConfig DEFAULT = new SinkConfig(1 << 20, 8 << 20, 512 << 10);
+
+  /** Returns the size from which a checkpoint turns records into a block. */
+  int getMinBlockBytes() {
+    return blockBytes / 4;
+  }
 }

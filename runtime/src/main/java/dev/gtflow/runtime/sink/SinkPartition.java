@@ -1,6 +1,8 @@
 package dev.gtflow.runtime.sink;
 
+import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Counter;
+import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
@@ -8,25 +10,20 @@ import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.task.SinkWriter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * The records that one task emits to one sink.
+ * The records that one task emits to one sink. A checkpoint holds the list of durable blocks and
+ * the records after them. Readers see nothing beyond the last durable checkpoint.
  *
- * <p>Records become a block of the output log as soon as there are enough, without waiting for a
- * checkpoint. A checkpoint holds the list of durable blocks and only the records after them, so a
- * busy sink writes most records once. Readers see nothing beyond the last durable checkpoint.
+ * <p>A busy sink, which fills a block between two checkpoints, writes its records only as blocks,
+ * and its checkpoint waits for them. A slow sink's records are checkpointed first, and become a
+ * block when there are enough.
  */
 final class SinkPartition implements SinkWriter, CheckpointParticipant {
   private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
@@ -37,22 +34,17 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   private final SinkConfig config;
   private final BlockLog blocks;
+  private final BlockWriter writer;
   private final LongSupplier wallClockMillis;
   private final Counter recordCounter;
 
-  /** The memory tail, by end offset: all uncommitted or unrolled chunks, and some older ones. */
-  private final NavigableMap<Long, SinkChunk> chunks = new TreeMap<>();
-
-  /** Submitted but not durable. A checkpoint includes them in this compressed form. */
-  private final Deque<Block> pendingBlocks = new ArrayDeque<>();
+  /** All uncommitted chunks and those in no durable block, and some older ones. */
+  private final SinkTail tail = new SinkTail();
 
   private Runnable commitListener = () -> {};
   private WireWriter openChunk = new WireWriter();
   private int openRecordCount;
-
   private long sealedOffset;
-  private long submittedOffset;
-  private long rolledOffset;
   private long checkpointedOffset;
   private long checkpointedRolledOffset;
   private long committedOffset;
@@ -60,17 +52,23 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   /** The {@code rolledOffset} of the last durable checkpoint. */
   private long committedRolledOffset;
 
-  private long unsubmittedBytes;
+  /** The size of the sealed chunks that are in no block. */
   private long unrolledBytes;
-  private long committedTailBytes;
+
   private boolean isSnapshotDue;
+  private boolean isSectionPrepared;
 
   SinkPartition(
-      SinkConfig config, BlockLog blocks, LongSupplier wallClockMillis, Counter recordCounter) {
+      SinkConfig config,
+      BlockLog blocks,
+      EventLoop loop,
+      LongSupplier wallClockMillis,
+      Counter recordCounter) {
     this.config = config;
     this.blocks = blocks;
     this.wallClockMillis = wallClockMillis;
     this.recordCounter = recordCounter;
+    writer = new BlockWriter(blocks, loop, config.bufferBytes(), this::evictUncommittedChunks);
   }
 
   void setCommitListener(Runnable listener) {
@@ -86,49 +84,68 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     openChunk.writeVarInt(length);
     openChunk.writeRaw(array, offset, length);
     openRecordCount++;
-    if (unsubmittedBytes + openChunk.getSize() >= config.blockBytes()) {
-      rollFullBlocks();
+    if (openChunk.getSize() >= config.blockBytes()) {
+      rollOpenChunk();
     }
   }
 
   @Override
   public boolean hasCapacity() {
-    return unrolledBytes - unsubmittedBytes < config.bufferBytes();
+    return writer.hasCapacity();
   }
 
   @Override
   public boolean hasChanges() {
     // A block can be trimmed only once a checkpoint lists it, also if no more records follow.
     return sealedOffset + openRecordCount > checkpointedOffset
-        || rolledOffset > checkpointedRolledOffset
-        || unsubmittedBytes >= config.blockBytes();
+        || writer.getDurableOffset() > checkpointedRolledOffset
+        || unrolledBytes >= config.getMinBlockBytes();
+  }
+
+  @Override
+  public boolean prepareSection() {
+    if (!isSectionPrepared && isBusy()) {
+      isSectionPrepared = true;
+      rollOpenChunk();
+      writer.startWait();
+    }
+    return !writer.isWaiting();
   }
 
   @Override
   public CheckpointSection writeSection() {
-    rollFullBlocks();
+    if (isBusy()) {
+      rollOpenChunk();
+    } else {
+      sealOpenChunk();
+    }
+    long rolledOffset = writer.getDurableOffset();
     long startOffset = isSnapshotDue ? rolledOffset : Math.max(rolledOffset, checkpointedOffset);
-    List<Block> newBlocks =
-        pendingBlocks.stream().filter(block -> block.header().endOffset() > startOffset).toList();
-    List<SinkChunk> newChunks = listChunksAfter(Math.max(startOffset, submittedOffset));
-    Bytes section =
-        FORMAT.encode(new Section(blocks.getRanges(), rolledOffset, newBlocks, newChunks));
+    Section section =
+        new Section(
+            blocks.getRanges(),
+            rolledOffset,
+            writer.listPendingBlocksAfter(startOffset),
+            tail.listChunksAfter(Math.max(startOffset, writer.getEndOffset())));
     isSnapshotDue = false;
+    isSectionPrepared = false;
     checkpointedOffset = sealedOffset;
-    long endOffset = sealedOffset;
-    long blockEndOffset = rolledOffset;
     checkpointedRolledOffset = rolledOffset;
-    return new CheckpointSection(section, () -> commitRecords(endOffset, blockEndOffset));
+    rollSealedChunks(config.getMinBlockBytes());
+    writer.sendBlocks();
+    long endOffset = sealedOffset;
+    return new CheckpointSection(
+        FORMAT.encode(section), () -> commitRecords(endOffset, rolledOffset));
   }
 
   @Override
   public void restoreSection(Bytes data) {
     Section section = FORMAT.decode(data);
     blocks.restoreRanges(section.blocks());
-    rolledOffset = section.rolledOffset();
-    chunks.headMap(rolledOffset, true).clear();
-    sealedOffset = Math.max(sealedOffset, rolledOffset);
-    section.pendingBlocks().forEach(block -> restoreChunk(block.decompress()));
+    writer.restoreDurableOffset(section.rolledOffset());
+    tail.removeChunks(0, section.rolledOffset());
+    sealedOffset = Math.max(sealedOffset, section.rolledOffset());
+    section.pendingBlocks().forEach(block -> restoreChunk(block.toChunk().decode()));
     for (SinkChunk chunk : section.chunks()) {
       restoreChunk(
           new SinkChunk(
@@ -138,14 +155,15 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   /** Makes the restored records readable. */
   void finishRestore() {
-    submittedOffset = rolledOffset;
+    long rolledOffset = writer.getDurableOffset();
     checkpointedRolledOffset = rolledOffset;
     committedRolledOffset = rolledOffset;
     checkpointedOffset = sealedOffset;
     committedOffset = sealedOffset;
-    unrolledBytes = sumBytes(chunks.values());
-    unsubmittedBytes = unrolledBytes;
-    committedTailBytes = unrolledBytes;
+    unrolledBytes =
+        tail.listChunksAfter(rolledOffset).stream()
+            .mapToLong(chunk -> chunk.records().length())
+            .sum();
   }
 
   @Override
@@ -162,23 +180,23 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
    * Reads committed records from {@code offset} on, or from the first untrimmed one if that is
    * later. The result is empty only at the end, or if {@code isSizeStrict}.
    */
-  CompletableFuture<Optional<SinkChunk>> readRecords(
+  CompletableFuture<List<EncodedChunk>> readRecords(
       long offset, int maxBytes, boolean isSizeStrict) {
-    long tailOffset =
-        chunks.isEmpty() ? sealedOffset : chunks.firstEntry().getValue().firstOffset();
-    if (offset >= Math.min(tailOffset, committedOffset)) {
-      return CompletableFuture.completedFuture(readTail(offset, maxBytes, isSizeStrict));
+    if (offset >= Math.min(tail.getFirstOffset(), committedOffset)) {
+      return CompletableFuture.completedFuture(
+          tail.readChunks(offset, committedOffset, maxBytes, isSizeStrict));
     }
     if (isSizeStrict) {
-      return CompletableFuture.completedFuture(Optional.empty());
+      return CompletableFuture.completedFuture(List.of());
     }
     return blocks
         .readBlockAt(offset)
         .thenApply(
             block ->
                 block
-                    .map(chunk -> sliceCommitted(chunk.sliceFrom(offset)))
-                    .orElseGet(() -> readTail(offset, maxBytes, false)));
+                    .filter(chunk -> chunk.firstOffset() < committedOffset)
+                    .map(chunk -> List.of(chunk.slice(offset, committedOffset)))
+                    .orElseGet(() -> tail.readChunks(offset, committedOffset, maxBytes, false)));
   }
 
   /** Deletes the committed blocks before the first one that {@code isNeeded} accepts. */
@@ -187,126 +205,76 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     return blocks.trimBlocks(isNeeded.or(header -> header.endOffset() > limitOffset));
   }
 
-  /** Adds a chunk, which replaces the restored ones that it covers. */
+  private boolean isBusy() {
+    return writer.getEndOffset() > checkpointedOffset
+        || openChunk.getSize() >= config.getMinBlockBytes();
+  }
+
   private void restoreChunk(SinkChunk chunk) {
     if (chunk.firstOffset() > sealedOffset) {
       throw new IllegalStateException(
           "the checkpoint log lacks sink offsets " + sealedOffset + " to " + chunk.firstOffset());
     }
-    chunks.subMap(chunk.firstOffset(), false, chunk.getEndOffset(), true).clear();
-    chunks.put(chunk.getEndOffset(), chunk);
+    tail.addChunk(EncodedChunk.of(chunk));
     sealedOffset = Math.max(sealedOffset, chunk.getEndOffset());
   }
 
-  private Optional<SinkChunk> readTail(long offset, int maxBytes, boolean isSizeStrict) {
-    List<SinkChunk> selected = new ArrayList<>();
-    int byteCount = 0;
-    for (SinkChunk chunk : chunks.subMap(offset, false, committedOffset, true).values()) {
-      byteCount += chunk.records().length();
-      if (byteCount > maxBytes && (isSizeStrict || !selected.isEmpty())) {
-        break;
-      }
-      selected.add(chunk.sliceFrom(offset));
-    }
-    return selected.isEmpty() ? Optional.empty() : Optional.of(SinkChunk.concatenate(selected));
-  }
-
-  private Optional<SinkChunk> sliceCommitted(SinkChunk chunk) {
-    long recordCount = committedOffset - chunk.firstOffset();
-    if (recordCount >= chunk.recordCount()) {
-      return Optional.of(chunk);
-    }
-    if (recordCount <= 0) {
-      return Optional.empty();
-    }
-    int length = chunk.records().length() - chunk.sliceFrom(committedOffset).records().length();
-    return Optional.of(
-        new SinkChunk(chunk.firstOffset(), (int) recordCount, chunk.records().slice(0, length)));
-  }
-
-  private void sealChunk() {
-    if (openRecordCount == 0) {
-      return;
-    }
-    Bytes records = openChunk.toBytes();
-    SinkChunk chunk = new SinkChunk(sealedOffset, openRecordCount, records.compact());
+  private SinkChunk takeOpenChunk(Bytes records) {
+    SinkChunk chunk = new SinkChunk(sealedOffset, openRecordCount, records);
     sealedOffset = chunk.getEndOffset();
-    chunks.put(sealedOffset, chunk);
-    unsubmittedBytes += records.length();
-    unrolledBytes += records.length();
-    openChunk = new WireWriter(records.length() + records.length() / 8 + 16);
     openRecordCount = 0;
+    return chunk;
+  }
+
+  private void sealOpenChunk() {
+    int length = openChunk.getSize();
+    if (length > 0) {
+      tail.addChunk(EncodedChunk.of(takeOpenChunk(openChunk.toBytes().compact())));
+      unrolledBytes += length;
+      openChunk = new WireWriter(length + length / 8 + 16);
+    }
+  }
+
+  /** Only the compressed form is retained, so the buffer is reused. */
+  private void rollOpenChunk() {
+    rollSealedChunks(1);
+    if (openRecordCount > 0) {
+      Block block = Block.compress(takeOpenChunk(openChunk.toBytes()), wallClockMillis.getAsLong());
+      openChunk.reset();
+      tail.addChunk(block.toChunk());
+      writer.addBlock(block);
+    }
   }
 
   /** After a restore there may be many blocks' worth of records, too many for one log entry. */
-  private void rollFullBlocks() {
-    sealChunk();
-    while (unsubmittedBytes >= config.blockBytes()) {
+  private void rollSealedChunks(int minBlockBytes) {
+    if (unrolledBytes < minBlockBytes) {
+      return;
+    }
+    Iterator<SinkChunk> unrolled = tail.listChunksAfter(writer.getEndOffset()).iterator();
+    while (unrolledBytes >= minBlockBytes) {
       List<SinkChunk> selected = new ArrayList<>();
-      Iterator<SinkChunk> unsubmitted = chunks.tailMap(submittedOffset, false).values().iterator();
-      for (int byteCount = 0; byteCount < config.blockBytes(); ) {
-        SinkChunk chunk = unsubmitted.next();
+      long targetBytes = Math.max(0, unrolledBytes - config.getMinBlockBytes());
+      while (unrolledBytes > targetBytes) {
+        SinkChunk chunk = unrolled.next();
         selected.add(chunk);
-        byteCount += chunk.records().length();
+        unrolledBytes -= chunk.records().length();
       }
-      submitBlock(SinkChunk.concatenate(selected));
+      writer.addBlock(Block.compress(SinkChunk.concatenate(selected), wallClockMillis.getAsLong()));
     }
   }
 
-  private void submitBlock(SinkChunk records) {
-    Block block = Block.compress(records, wallClockMillis.getAsLong());
-    long endOffset = records.getEndOffset();
-    int byteCount = records.records().length();
-    submittedOffset = endOffset;
-    unsubmittedBytes -= byteCount;
-    pendingBlocks.add(block);
-    blocks.appendBlock(
-        block,
-        () -> {
-          pendingBlocks.remove();
-          rolledOffset = endOffset;
-          unrolledBytes -= byteCount;
-          evictUncommittedChunks();
-        });
-  }
-
-  private void commitRecords(long endOffset, long blockEndOffset) {
-    // Evicting first keeps this checkpoint's records in memory for readers, however many they are.
-    while (committedTailBytes > config.cacheBytes() && chunks.firstKey() <= rolledOffset) {
-      evictFirstChunk();
-    }
-    committedTailBytes += sumBytes(chunks.subMap(committedOffset, false, endOffset, true).values());
+  private void commitRecords(long endOffset, long rolledOffset) {
+    // This checkpoint's records stay in memory for readers, however many they are.
+    tail.evictChunks(writer.getDurableOffset(), committedOffset, config.cacheBytes());
     recordCounter.add(endOffset - committedOffset);
     committedOffset = endOffset;
-    committedRolledOffset = blockEndOffset;
+    committedRolledOffset = rolledOffset;
     commitListener.run();
   }
 
   /** Bounds the tail when blocks become durable but checkpoints do not. */
   private void evictUncommittedChunks() {
-    long excessBytes = sumBytes(chunks.headMap(rolledOffset, true).values()) - config.bufferBytes();
-    while (excessBytes > 0) {
-      excessBytes -= evictFirstChunk();
-    }
-  }
-
-  private int evictFirstChunk() {
-    SinkChunk chunk = chunks.pollFirstEntry().getValue();
-    if (chunk.getEndOffset() <= committedOffset) {
-      committedTailBytes -= chunk.records().length();
-    }
-    return chunk.records().length();
-  }
-
-  private List<SinkChunk> listChunksAfter(long offset) {
-    return List.copyOf(chunks.tailMap(offset, false).values());
-  }
-
-  private static long sumBytes(Collection<SinkChunk> selected) {
-    long byteCount = 0;
-    for (SinkChunk chunk : selected) {
-      byteCount += chunk.records().length();
-    }
-    return byteCount;
+    tail.evictChunks(writer.getDurableOffset(), writer.getDurableOffset(), config.bufferBytes());
   }
 }

@@ -140,7 +140,8 @@ public final class SinkPlugin implements TaskPlugin {
             "sink",
             sinkName);
     SinkPartition partition =
-        new SinkPartition(config, blocks, environment::getWallClockMillis, recordCounter);
+        new SinkPartition(
+            config, blocks, context.getLoop(), environment::getWallClockMillis, recordCounter);
     context.addParticipant("sink/" + sinkName, partition);
     context.setSinkWriter(sinkName, partition);
     return partition;

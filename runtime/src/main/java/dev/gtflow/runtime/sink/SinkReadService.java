@@ -1,11 +1,11 @@
 package dev.gtflow.runtime.sink;
 
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.ReadRequest;
-import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.runtime.route.OffsetWaiters;
 import dev.gtflow.runtime.task.TaskContext;
-import java.util.Optional;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers the read requests of one sink partition, and holds those that wait for records. */
@@ -52,22 +52,20 @@ final class SinkReadService {
     int maxBytes = Math.min(request.maxBytes(), MAX_RESPONSE_BYTES);
     return partition
         .readRecords(Math.max(0, request.offset()), maxBytes, request.isSizeStrict())
-        .thenApply(chunk -> createResponse(request, chunk));
+        .thenApply(chunks -> createResponse(request, chunks));
   }
 
-  private ReadRequest.Response createResponse(ReadRequest request, Optional<SinkChunk> chunk) {
+  private ReadRequest.Response createResponse(ReadRequest request, List<EncodedChunk> chunks) {
     long endOffset = partition.getCommittedOffset();
-    long firstOffset =
-        chunk
-            .map(SinkChunk::firstOffset)
-            .orElse(request.isSizeStrict() ? request.offset() : endOffset);
+    long emptyOffset = request.isSizeStrict() ? request.offset() : endOffset;
+    long firstOffset = chunks.isEmpty() ? emptyOffset : chunks.get(0).firstOffset();
     if (request.offset() != ReadRequest.EARLIEST && firstOffset != request.offset()) {
       throw new RequestException(
           ReadRequest.CURSOR_TRIMMED,
           "%s, but the records before offset %s were deleted; read without a cursor to get the rest"
               .formatted(describeCursor(request), firstOffset));
     }
-    return new ReadRequest.Response(context.getEpoch(), chunk, endOffset);
+    return new ReadRequest.Response(context.getEpoch(), chunks, endOffset);
   }
 
   private static String describeCursor(ReadRequest request) {

@@ -63,7 +63,7 @@ final class CommitScheduler {
     if (isFirstChange) {
       firstChangeNanos = loop.nowNanos();
     }
-    if (isCommitDue && committer.hasCapacity()) {
+    if (isCommitDue && committer.prepareCommit()) {
       startCommit();
       // A snapshot pass continues at the next tick.
       commitIfDue();

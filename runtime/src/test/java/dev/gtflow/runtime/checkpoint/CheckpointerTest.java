@@ -7,14 +7,9 @@ import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,14 +42,14 @@ class CheckpointerTest {
     Counters counters = new Counters();
     Checkpointer checkpointer = restoreInto(counters);
     for (int index = 0; index < 4; index++) {
-      assertThat(checkpointer.hasCapacity()).isTrue();
+      assertThat(checkpointer.prepareCommit()).isTrue();
       counters.incrementKey(0);
       checkpointer.commit();
     }
 
-    assertThat(checkpointer.hasCapacity()).isFalse();
+    assertThat(checkpointer.prepareCommit()).isFalse();
     log.completeAppends(1);
-    assertThat(checkpointer.hasCapacity()).isTrue();
+    assertThat(checkpointer.prepareCommit()).isTrue();
   }
 
   @ParameterizedTest
@@ -143,57 +138,6 @@ class CheckpointerTest {
     @Override
     public boolean isSnapshotComplete() {
       return snapshotCursor == KEY_COUNT;
-    }
-  }
-
-  /** A log whose appends become durable when the test says so. */
-  private static final class ManualLog implements TaskLog {
-    final List<Bytes> entries = new ArrayList<>();
-    final Deque<CompletableFuture<Void>> pendingAppends = new ArrayDeque<>();
-    private long firstIndex;
-
-    void completeAppends(int count) {
-      for (int index = 0; index < count; index++) {
-        pendingAppends.removeFirst().complete(null);
-      }
-    }
-
-    void dropPendingAppends() {
-      entries.subList(entries.size() - pendingAppends.size(), entries.size()).clear();
-      pendingAppends.clear();
-    }
-
-    @Override
-    public long getFirstIndex() {
-      return firstIndex;
-    }
-
-    @Override
-    public long getEndIndex() {
-      return entries.size();
-    }
-
-    @Override
-    public CompletableFuture<Void> append(Bytes entry) {
-      entries.add(entry);
-      pendingAppends.add(new CompletableFuture<>());
-      return pendingAppends.getLast();
-    }
-
-    @Override
-    public CompletableFuture<List<Bytes>> read(long fromIndex, int maxBytes) {
-      int endIndex = (int) Math.min(entries.size(), fromIndex + 7);
-      return CompletableFuture.completedFuture(entries.subList((int) fromIndex, endIndex));
-    }
-
-    @Override
-    public void trim(long index) {
-      firstIndex = index;
-    }
-
-    @Override
-    public CompletableFuture<Void> confirmOwnership() {
-      return CompletableFuture.completedFuture(null);
     }
   }
 }

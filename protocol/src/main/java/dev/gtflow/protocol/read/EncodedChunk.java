@@ -1,0 +1,44 @@
+package dev.gtflow.protocol.read;
+
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.Compression;
+
+/**
+ * Consecutive records of one sink partition in the form in which their owner holds them.
+ *
+ * @param uncompressedBytes the original size if {@code data} is compressed, and otherwise 0
+ */
+public record EncodedChunk(long firstOffset, int recordCount, int uncompressedBytes, Bytes data) {
+  public static EncodedChunk of(SinkChunk chunk) {
+    return new EncodedChunk(chunk.firstOffset(), chunk.recordCount(), 0, chunk.records());
+  }
+
+  public long getEndOffset() {
+    return firstOffset + recordCount;
+  }
+
+  public boolean isCompressed() {
+    return uncompressedBytes > 0;
+  }
+
+  public SinkChunk decode() {
+    return new SinkChunk(
+        firstOffset,
+        recordCount,
+        isCompressed() ? Compression.decompress(data, uncompressedBytes) : data);
+  }
+
+  /** Returns the records from {@code startOffset} to {@code endOffset}, which must overlap them. */
+  public EncodedChunk slice(long startOffset, long endOffset) {
+    if (startOffset <= firstOffset && endOffset >= getEndOffset()) {
+      return this;
+    }
+    SinkChunk rest = decode().sliceFrom(startOffset);
+    SinkChunk excess = rest.sliceFrom(Math.min(endOffset, getEndOffset()));
+    return new EncodedChunk(
+        rest.firstOffset(),
+        rest.recordCount() - excess.recordCount(),
+        0,
+        rest.records().slice(0, rest.records().length() - excess.records().length()));
+  }
+}

@@ -1,0 +1,151 @@
+package dev.gtflow.runtime.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.read.EncodedChunk;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.checkpoint.ManualLog;
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SinkPartitionTest {
+  /** Records take 10 bytes, so a block has 10 to 40 of them. */
+  private static final SinkConfig CONFIG = new SinkConfig(400, 3_200, 200);
+
+  private final Simulator simulator = new Simulator(1);
+  private final EventLoop loop =
+      simulator.startNode(new Peer("node", 1), simulator.createDisk()).getMainLoop();
+  private final ManualLog log = new ManualLog();
+  private final SinkPartition partition = createPartition();
+
+  @Test
+  void busySinkWritesRecordsOnlyAsBlocks() {
+    writeRecords(partition, 0, 95);
+    assertThat(partition.prepareSection()).isFalse();
+    log.completeAppends(3);
+    assertThat(partition.prepareSection()).isTrue();
+
+    CheckpointSection section = partition.writeSection();
+
+    assertThat(decodeSection(section).pendingBlocks()).isEmpty();
+    assertThat(decodeSection(section).chunks()).isEmpty();
+    assertThat(partition.readRecords(0, 1_000, false).join()).isEmpty();
+    section.onDurable().run();
+    assertThat(readRecords(partition, 7)).isEqualTo(createRecords(7, 95));
+    assertThat(readRecords(restorePartition(section), 7)).isEqualTo(createRecords(7, 95));
+  }
+
+  @Test
+  void checkpointIncludesBlocksOfStalledLogAfterTimeout() {
+    writeRecords(partition, 0, 95);
+    assertThat(partition.prepareSection()).isFalse();
+    writeRecords(partition, 95, 98);
+    simulator.runFor(Duration.ofMillis(150));
+    assertThat(partition.prepareSection()).isTrue();
+
+    CheckpointSection section = partition.writeSection();
+    log.dropPendingAppends();
+
+    assertThat(readRecords(restorePartition(section), 0)).isEqualTo(createRecords(0, 98));
+  }
+
+  @Test
+  void slowSinkNeitherWaitsNorRepeatsRecordsInCheckpoints() {
+    for (int start = 0; start < 30; start += 6) {
+      writeRecords(partition, start, start + 6);
+      assertThat(partition.prepareSection()).isTrue();
+
+      SinkPartition.Section section = decodeSection(partition.writeSection());
+
+      assertThat(section.pendingBlocks()).isEmpty();
+      assertThat(section.chunks()).hasSize(1);
+    }
+    assertThat(log.entries).hasSize(2);
+  }
+
+  @Test
+  void blocksAreAppendedInGroupsUpToTheBufferSize() {
+    writeRecords(partition, 0, 159);
+    assertThat(log.entries).isEmpty();
+    writeRecords(partition, 159, 319);
+    assertThat(log.entries).hasSize(4);
+    assertThat(partition.hasCapacity()).isTrue();
+    writeRecords(partition, 319, 320);
+    assertThat(partition.hasCapacity()).isFalse();
+  }
+
+  @Test
+  void checkpointOmitsTrimmedRanges() {
+    writeRecords(partition, 0, 40);
+    CheckpointSection first = commitBlocks(partition);
+    writeRecords(partition, 40, 80);
+    commitBlocks(partition);
+    SinkPartition successor = restorePartition(first);
+    writeRecords(successor, 40, 80);
+    assertThat(decodeSection(commitBlocks(successor)).blocks().ranges()).hasSize(2);
+
+    successor.trimBlocks(header -> header.endOffset() > 40).join();
+
+    CheckpointSection last = commitBlocks(successor);
+    assertThat(decodeSection(last).blocks().ranges()).hasSize(1);
+    assertThat(readRecords(restorePartition(last), 0)).isEqualTo(createRecords(40, 80));
+  }
+
+  private SinkPartition createPartition() {
+    BlockLog blocks = new BlockLog(() -> CompletableFuture.completedFuture(log));
+    return new SinkPartition(
+        CONFIG, blocks, loop, () -> 0, new Metrics().counter("records_total", "Records."));
+  }
+
+  private SinkPartition restorePartition(CheckpointSection section) {
+    SinkPartition restored = createPartition();
+    restored.restoreSection(section.data());
+    restored.finishRestore();
+    return restored;
+  }
+
+  private CheckpointSection commitBlocks(SinkPartition target) {
+    target.prepareSection();
+    log.completeAppends(log.pendingAppends.size());
+    CheckpointSection section = target.writeSection();
+    section.onDurable().run();
+    return section;
+  }
+
+  private static SinkPartition.Section decodeSection(CheckpointSection section) {
+    return WireFormat.of(SinkPartition.Section.class).decode(section.data());
+  }
+
+  private static List<String> createRecords(int start, int end) {
+    return IntStream.range(start, end).mapToObj("%09d"::formatted).toList();
+  }
+
+  private static void writeRecords(SinkPartition target, int start, int end) {
+    for (String record : createRecords(start, end)) {
+      target.write(Bytes.encodeUtf8(record).array(), 0, record.length());
+    }
+  }
+
+  private static List<String> readRecords(SinkPartition source, long startOffset) {
+    List<String> records = new ArrayList<>();
+    for (long offset = startOffset; offset < source.getCommittedOffset(); ) {
+      EncodedChunk chunk = source.readRecords(offset, 1, false).join().get(0);
+      for (WireReader reader = new WireReader(chunk.decode().records()); reader.hasRemaining(); ) {
+        records.add(reader.readString());
+      }
+      offset = chunk.getEndOffset();
+    }
+    return records;
+  }
+}
