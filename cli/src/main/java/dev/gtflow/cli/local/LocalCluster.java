@@ -26,6 +26,7 @@ public final class LocalCluster implements AutoCloseable {
   public static final String JVM_OPTIONS = "jvm.options";
 
   private static final String LAYOUT_FILE = "cluster.properties";
+  private static final int CORES_PER_STARTING_WORKER = 6;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
@@ -115,7 +116,24 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts those of {@code selection} that are not running, and waits until they are ready. */
   public void startNodes(List<LocalNode> selection) throws IOException, InterruptedException {
-    Map<LocalNode, Process> processes = launchMissingNodes(selection);
+    int batchSize = computeStartBatchSize(selection);
+    for (int index = 0; index < selection.size(); index += batchSize) {
+      startBatch(selection.subList(index, Math.min(selection.size(), index + batchSize)));
+    }
+  }
+
+  /**
+   * A starting JVM occupies about two cores, which a running cluster needs for its tasks. Servers
+   * wait for each other, and so must start together.
+   */
+  private static int computeStartBatchSize(List<LocalNode> selection) {
+    return selection.stream().anyMatch(node -> node.role() == NodeRole.SERVER)
+        ? selection.size()
+        : Math.max(2, Runtime.getRuntime().availableProcessors() / CORES_PER_STARTING_WORKER);
+  }
+
+  private void startBatch(List<LocalNode> batch) throws IOException, InterruptedException {
+    Map<LocalNode, Process> processes = launchMissingNodes(batch);
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     for (Map.Entry<LocalNode, Process> entry : processes.entrySet()) {
       createLauncher(entry.getKey()).waitUntilReady(entry.getValue(), deadlineNanos);
