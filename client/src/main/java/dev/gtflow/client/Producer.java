@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Producer implements AutoCloseable {
   private static final int MAX_HANDOVER_BYTES = 4 << 20;
   private static final int MAX_WIDE_HANDOVER_BYTES = 16 << 20;
-  private static final int MAX_NARROW_NODE_COUNT = 64;
   private static final long HANDOVER_GRID_NANOS = MILLISECONDS.toNanos(50);
   private static final long HANDOVER_LEAD_MILLIS = 20;
 
@@ -56,7 +55,7 @@ public final class Producer implements AutoCloseable {
     this.producer = producer;
     source = producer.getSource();
     previouslyStoredCount = producer.getOverlapCount();
-    isWide = producer.getNodeCount() > MAX_NARROW_NODE_COUNT;
+    isWide = producer.hasWideFanOut();
     int maxHandoverBytes = isWide ? MAX_WIDE_HANDOVER_BYTES : MAX_HANDOVER_BYTES;
     handoverBytes = (int) Math.max(1, Math.min(maxHandoverBytes, options.bufferBytes() / 4));
     lingerNanos = producer.computeLingerNanos();

@@ -116,16 +116,15 @@ public final class AsyncProducer {
 
   /** Returns how long the caller should collect records before the next append. */
   public long computeLingerNanos() {
-    int nodeCount = Math.min(routes.getNodeCount(), sequence.getCurrentStreams().size());
     return options
         .linger()
         .map(Duration::toNanos)
-        .orElseGet(() -> lingerPolicy.computeLingerNanos(nodeCount));
+        .orElseGet(() -> lingerPolicy.computeLingerNanos(countReceivingNodes()));
   }
 
-  /** Returns the number of nodes that run the job. */
-  public int getNodeCount() {
-    return routes.getNodeCount();
+  /** Returns whether appends reach so many nodes that there should be one per checkpoint. */
+  public boolean hasWideFanOut() {
+    return LingerPolicy.isWideFanOut(countReceivingNodes());
   }
 
   /** Sets the action that runs when {@link #hasCapacity} may have become true. */
@@ -219,6 +218,10 @@ public final class AsyncProducer {
     release.whenComplete((responses, cause) -> closed.complete(null));
   }
 
+  private int countReceivingNodes() {
+    return Math.min(routes.getNodeCount(), sequence.getCurrentStreams().size());
+  }
+
   private void followRoutes() {
     if (!routes.isResolved()) {
       return;
@@ -275,6 +278,7 @@ public final class AsyncProducer {
     PartitionSender sender = sequence.getCurrentStreams().get(status.task().partition()).sender;
     sender.handleStatus(status);
     lingerPolicy.setSenderCount(status.senderCount());
+    lingerPolicy.setCheckpointIntervalNanos(status.checkpointIntervalNanos());
     sender.sendBatches();
     reportAcknowledgments();
     capacityListener.run();

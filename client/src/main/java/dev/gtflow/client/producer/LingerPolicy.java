@@ -5,9 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * Chooses how long records wait for a batch. Every append costs one message for each node that it
  * reaches, whatever its size. So small batches wait longer than full ones, and the limit on that
- * wait grows with the producer's fan-out and with the tasks' fan-in.
+ * wait grows with the producer's fan-out and with the tasks' fan-in. A producer with a wide fan-out
+ * appends once per checkpoint, because tasks hold earlier batches until then anyway.
  */
 final class LingerPolicy {
+  private static final int MAX_NARROW_NODE_COUNT = 64;
+  private static final long MAX_FOLLOWED_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
   private static final long MIN_LINGER_NANOS = MILLISECONDS.toNanos(50);
   private static final long MIN_LIMIT_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_LIMIT_NANOS = MILLISECONDS.toNanos(500);
@@ -20,6 +23,11 @@ final class LingerPolicy {
   private long lastAppendNanos = -1;
   private double bytesPerNano = Double.MAX_VALUE;
   private int senderCount;
+  private long checkpointIntervalNanos;
+
+  static boolean isWideFanOut(int nodeCount) {
+    return nodeCount > MAX_NARROW_NODE_COUNT;
+  }
 
   void recordAppend(long nowNanos, int byteCount) {
     if (lastAppendNanos >= 0) {
@@ -32,10 +40,22 @@ final class LingerPolicy {
     senderCount = count;
   }
 
+  /** Ignores 0, which a refusal has instead of an interval. */
+  void setCheckpointIntervalNanos(long intervalNanos) {
+    if (intervalNanos > 0) {
+      checkpointIntervalNanos = intervalNanos;
+    }
+  }
+
   long computeLingerNanos(int nodeCount) {
     long scaledNanos =
         Math.max(nodeCount * LIMIT_NANOS_PER_NODE, senderCount * LIMIT_NANOS_PER_SENDER);
     long limitNanos = Math.max(MIN_LIMIT_NANOS, Math.min(scaledNanos, MAX_LIMIT_NANOS));
+    if (isWideFanOut(nodeCount)
+        && checkpointIntervalNanos > 0
+        && checkpointIntervalNanos <= MAX_FOLLOWED_INTERVAL_NANOS) {
+      return Math.max(1, limitNanos / checkpointIntervalNanos) * checkpointIntervalNanos;
+    }
     // A divisor of the longest checkpoint interval keeps aligned producers in phase with it.
     limitNanos =
         limitNanos == MIN_LIMIT_NANOS

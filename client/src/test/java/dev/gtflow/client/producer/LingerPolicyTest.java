@@ -27,4 +27,17 @@ class LingerPolicyTest {
     assertThat(policy.computeLingerNanos(nodeCount))
         .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
   }
+
+  @ParameterizedTest
+  @CsvSource({"3, 350, 50", "300, 350, 350", "1000, 200, 400", "300, 10000, 250", "300, 0, 250"})
+  void wideFanOutFollowsTheCheckpointInterval(
+      int nodeCount, long intervalMillis, long expectedMillis) {
+    LingerPolicy policy = new LingerPolicy();
+    policy.recordAppend(0, 1);
+    policy.recordAppend(SECONDS.toNanos(1), 15_000_000);
+    policy.setCheckpointIntervalNanos(MILLISECONDS.toNanos(intervalMillis));
+
+    assertThat(policy.computeLingerNanos(nodeCount))
+        .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
 }

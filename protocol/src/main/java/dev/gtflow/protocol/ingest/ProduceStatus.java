@@ -11,6 +11,8 @@ import dev.gtflow.protocol.net.MessageType;
  * @param durableCount the acknowledgment: records covered by a durable checkpoint
  * @param windowBytes how much the producer may send beyond {@code processedCount}
  * @param senderCount about how many producers are sending to the task
+ * @param checkpointIntervalNanos the task checkpoints shortly after each multiple of this on the
+ *     wall clock
  */
 @MessageType(id = 413)
 public record ProduceStatus(
@@ -23,7 +25,8 @@ public record ProduceStatus(
     long processedCount,
     long durableCount,
     int windowBytes,
-    int senderCount)
+    int senderCount,
+    long checkpointIntervalNanos)
     implements Message {
   /** Why the status was sent. The counts are valid for the first three codes only. */
   public enum Code {
@@ -48,6 +51,7 @@ public record ProduceStatus(
         message.instanceId(),
         code,
         message.attempt(),
+        0,
         0,
         0,
         0,

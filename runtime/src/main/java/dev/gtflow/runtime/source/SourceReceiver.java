@@ -161,7 +161,8 @@ final class SourceReceiver {
               entry.processed.recordCount(),
               entry.durable.recordCount(),
               computeWindowBytes(),
-              senders.getCount()));
+              senders.getCount(),
+              context.getCheckpointIntervalNanos()));
     }
   }
 

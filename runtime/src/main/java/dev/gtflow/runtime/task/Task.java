@@ -230,6 +230,11 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   @Override
+  public long getCheckpointIntervalNanos() {
+    return handle.getMailbox().getTickIntervalNanos();
+  }
+
+  @Override
   public void requestCheckpoint() {
     if (commits != null) {
       commits.requestCommit();

@@ -63,6 +63,9 @@ public interface TaskContext {
    */
   void executeOnMainLoop(Runnable action);
 
+  /** Returns the time between the ticks at which the task checkpoints its changes. */
+  long getCheckpointIntervalNanos();
+
   /** Checkpoints once the queued input is processed, because a sender is waiting for that. */
   void requestCheckpoint();
 

@@ -71,6 +71,11 @@ final class TaskMailbox {
     }
   }
 
+  /** Any thread may call it. */
+  long getTickIntervalNanos() {
+    return ticks.intervalNanos();
+  }
+
   void scheduleTick() {
     if (isOpen && !isTickScheduled) {
       isTickScheduled = true;
