@@ -81,7 +81,7 @@ public final class ControlPlane {
     client = new CommandClient(context, channel);
     catalogs = new Catalogs(replica, client);
     prober = new Prober(context);
-    reachability = new ReachabilityTracker(context, prober, channel);
+    reachability = new ReachabilityTracker(context, prober, channel, catalogs);
     metrics.getStaleEpochCounter(ControlContext.COMPONENT);
     metrics.gauge(
         "gtflow_controller_term",

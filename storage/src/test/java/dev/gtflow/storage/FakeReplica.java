@@ -154,6 +154,11 @@ final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
   public void reportUnresponsive(String id) {}
 
   @Override
+  public void requestNewEpoch(TaskId task, long epoch) {
+    throw new AssertionError("simulated code cannot block");
+  }
+
+  @Override
   public void reportCommitStall(TaskId task, long epoch) {}
 
   @Override

@@ -15,11 +15,13 @@ import dev.gtflow.api.state.RowState;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Numbers each key's lines. After counting a line {@code KEY,throw,FILE} or {@code KEY,block,FILE},
- * the operator throws or never returns if the file exists. With {@code copy=true} the job only
- * copies its lines to the sink {@code copies}.
+ * the operator throws or never returns if the file exists. After {@code KEY,wait,FILE} it waits
+ * until the file is gone. With {@code copy=true} the job only copies its lines to the sink {@code
+ * copies}.
  */
 public final class CountingJob implements Job {
   record Count(String key, long count) {}
@@ -52,6 +54,9 @@ public final class CountingJob implements Job {
     return line -> {
       String[] fields = line.toString().split(",", 3);
       counts.emit(new Count(fields[0], state.add(Field.COUNT, 1)));
+      while (fields.length == 3 && fields[1].equals("wait") && Files.exists(Path.of(fields[2]))) {
+        LockSupport.parkNanos(10_000_000);
+      }
       if (fields.length == 3 && Files.exists(Path.of(fields[2]))) {
         if (fields[1].equals("block")) {
           new Semaphore(0).acquireUninterruptibly();

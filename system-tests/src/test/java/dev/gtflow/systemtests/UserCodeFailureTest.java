@@ -29,8 +29,8 @@ class UserCodeFailureTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"throw", "block"})
-  void stopsOnlyThatTaskUntilOperatorResumesIt(String action) throws Exception {
+  @ValueSource(strings = {"throw", "block", "wait"})
+  void stopsOnlyThatTaskUntilItIsResumedOrReturns(String action) throws Exception {
     scenario.startCluster(3);
     scenario.startSteadyLoad(true);
     scenario
@@ -54,16 +54,16 @@ class UserCodeFailureTest {
       assertThat(fetchStallCause()).contains("count");
       other.sendLine(otherKey);
       other.flush();
-      if (action.equals("block")) {
-        // A blocked task serves no reads until its job is stopped; see docs/guarantees.md.
-        scenario.job.getAdmin().changeJob(JOB, ChangeJob.Action.STOP).join();
-      }
+
       assertThat(readCounts(otherKey)).containsExactly(1L);
       assertThat(readCounts(failingKey)).startsWith(1L).doesNotContain(3L);
+      assertThat(fetchStallCause()).contains("count");
       scenario.assertProgress(window, Duration.ofSeconds(10));
 
       Files.delete(trigger);
-      scenario.job.getAdmin().changeJob(JOB, ChangeJob.Action.RESUME).join();
+      if (!action.equals("wait")) {
+        scenario.job.getAdmin().changeJob(JOB, ChangeJob.Action.RESUME).join();
+      }
     }
     assertThat(readCounts(failingKey)).containsExactly(1L, 2L, 3L, 4L);
     scenario.assertExactHistory();

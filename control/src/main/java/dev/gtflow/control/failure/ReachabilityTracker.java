@@ -5,6 +5,7 @@ import dev.gtflow.control.follower.LeaderInput;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -42,18 +43,21 @@ public final class ReachabilityTracker implements FailureReporter {
   private final Replica replica;
   private final Prober prober;
   private final LeaderChannel channel;
+  private final JobCatalog jobs;
   private final Map<String, Doubt> doubts = new LinkedHashMap<>();
   private final Set<String> recentlyAliveIds = new HashSet<>();
   private final Set<TaskId> recentlyStalledTasks = new HashSet<>();
   private final Map<String, Long> clientReportNanos = new TreeMap<>();
   private long nextLinkReportNanos;
 
-  public ReachabilityTracker(ControlContext context, Prober prober, LeaderChannel channel) {
+  public ReachabilityTracker(
+      ControlContext context, Prober prober, LeaderChannel channel, JobCatalog jobs) {
     this.context = context;
     this.loop = context.getLoop();
     this.replica = context.replica();
     this.prober = prober;
     this.channel = channel;
+    this.jobs = jobs;
     context
         .messenger()
         .subscribe(
@@ -104,6 +108,11 @@ public final class ReachabilityTracker implements FailureReporter {
           context.timeouts().getHeartbeatNanos(), () -> recentlyStalledTasks.remove(task));
       channel.sendInput(new LeaderInput.CommitStall(task, epoch));
     }
+  }
+
+  @Override
+  public void requestNewEpoch(TaskId task, long epoch) {
+    jobs.restartTask(task, epoch);
   }
 
   @Override

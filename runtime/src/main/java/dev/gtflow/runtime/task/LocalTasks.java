@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The tasks that this node runs, by identifier. Main loop only. */
 final class LocalTasks implements TaskRouter {
   private final Map<TaskId, TaskHandle> handles = new LinkedHashMap<>();
+  private final BlockedTasks blockedTasks = new BlockedTasks();
 
   /** Returns every task, including fenced ones whose assignment has not changed yet. */
   Collection<TaskHandle> getAll() {
@@ -26,6 +27,7 @@ final class LocalTasks implements TaskRouter {
 
   void add(TaskHandle handle) {
     handles.put(handle.getSpec().id(), handle);
+    blockedTasks.suspendIfReplacement(handle);
   }
 
   void remove(TaskHandle handle) {
@@ -40,9 +42,12 @@ final class LocalTasks implements TaskRouter {
   /** Runs {@code request} on the task's loop; see {@link TaskRouter#call}. */
   <R> CompletableFuture<R> callTask(TaskId task, Function<Task, CompletableFuture<R>> request) {
     TaskHandle handle = findLive(task);
-    return handle == null
-        ? CompletableFuture.failedFuture(createUnavailableError(task, "does not run on this node"))
-        : handle.call(request);
+    if (handle == null) {
+      return CompletableFuture.failedFuture(
+          createUnavailableError(task, "does not run on this node"));
+    }
+    blockedTasks.replaceIfBlocked(handle);
+    return handle.call(request);
   }
 
   static RequestException createUnavailableError(TaskId task, String reason) {

@@ -65,6 +65,19 @@ final class TaskHandle {
     return mailbox;
   }
 
+  NodeServices getServices() {
+    return services;
+  }
+
+  /** Returns for how long the task has been in job code, or 0. */
+  long getBlockedNanos() {
+    return task.getMonitor().getUserCodeNanos(services.getMainLoop().nowNanos());
+  }
+
+  void suspend(String cause) {
+    task.getLoop().execute(() -> task.suspend(cause));
+  }
+
   boolean isStopped() {
     return stopReason != null;
   }

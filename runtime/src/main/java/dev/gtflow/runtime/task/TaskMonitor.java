@@ -56,11 +56,13 @@ final class TaskMonitor {
     userCodeStartNanos = NOT_IN_USER_CODE;
   }
 
-  boolean isBlockedOnDisk(long nowNanos) {
+  long getUserCodeNanos(long nowNanos) {
     long entryNanos = userCodeStartNanos;
-    return spillFile.isAccessingDisk()
-        && entryNanos != NOT_IN_USER_CODE
-        && nowNanos - entryNanos >= DISK_TIMEOUT_NANOS;
+    return entryNanos == NOT_IN_USER_CODE ? 0 : nowNanos - entryNanos;
+  }
+
+  boolean isBlockedOnDisk(long nowNanos) {
+    return spillFile.isAccessingDisk() && getUserCodeNanos(nowNanos) >= DISK_TIMEOUT_NANOS;
   }
 
   /** Of several stall causes, reports the one that the others follow from. */
@@ -93,16 +95,20 @@ final class TaskMonitor {
     if (isBlockedOnDisk(nowNanos)) {
       return Optional.of("slow disk: the task is waiting for its spill file");
     }
-    long entryNanos = userCodeStartNanos;
-    if (entryNanos == NOT_IN_USER_CODE || nowNanos - entryNanos < USER_CODE_TIMEOUT_NANOS) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        String.format(
-            "user code in stages %s has not returned for %d s; a dump of thread %s shows where",
-            spec.findActiveChain().map(ChainPlan::getStageNames).orElse(List.of()),
-            TimeUnit.NANOSECONDS.toSeconds(nowNanos - entryNanos),
-            spec.getLoopName()));
+    long blockedNanos = getUserCodeNanos(nowNanos);
+    return blockedNanos < USER_CODE_TIMEOUT_NANOS
+        ? Optional.empty()
+        : Optional.of(
+            describeBlockedCode(
+                spec, "for " + TimeUnit.NANOSECONDS.toSeconds(blockedNanos) + " s"));
+  }
+
+  static String describeBlockedCode(TaskSpec spec, String period) {
+    return String.format(
+        "user code in stages %s has not returned %s; a dump of thread %s shows where",
+        spec.findActiveChain().map(ChainPlan::getStageNames).orElse(List.of()),
+        period,
+        spec.getLoopName());
   }
 
   private Optional<String> findSlowRestore(Progress current, long nowNanos) {

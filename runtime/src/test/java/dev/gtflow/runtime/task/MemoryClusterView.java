@@ -98,6 +98,11 @@ public final class MemoryClusterView implements ClusterView, FailureReporter {
   public void reportUnresponsive(String nodeId) {}
 
   @Override
+  public void requestNewEpoch(TaskId task, long epoch) {
+    throw new AssertionError("simulated code cannot block");
+  }
+
+  @Override
   public void reportCommitStall(TaskId task, long epoch) {}
 
   @Override
