@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.system;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.DiskFile;
 import java.io.EOFException;
@@ -14,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} on a directory, locked against other processes until it is closed. */
 public final class FileDisk implements Disk, AutoCloseable {
@@ -136,7 +138,16 @@ public final class FileDisk implements Disk, AutoCloseable {
     return Objects.requireNonNull(path.getParent());
   }
 
-  private record OpenFile(Path path, FileChannel channel) implements DiskFile {
+  private static final class OpenFile implements DiskFile {
+    private final Path path;
+    private final FileChannel channel;
+    private @Nullable FileChannel uncachedChannel;
+
+    OpenFile(Path path, FileChannel channel) {
+      this.path = path;
+      this.channel = channel;
+    }
+
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -164,6 +175,16 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public void writeUncached(long position, ByteBuffer source) throws IOException {
+      if (uncachedChannel == null) {
+        uncachedChannel = openUncachedChannel();
+      }
+      int byteCount = uncachedChannel.write(source, position);
+      // The remainder of a short write may not be aligned.
+      write(position + byteCount, source);
+    }
+
+    @Override
     public void truncate(long size) throws IOException {
       channel.truncate(size);
     }
@@ -175,7 +196,22 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void close() throws IOException {
-      channel.close();
+      try (channel) {
+        if (uncachedChannel != null) {
+          uncachedChannel.close();
+        }
+      }
+    }
+
+    /** Returns the ordinary channel if the file system has no O_DIRECT for pages. */
+    private FileChannel openUncachedChannel() {
+      try {
+        return PAGE_BYTES % Files.getFileStore(path).getBlockSize() == 0
+            ? FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)
+            : channel;
+      } catch (IOException | UnsupportedOperationException e) {
+        return channel;
+      }
     }
 
     private static ByteBuffer sliceTransfer(ByteBuffer buffer) {

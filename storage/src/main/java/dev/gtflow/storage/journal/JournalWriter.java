@@ -1,5 +1,7 @@
 package dev.gtflow.storage.journal;
 
+import static dev.gtflow.protocol.env.DiskFile.PAGE_BYTES;
+
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.DiskFile;
 import dev.gtflow.protocol.wire.Bytes;
@@ -16,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes and syncs batches, and recycles released files. Runs on the journal's own loop. */
 final class JournalWriter {
-  private static final int PAGE_BYTES = 4096;
   private static final int TRANSFER_BYTES = 256 << 10;
+  private static final int MIN_UNCACHED_BYTES = 512 << 10;
+  private static final int UNCACHED_TRANSFER_BYTES = 4 << 20;
   private static final int MAX_SPARE_FILE_COUNT = 3;
   private static final Bytes PADDING = Bytes.wrap(new byte[PAGE_BYTES]);
 
@@ -27,6 +30,7 @@ final class JournalWriter {
   private final int alignment;
   private final ByteBuffer transferBuffer;
   private final Deque<Long> spareFileIds = new ArrayDeque<>();
+  private @Nullable ByteBuffer uncachedBuffer;
   private @Nullable DiskFile openFile;
   private long openFileId;
   private long allocatedLength;
@@ -74,7 +78,9 @@ final class JournalWriter {
     parts.add(encoded);
     parts.addAll(shardData);
     parts.add(PADDING.slice(0, batchLength - contentLength));
-    writeParts(file, parts);
+    // Allocating new cache pages costs more than the write. Checkpoints, which a restore reads,
+    // mostly overwrite recycled files and so stay cached.
+    writeParts(file, parts, alignment == PAGE_BYTES && growth >= MIN_UNCACHED_BYTES);
     try {
       file.sync();
       spareFileIds.addAll(metadata.releasedFileIds());
@@ -123,22 +129,34 @@ final class JournalWriter {
     return file;
   }
 
-  private void writeParts(DiskFile file, List<Bytes> parts) throws IOException {
+  private void writeParts(DiskFile file, List<Bytes> parts, boolean isUncached) throws IOException {
+    ByteBuffer buffer = (isUncached ? getUncachedBuffer() : transferBuffer).clear();
     long offset = length;
-    transferBuffer.clear();
+    long endOffset = offset + Bytes.sumLengths(parts);
     for (Bytes part : parts) {
-      int start = part.offset();
-      while (start < part.end()) {
-        if (!transferBuffer.hasRemaining()) {
-          file.write(offset, transferBuffer.flip());
-          offset += transferBuffer.clear().capacity();
-        }
-        int byteCount = Math.min(part.end() - start, transferBuffer.remaining());
-        transferBuffer.put(part.array(), start, byteCount);
+      for (int start = part.offset(); start < part.end(); ) {
+        int byteCount = Math.min(part.end() - start, buffer.remaining());
+        buffer.put(part.array(), start, byteCount);
         start += byteCount;
+        if (!buffer.hasRemaining() || offset + buffer.position() == endOffset) {
+          if (isUncached) {
+            file.writeUncached(offset, buffer.flip());
+          } else {
+            file.write(offset, buffer.flip());
+          }
+          offset += buffer.limit();
+          buffer.clear();
+        }
       }
     }
-    file.write(offset, transferBuffer.flip());
+  }
+
+  private ByteBuffer getUncachedBuffer() {
+    if (uncachedBuffer == null) {
+      uncachedBuffer =
+          ByteBuffer.allocateDirect(UNCACHED_TRANSFER_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES);
+    }
+    return uncachedBuffer;
   }
 
   private void deleteSpareFiles(int retainedCount) throws IOException {
