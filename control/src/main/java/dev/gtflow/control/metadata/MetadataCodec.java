@@ -1,6 +1,7 @@
 package dev.gtflow.control.metadata;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -41,13 +42,7 @@ public final class MetadataCodec {
     ByteArrayInputStream source =
         new ByteArrayInputStream(encoded.array(), encoded.offset(), encoded.length());
     int version = source.read();
-    if (version != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "the metadata has format version "
-              + version
-              + ", but this release reads version "
-              + FORMAT_VERSION);
-    }
+    FormatVersions.requireVersion("the metadata", version, FORMAT_VERSION);
     try (InputStream input = new InflaterInputStream(source)) {
       return WireFormat.of(type).decode(Bytes.wrap(input.readAllBytes()));
     } catch (IOException e) {

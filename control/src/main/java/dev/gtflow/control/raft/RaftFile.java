@@ -3,6 +3,7 @@ package dev.gtflow.control.raft;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.DiskFile;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
@@ -131,14 +132,7 @@ final class RaftFile {
         || header.readInt() != content.slice(offset, CHECKED_HEADER_BYTES).computeChecksum()) {
       return null;
     }
-    if (version != FORMAT_VERSION) {
-      throw new IOException(
-          PATH
-              + " has format version "
-              + version
-              + ", but this release reads version "
-              + FORMAT_VERSION);
-    }
+    FormatVersions.requireVersion(PATH, version, FORMAT_VERSION);
     Bytes payload = content.slice(offset + HEADER_BYTES, length);
     return payload.computeChecksum() == checksum ? payload : null;
   }

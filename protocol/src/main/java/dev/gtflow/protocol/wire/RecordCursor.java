@@ -27,6 +27,11 @@ public final class RecordCursor {
     return new Bytes(batch.array(), cursor.end, batch.end() - cursor.end);
   }
 
+  /** Returns the first {@code recordCount} records of {@code batch}. */
+  public static Bytes takeRecords(Bytes batch, long recordCount) {
+    return batch.slice(0, batch.length() - skipRecords(batch, recordCount).length());
+  }
+
   /**
    * Moves to the next record, and returns false if there is none.
    *

@@ -1,7 +1,7 @@
 package dev.gtflow.runtime.checkpoint;
 
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.MalformedDataException;
+import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,10 +54,7 @@ record CheckpointFragment(int flags, Bytes body) {
   static CheckpointFragment decode(Bytes entry) {
     WireReader reader = new WireReader(entry);
     int version = reader.readByte();
-    if (version != VERSION) {
-      throw new MalformedDataException(
-          "checkpoint format version is " + version + ", but this release reads only " + VERSION);
-    }
+    FormatVersions.requireVersion("a checkpoint", version, VERSION);
     return new CheckpointFragment(reader.readByte(), reader.readRaw(reader.getRemaining()));
   }
 

@@ -21,6 +21,7 @@ import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.route.RouteVersion;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.runtime.task.JobDefinitions;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -70,7 +71,7 @@ public final class RouteService {
 
   /** Returns the sources and sinks in a job's definition. */
   public static JobEndpoints describeEndpoints(JobInfo job) {
-    JobDefinition definition = WireFormat.of(JobDefinition.class).decode(job.definition());
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
     return JobEndpoints.describe(definition.plan(), definition.retiredPlans());
   }
 

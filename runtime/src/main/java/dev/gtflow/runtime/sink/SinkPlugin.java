@@ -13,8 +13,8 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.TrimRequest;
-import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.runtime.route.ClientCalls;
+import dev.gtflow.runtime.task.JobDefinitions;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
 import dev.gtflow.runtime.task.TaskPlugin;
@@ -103,8 +103,7 @@ public final class SinkPlugin implements TaskPlugin {
 
   @Override
   public void install(TaskContext context) {
-    JobDefinition definition =
-        WireFormat.of(JobDefinition.class).decode(context.getJob().definition());
+    JobDefinition definition = JobDefinitions.decodeDefinition(context.getJob());
     Map<String, Sink> sinks = new LinkedHashMap<>();
     for (JobEndpoints.Endpoint endpoint :
         JobEndpoints.describe(definition.plan(), definition.retiredPlans()).sinks()) {

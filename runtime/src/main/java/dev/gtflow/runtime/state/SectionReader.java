@@ -4,7 +4,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.MalformedDataException;
+import dev.gtflow.protocol.wire.FormatVersions;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -31,13 +31,7 @@ final class SectionReader {
   void readSection(Bytes section, Predicate<Text> isLocalKey) {
     Decoder decoder = new Decoder().reset(section.array(), section.offset(), section.length());
     long version = decoder.readUnsigned();
-    if (version != SectionWriter.FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "keyed state has format version "
-              + version
-              + "; this release reads "
-              + SectionWriter.FORMAT_VERSION);
-    }
+    FormatVersions.requireVersion("keyed state", version, SectionWriter.FORMAT_VERSION);
     long sectionWriterId = decoder.readUnsigned();
     if (sectionWriterId != writerId) {
       writerId = sectionWriterId;

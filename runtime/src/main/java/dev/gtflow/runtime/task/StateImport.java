@@ -4,9 +4,7 @@ import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.graph.StageKind;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.protocol.cluster.TaskId;
-import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.runtime.checkpoint.CheckpointDecoder;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.List;
@@ -34,8 +32,7 @@ final class StateImport {
 
   CompletableFuture<Void> importState() {
     ChainPlan newChain = spec.plan().getChain(spec.id().groupId());
-    ExecutionPlan oldPlan =
-        WireFormat.of(JobDefinition.class).decode(spec.job().definition()).plan();
+    ExecutionPlan oldPlan = JobDefinitions.decodeDefinition(spec.job()).plan();
     CompletableFuture<Void> imported = CompletableFuture.completedFuture(null);
     for (ChainPlan oldChain : listStateSources(oldPlan, newChain)) {
       int oldCount = oldChain.partitionCount();

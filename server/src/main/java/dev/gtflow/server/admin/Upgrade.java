@@ -7,7 +7,7 @@ import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.server.artifact.JobDefinitions;
+import dev.gtflow.runtime.task.JobDefinitions;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

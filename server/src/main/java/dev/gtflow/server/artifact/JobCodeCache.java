@@ -5,6 +5,7 @@ import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.runtime.task.JobCodeLoader;
+import dev.gtflow.runtime.task.JobDefinitions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

@@ -26,7 +26,7 @@ record HttpProducerState(List<StreamPosition> boundaries, long relaySequence) {
     List<StreamPosition> latest = new ArrayList<>(boundaries);
     // Remembering the first record detects an id that is reused for new input from sequence 0.
     if (boundaries.size() == 1 && recordCount > 1) {
-      latest.add(StreamPosition.START.advance(takeRecords(records, 1), 1));
+      latest.add(StreamPosition.START.advance(RecordCursor.takeRecords(records, 1), 1));
     }
     latest.add(getPosition().advance(records, recordCount));
     if (latest.size() > MAX_BOUNDARY_COUNT) {
@@ -46,16 +46,11 @@ record HttpProducerState(List<StreamPosition> boundaries, long relaySequence) {
         Bytes rest =
             RecordCursor.skipRecords(request.records(), start.recordCount() - request.sequence());
 
-        if (!start.advance(takeRecords(rest, recordCount), recordCount).equals(end)) {
+        if (!start.advance(RecordCursor.takeRecords(rest, recordCount), recordCount).equals(end)) {
           return true;
         }
       }
     }
     return false;
-  }
-
-  private static Bytes takeRecords(Bytes records, int recordCount) {
-    return records.slice(
-        0, records.length() - RecordCursor.skipRecords(records, recordCount).length());
   }
 }

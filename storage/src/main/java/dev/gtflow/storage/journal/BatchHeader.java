@@ -1,6 +1,7 @@
 package dev.gtflow.storage.journal;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatVersions;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +27,7 @@ record BatchHeader(
       return null;
     }
     int version = buffer.getInt();
-    if (version != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "the journal has format version %d, but this release reads version %d"
-              .formatted(version, FORMAT_VERSION));
-    }
+    FormatVersions.requireVersion("the journal", version, FORMAT_VERSION);
     return new BatchHeader(
         fileId, buffer.getLong(), buffer.getInt(), buffer.getInt(), buffer.getInt());
   }

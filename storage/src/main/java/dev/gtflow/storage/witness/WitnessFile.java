@@ -2,6 +2,7 @@ package dev.gtflow.storage.witness;
 
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
@@ -28,11 +29,7 @@ record WitnessFile(String nodeId, List<ServerPosition> positions, WitnessSet wit
       return Optional.empty();
     }
     int version = reader.readVarInt();
-    if (version != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "%s has format version %d, but this release reads version %d"
-              .formatted(PATH, version, FORMAT_VERSION));
-    }
+    FormatVersions.requireVersion(PATH, version, FORMAT_VERSION);
     WitnessFile file = WireFormat.of(WitnessFile.class).read(reader);
     if (!file.nodeId().equals(expectedNodeId)) {
       throw new IllegalStateException(

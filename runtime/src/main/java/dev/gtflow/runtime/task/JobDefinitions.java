@@ -1,4 +1,4 @@
-package dev.gtflow.server.artifact;
+package dev.gtflow.runtime.task;
 
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.JobDefinition;
