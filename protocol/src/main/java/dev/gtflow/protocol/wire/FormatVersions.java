@@ -11,7 +11,7 @@ public final class FormatVersions {
   public static void requireVersion(String subject, long version, int expectedVersion) {
     if (version != expectedVersion) {
       throw new IllegalStateException(
-          "%s has format version %d, but this release reads version %d"
+          "cannot read %s: its format version is %d, but this release reads version %d"
               .formatted(subject, version, expectedVersion));
     }
   }

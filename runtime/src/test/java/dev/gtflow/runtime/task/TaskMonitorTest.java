@@ -42,7 +42,7 @@ class TaskMonitorTest {
     store.selectKey(new byte[1], 0, 1);
 
     monitor.enterUserCode(0);
-    Stream.generate(() -> "x".repeat(1000)).limit(10).forEach(list::add);
+    Stream.generate(() -> "x".repeat(1000)).limit(1000).forEach(list::add);
 
     assertThat(verdictsDuringAccess).containsExactly(List.of(false, true));
     assertThat(listVerdictsAfter(500)).containsExactly(false);
