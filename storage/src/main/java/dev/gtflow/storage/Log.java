@@ -19,6 +19,9 @@ public interface Log {
   /** Returns the index that the next appended entry gets. */
   long getEndIndex();
 
+  /** Returns the index of the first entry that is not durable yet. */
+  long getDurableIndex();
+
   /**
    * Appends an entry. Futures complete in order, when the entry is durable. The caller bounds the
    * bytes of incomplete appends, and must never modify the entry's array.

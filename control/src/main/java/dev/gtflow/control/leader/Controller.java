@@ -50,6 +50,7 @@ public final class Controller {
   private final ProposalQueue proposals = new ProposalQueue();
   private final FailureArbiter arbiter;
   private final FailoverBackoff backoff;
+  private final MovePreparer preparer;
   private final Scheduler scheduler;
   private final MembershipManager membership;
   private long graceEndNanos;
@@ -75,7 +76,8 @@ public final class Controller {
     graceEndNanos = isClusterRestart ? startNanos + RESTART_GRACE_NANOS : startNanos;
     arbiter = new FailureArbiter(context, prober, reachability, this::proposeCommand);
     backoff = new FailoverBackoff(context.timeouts());
-    scheduler = new Scheduler(context, arbiter, backoff);
+    preparer = new MovePreparer(context, () -> scheduleStep(0));
+    scheduler = new Scheduler(context, arbiter, backoff, preparer);
     membership = new MembershipManager(context, raft);
   }
 
@@ -175,7 +177,9 @@ public final class Controller {
     } else if (voter.isPresent()) {
       awaitCommit(raft.toggleVoter(voter.get()));
     } else {
-      Optional<Voter> successor = membership.findSuccessor();
+      // A successor would choose its own targets, and prepare the moves again.
+      Optional<Voter> successor =
+          preparer.isPreparing() ? Optional.empty() : membership.findSuccessor();
       successor.ifPresent(raft::transferLeadership);
       if (successor.isPresent() || scheduler.isWaiting()) {
         scheduleStep(scheduler.getRebalanceIntervalNanos());

@@ -26,6 +26,7 @@ final class Scheduler {
   private final ControlContext context;
   private final FailureArbiter arbiter;
   private final FailoverBackoff backoff;
+  private final MovePreparer preparer;
   private final BrokenLinkTable brokenLinks = new BrokenLinkTable();
   private final ClientLinkTable clientLinks = new ClientLinkTable();
   private final CommitStallTable commitStalls = new CommitStallTable();
@@ -33,7 +34,12 @@ final class Scheduler {
   private final Set<String> stalledNodeIds = new HashSet<>();
   private long nextRebalanceNanos;
 
-  Scheduler(ControlContext context, FailureArbiter arbiter, FailoverBackoff backoff) {
+  Scheduler(
+      ControlContext context,
+      FailureArbiter arbiter,
+      FailoverBackoff backoff,
+      MovePreparer preparer) {
+    this.preparer = preparer;
     this.context = context;
     this.arbiter = arbiter;
     this.backoff = backoff;
@@ -111,18 +117,36 @@ final class Scheduler {
     placement.moveTasks(
         task -> draft.getJobTable().isCurrentEpoch(task, stalledEpochs.getOrDefault(task, 0L)),
         isHealthy);
+    Set<TaskId> stalledTasks = Set.copyOf(stalledEpochs.keySet());
     stalledEpochs.clear();
+    preparer.removeObsolete(draft, isHealthy);
     if (!placement.getMoves().isEmpty()) {
       // Further moves would prolong the stall that these cause.
       nextRebalanceNanos =
           now + getRebalanceIntervalNanos() + context.timeouts().getRecoveryNanos();
-    } else if (now >= nextRebalanceNanos) {
+    } else if (now >= nextRebalanceNanos && !preparer.isPreparing()) {
       int maxMoveCount = 1 + draft.getNodeTable().getRecords().size() / NODES_PER_REBALANCING_MOVE;
       placement.rebalanceTasks(
           isHealthy.and(node -> backoff.isSettled(node.id(), now)), maxMoveCount);
       nextRebalanceNanos = now + (placement.getMoves().isEmpty() ? 0 : getRebalanceIntervalNanos());
     }
-    return placement.getMoves();
+    Predicate<NodeInfo> isWorking =
+        isHealthy.or(node -> node.state() == NodeState.DRAINING && !arbiter.isInDoubt(node));
+    Map<TaskId, String> moves =
+        preparer.selectDueMoves(
+            draft,
+            placement.getMoves(),
+            owner ->
+                !stalledTasks.contains(owner.task())
+                    && draft
+                        .getNodeTable()
+                        .findRun(owner.nodeId(), owner.startId())
+                        .filter(isWorking)
+                        .isPresent());
+    if (!moves.isEmpty()) {
+      nextRebalanceNanos = Math.max(nextRebalanceNanos, now + getRebalanceIntervalNanos());
+    }
+    return moves;
   }
 
   /** Returns whether the passing of time alone may make a move due. */

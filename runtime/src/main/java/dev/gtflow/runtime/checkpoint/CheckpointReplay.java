@@ -6,36 +6,46 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads a checkpoint log once, and hands each whole checkpoint's sections to their owners. */
-final class CheckpointReplay {
+public final class CheckpointReplay {
   private static final int READ_BYTES = 4 << 20;
 
-  private final TaskLog log;
   private final Map<String, CheckpointParticipant> participants;
+  private final SnapshotPolicy replayedCosts = new SnapshotPolicy(0);
   private final CheckpointDecoder decoder;
-  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private final CompletableFuture<SnapshotPolicy> completion = new CompletableFuture<>();
+  private long nextIndex;
 
-  CheckpointReplay(
-      TaskLog log, Map<String, CheckpointParticipant> participants, SnapshotPolicy snapshotPolicy) {
-    this.log = log;
+  public CheckpointReplay(Map<String, CheckpointParticipant> participants) {
     this.participants = participants;
-    decoder = new CheckpointDecoder(this::applySection, snapshotPolicy);
+    decoder = new CheckpointDecoder(this::applySection, replayedCosts);
   }
 
-  CompletableFuture<Void> start() {
-    applyEntries(log.getFirstIndex(), startRead(log.getFirstIndex()));
+  /** Applies the next durable entries, which a standby has before it may open the log. */
+  public void applyEntries(long firstIndex, List<Bytes> entries) {
+    entries.forEach(decoder::decodeEntry);
+    nextIndex = firstIndex + entries.size();
+  }
+
+  /** Applies the remaining entries of {@code log}, and returns the costs of all applied ones. */
+  CompletableFuture<SnapshotPolicy> replayLog(TaskLog log) {
+    nextIndex = Math.max(nextIndex, log.getFirstIndex());
+    continueReplay(log, startRead(log, nextIndex));
     return completion;
   }
 
-  private CompletableFuture<List<Bytes>> startRead(long index) {
+  private static CompletableFuture<List<Bytes>> startRead(TaskLog log, long index) {
     return index < log.getEndIndex()
         ? log.read(index, READ_BYTES)
         : CompletableFuture.completedFuture(List.of());
   }
 
-  /** Applies the entries from {@code index} on, always with the next read in flight. */
-  private void applyEntries(long index, CompletableFuture<List<Bytes>> read) {
+  /**
+   * Applies the result of {@code read} and the later entries, always with the next read in flight.
+   */
+  private void continueReplay(TaskLog log, CompletableFuture<List<Bytes>> read) {
+    long index = nextIndex;
     if (index >= log.getEndIndex()) {
-      completion.complete(null);
+      completion.complete(replayedCosts);
       return;
     }
     read.thenAccept(
@@ -43,10 +53,9 @@ final class CheckpointReplay {
               if (entries.isEmpty()) {
                 throw new IllegalStateException("a later epoch has trimmed entry " + index);
               }
-              long nextIndex = index + entries.size();
-              CompletableFuture<List<Bytes>> nextRead = startRead(nextIndex);
-              entries.forEach(decoder::decodeEntry);
-              applyEntries(nextIndex, nextRead);
+              CompletableFuture<List<Bytes>> nextRead = startRead(log, index + entries.size());
+              applyEntries(index, entries);
+              continueReplay(log, nextRead);
             })
         .exceptionally(
             failure -> {

@@ -52,9 +52,11 @@ public final class Checkpointer implements Committer {
         metrics.counter("gtflow_snapshots_total", "Complete snapshot passes.", labels);
   }
 
-  /** Replays the log into the participants. The future fails if one rejects its section. */
-  public CompletableFuture<Void> restore() {
-    return new CheckpointReplay(log, participants, snapshotPolicy).start();
+  /**
+   * Completes {@code replay} from the log. The future fails if a participant rejects its section.
+   */
+  public CompletableFuture<Void> restore(CheckpointReplay replay) {
+    return replay.replayLog(log).thenAccept(snapshotPolicy::copyCosts);
   }
 
   /** Writes one whole snapshot pass, which supersedes all that the log holds. */

@@ -19,6 +19,11 @@ final class SnapshotPolicy {
     this.minDeltaCost = minDeltaCost;
   }
 
+  void copyCosts(SnapshotPolicy source) {
+    lastPassCost = source.lastPassCost;
+    deltaCost = source.deltaCost;
+  }
+
   void requestSnapshot() {
     deltaCost = Long.MAX_VALUE / 2;
   }

@@ -11,15 +11,16 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.runtime.checkpoint.TaskLog;
+import dev.gtflow.storage.Log;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the new tasks of a repartitioning read the old tasks' checkpoint logs, through their owners.
- * Those are read-only meanwhile, so a reader continues at the same index after a failover. Main
- * loop only.
+ * Lets other nodes read a task's durable checkpoints through its owner: the new tasks of a
+ * repartitioning, and a {@link Standby}. A reader continues at the same index after a failover.
+ * Main loop only.
  */
 final class StateTransfer {
   private static final int READ_BYTES = 1 << 20;
@@ -31,7 +32,11 @@ final class StateTransfer {
   record ReadCheckpoints(TaskId task, long jobVersion, long fromIndex) implements Message {}
 
   /** Entries from the requested index, or the log's first if that is higher; none at its end. */
-  record CheckpointPage(List<Bytes> entries, long nextIndex, long endIndex) {}
+  record CheckpointPage(List<Bytes> entries, long nextIndex, long endIndex) {
+    long getFirstIndex() {
+      return nextIndex - entries.size();
+    }
+  }
 
   private StateTransfer() {}
 
@@ -41,21 +46,25 @@ final class StateTransfer {
         .serve(
             ReadCheckpoints.class,
             Permission.NODE,
-            (peer, request) -> tasks.callTask(request.task(), task -> readPage(task, request)));
+            (peer, request) -> readPage(tasks.findLive(request.task()), request));
   }
 
-  /** Runs on the task's loop. */
-  private static CompletableFuture<CheckpointPage> readPage(Task task, ReadCheckpoints request) {
-    TaskLog log = task.findCheckpointLog();
-    if (log == null || task.getJob().version() != request.jobVersion()) {
+  private static CompletableFuture<CheckpointPage> readPage(
+      @Nullable TaskHandle task, ReadCheckpoints request) {
+    Log log =
+        task == null || task.getSpec().job().version() != request.jobVersion()
+            ? null
+            : task.findCheckpointLog();
+    if (log == null) {
       throw LocalTasks.createUnavailableError(request.task(), "is not exporting its state");
     }
     long index = Math.max(request.fromIndex(), log.getFirstIndex());
-    return index >= log.getEndIndex()
+    return index >= log.getDurableIndex()
         ? CompletableFuture.completedFuture(new CheckpointPage(List.of(), index, index))
         : log.read(index, READ_BYTES)
             .thenApply(
-                entries -> new CheckpointPage(entries, index + entries.size(), log.getEndIndex()));
+                entries ->
+                    new CheckpointPage(entries, index + entries.size(), log.getDurableIndex()));
   }
 
   /** Repeats {@code request} at the task's present owner for as long as {@code isActive}. */

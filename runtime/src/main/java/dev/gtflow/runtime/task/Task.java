@@ -14,6 +14,7 @@ import dev.gtflow.runtime.channel.ChannelContext;
 import dev.gtflow.runtime.channel.ForwardingCommitter;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.CheckpointReplay;
 import dev.gtflow.runtime.checkpoint.Checkpointer;
 import dev.gtflow.runtime.checkpoint.Committer;
 import dev.gtflow.runtime.checkpoint.TaskLog;
@@ -64,7 +65,9 @@ final class Task implements TaskContext, ChannelContext {
     this.handle = handle;
     EventLoop thread = services.environment().createLoop(spec.getLoopName());
     loop = new TaskLoop(thread, services.getMainLoop(), this::makeProgress);
-    spillFile = new SpillFile(services.environment().getDisk(), spec.getSpillPath());
+    spillFile =
+        new SpillFile(
+            services.environment().getDisk(), spec.getSpillPath(handle.getSerialNumber()));
     monitor = new TaskMonitor(spec, spillFile, loop.nowNanos());
     ports = new ChainPorts(spec, services, this);
     channels = ports.getChannels();
@@ -103,10 +106,6 @@ final class Task implements TaskContext, ChannelContext {
 
   TaskMonitor getMonitor() {
     return monitor;
-  }
-
-  @Nullable TaskLog findCheckpointLog() {
-    return checkpointLog;
   }
 
   TaskChannels getChannels() {
@@ -198,7 +197,7 @@ final class Task implements TaskContext, ChannelContext {
   public CompletableFuture<Boolean> hasOutputLog(String sinkName) {
     LogId id = new LogId(spec.id(), LogId.Kind.OUTPUT, sinkName);
     return loop.callMainLoop(
-        () -> CompletableFuture.completedFuture(services.logService().exists(id)));
+        () -> handle.whenOwner().thenApply(ignored -> services.logService().exists(id)));
   }
 
   @Override
@@ -283,8 +282,12 @@ final class Task implements TaskContext, ChannelContext {
               new ForwardingCommitter(
                   channels.getInboundChannels(), channels.getOutboundChannels()));
     }
+    CheckpointReplay replay = new CheckpointReplay(participants);
+    CompletableFuture<Void> copied = new CompletableFuture<>();
+    chainCreated.thenRun(
+        () -> copyCheckpoints(replay, loop.callMainLoop(handle::readCopiedPage), copied));
     return openLog(new LogId(spec.id(), LogId.Kind.CHECKPOINT))
-        .thenCombine(chainCreated, (log, ignored) -> log)
+        .thenCombine(copied, (log, ignored) -> log)
         .thenCompose(
             log -> {
               checkpointLog = log;
@@ -296,13 +299,36 @@ final class Task implements TaskContext, ChannelContext {
                       services.metrics(),
                       "job",
                       spec.job().name());
-              return restoreState(checkpointer).thenApply(ignored -> checkpointer);
+              return restoreState(checkpointer, replay).thenApply(ignored -> checkpointer);
             });
   }
 
-  private CompletableFuture<Void> restoreState(Checkpointer checkpointer) {
+  /** Applies the previous owner's checkpoints for as long as this task is a {@link Standby}. */
+  private void copyCheckpoints(
+      CheckpointReplay replay,
+      CompletableFuture<Optional<StateTransfer.CheckpointPage>> read,
+      CompletableFuture<Void> copied) {
+    read.thenAccept(
+            page -> {
+              if (page.isEmpty()) {
+                copied.complete(null);
+                return;
+              }
+              var nextRead = loop.callMainLoop(handle::readCopiedPage);
+              loop.flushOutbox();
+              replay.applyEntries(page.get().getFirstIndex(), page.get().entries());
+              copyCheckpoints(replay, nextRead, copied);
+            })
+        .exceptionally(
+            failure -> {
+              copied.completeExceptionally(failure);
+              return null;
+            });
+  }
+
+  private CompletableFuture<Void> restoreState(Checkpointer checkpointer, CheckpointReplay replay) {
     if (chain == null || !spec.isImporting()) {
-      return checkpointer.restore();
+      return checkpointer.restore(replay);
     }
     // An earlier epoch may have logged part of a snapshot of the same state, which is ignored.
     return new StateImport(handle, services, loop, chain.getStore())

@@ -41,10 +41,24 @@ final class TaskHandle {
   private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
   private final Map<Integer, List<TaskLocation>> receiversByGroup = new TreeMap<>();
   private final List<Cancellable> gauges = new ArrayList<>();
+  private final long serialNumber;
+
+  /** Present if the task started as a {@link Standby}. */
+  private final @Nullable LogFollower follower;
+
+  private @Nullable Log checkpointLog;
   private long nextCallId;
   private @Nullable String stopReason;
 
-  TaskHandle(TaskSpec spec, NodeServices services, StateMemory stateMemory, TickSchedule ticks) {
+  TaskHandle(
+      TaskSpec spec,
+      NodeServices services,
+      StateMemory stateMemory,
+      TickSchedule ticks,
+      long serialNumber,
+      @Nullable LogFollower follower) {
+    this.serialNumber = serialNumber;
+    this.follower = follower;
     this.spec = spec;
     this.services = services;
     task = new Task(spec, services, stateMemory, this);
@@ -59,6 +73,15 @@ final class TaskHandle {
 
   TaskSpec getSpec() {
     return spec;
+  }
+
+  /** Returns a number that no other handle of this run of the node has. */
+  long getSerialNumber() {
+    return serialNumber;
+  }
+
+  @Nullable Log findCheckpointLog() {
+    return checkpointLog;
   }
 
   TaskMailbox getMailbox() {
@@ -83,10 +106,17 @@ final class TaskHandle {
   }
 
   void start(JobCodeLoader codeLoader, List<TaskPlugin> plugins) {
-    LOG.info("starting task {} of job {} in epoch {}", spec.id(), spec.job().name(), spec.epoch());
+    if (follower != null) {
+      LOG.info("copying the state of task {} for epoch {}", spec.id(), spec.epoch());
+    }
     Optional<CompletableFuture<LoadedJob>> code =
         spec.findActiveChain().map(chain -> codeLoader.loadJob(spec.job()));
     task.getLoop().execute(() -> task.start(plugins, code));
+  }
+
+  /** Called when the task is assigned to this node, which for a standby follows {@link #start}. */
+  void activate() {
+    LOG.info("starting task {} of job {} in epoch {}", spec.id(), spec.job().name(), spec.epoch());
     addGauge(
         "queued_input_bytes", "Input that waits for processing.", TaskStatus::queuedInputBytes);
     addGauge("retained_output_bytes", "Unacknowledged output.", TaskStatus::retainedOutputBytes);
@@ -143,19 +173,41 @@ final class TaskHandle {
     return result;
   }
 
+  /** Completes when the task may open logs. */
+  CompletableFuture<?> whenOwner() {
+    return follower == null ? CompletableFuture.completedFuture(null) : follower.getOwnedLog();
+  }
+
+  /** Returns a standby's next entries, or empty if the rest must come from the task's own log. */
+  CompletableFuture<Optional<StateTransfer.CheckpointPage>> readCopiedPage() {
+    return follower == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : follower.readPage();
+  }
+
+  void handleFencing(LogId id) {
+    stop("a higher epoch has sealed log " + id);
+  }
+
   CompletableFuture<TaskLog> openLog(LogId id) {
     logIds.add(id);
-    return services
-        .logService()
-        .open(id, spec.epoch(), () -> stop("a higher epoch has sealed log " + id))
-        .thenApply(
-            log -> {
-              openLogs.add(log);
-              if (isStopped()) {
-                log.close();
-              }
-              return new LogBridge(log, task.getLoop());
-            });
+    boolean isCheckpointLog = id.kind() == LogId.Kind.CHECKPOINT;
+    CompletableFuture<Log> opening =
+        follower != null && isCheckpointLog
+            ? follower.getOwnedLog()
+            : whenOwner()
+                .thenCompose(
+                    ignored ->
+                        services.logService().open(id, spec.epoch(), () -> handleFencing(id)));
+    return opening.thenApply(
+        log -> {
+          openLogs.add(log);
+          checkpointLog = isCheckpointLog ? log : checkpointLog;
+          if (isStopped()) {
+            log.close();
+          }
+          return new LogBridge(log, task.getLoop());
+        });
   }
 
   /** Tells the task of each receiving group in which an owner has changed. */

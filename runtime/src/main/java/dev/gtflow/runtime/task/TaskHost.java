@@ -5,11 +5,13 @@ import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.PrepareMove;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.runtime.state.StateMemory;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts and stops this node's tasks as the cluster metadata assigns them, and keeps them informed
@@ -41,6 +44,8 @@ public final class TaskHost {
   private final JobFlusher flusher;
   private final long wallClockOffsetNanos;
   private final List<Cancellable> listeners = new ArrayList<>();
+  private final Map<TaskId, Standby> standbys = new LinkedHashMap<>();
+  private long startedTaskCount;
 
   public TaskHost(
       NodeServices services,
@@ -64,6 +69,9 @@ public final class TaskHost {
     frameDispatcher.start();
     flusher.start();
     StateTransfer.serveReads(services, tasks);
+    services
+        .messenger()
+        .serve(PrepareMove.class, Permission.NODE, (peer, request) -> prepareMove(request));
     plugins.forEach(plugin -> plugin.start(tasks));
     listeners.add(services.cluster().addListener(this::applyAssignments));
     listeners.add(
@@ -78,6 +86,7 @@ public final class TaskHost {
   public void close() {
     listeners.forEach(Cancellable::cancel);
     tasks.getAll().forEach(task -> task.stop("the node is stopping"));
+    standbys.values().forEach(standby -> standby.discard("the node is stopping"));
   }
 
   /** Returns the status of each local task, also of one that is blocked in user code. */
@@ -125,21 +134,79 @@ public final class TaskHost {
     assignedEpochs.forEach(
         (task, epoch) -> {
           if (!tasks.contains(task)) {
-            startTask(task, epoch);
+            createSpec(task, epoch).ifPresent(this::takeOverTask);
           }
         });
+    for (Standby standby : List.copyOf(standbys.values())) {
+      if (!isCurrentEpoch(standby.getSpec().id(), standby.getSpec().epoch() - 1)) {
+        discardStandby(standby);
+      }
+    }
     tasks.getAll().forEach(TaskHandle::updateReceivers);
     frameDispatcher.retryEarlyFrames();
   }
 
-  private void startTask(TaskId task, long epoch) {
+  private CompletableFuture<PrepareMove.Response> prepareMove(PrepareMove request) {
+    TaskId task = request.task();
+    if (isCurrentEpoch(task, request.epoch())
+        && !tasks.contains(task)
+        && !standbys.containsKey(task)) {
+      createSpec(task, request.epoch() + 1)
+          .filter(spec -> spec.job().state() == JobState.RUNNING && spec.isCheckpointed())
+          .ifPresent(this::startStandby);
+    }
+    Standby standby = standbys.get(task);
+    return standby == null
+        ? CompletableFuture.completedFuture(new PrepareMove.Response())
+        : standby.whenReady();
+  }
+
+  private void startStandby(TaskSpec spec) {
+    Standby standby = new Standby(services, tasks, spec, follower -> startTask(spec, follower));
+    standbys.put(spec.id(), standby);
+    services.getMainLoop().schedule(2 * PrepareMove.TIMEOUT_NANOS, () -> discardStandby(standby));
+  }
+
+  private void discardStandby(Standby standby) {
+    if (standbys.remove(standby.getSpec().id(), standby)) {
+      standby.discard("its copy is not needed");
+    }
+  }
+
+  private boolean isCurrentEpoch(TaskId task, long epoch) {
+    return services
+        .cluster()
+        .findAssignment(task)
+        .filter(owner -> owner.epoch() == epoch)
+        .isPresent();
+  }
+
+  private void takeOverTask(TaskSpec spec) {
+    Standby standby = standbys.remove(spec.id());
+    if (standby != null && standby.canRun(spec)) {
+      standby.promote();
+      return;
+    }
+    if (standby != null) {
+      standby.discard("its copy is outdated");
+    }
+    TaskHandle handle = startTask(spec, null);
+    tasks.add(handle);
+    handle.activate();
+  }
+
+  /** Returns nothing for a task that this class does not run. */
+  private Optional<TaskSpec> createSpec(TaskId task, long epoch) {
     JobInfo job = services.cluster().findJob(task.jobId()).orElseThrow();
     TaskGroup group =
         job.groups().stream().filter(each -> each.id() == task.groupId()).findFirst().orElseThrow();
     if (group.kind() == TaskGroup.Kind.ARTIFACT || job.state() == JobState.DEPLOYING) {
-      return;
+      return Optional.empty();
     }
-    TaskSpec spec = new TaskSpec(task, epoch, job, group, decodePlan(job), config);
+    return Optional.of(new TaskSpec(task, epoch, job, group, decodePlan(job), config));
+  }
+
+  private TaskHandle startTask(TaskSpec spec, @Nullable LogFollower follower) {
     int taskCount = spec.plan().chains().stream().mapToInt(ChainPlan::partitionCount).sum();
     CheckpointIntervals intervals =
         CheckpointIntervals.scaleToCluster(
@@ -147,9 +214,10 @@ public final class TaskHost {
     long intervalNanos = spec.hasSource() ? intervals.sourceNanos() : intervals.downstreamNanos();
     TickSchedule ticks =
         new TickSchedule(intervalNanos, wallClockOffsetNanos - intervals.phaseNanos());
-    TaskHandle handle = new TaskHandle(spec, services, stateMemory, ticks);
-    tasks.add(handle);
+    TaskHandle handle =
+        new TaskHandle(spec, services, stateMemory, ticks, startedTaskCount++, follower);
     handle.start(codeLoader, plugins);
+    return handle;
   }
 
   private static ExecutionPlan decodePlan(JobInfo job) {

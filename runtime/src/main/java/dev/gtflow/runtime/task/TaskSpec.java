@@ -31,8 +31,8 @@ record TaskSpec(
     return job.state() == JobState.IMPORTING && findActiveChain().isPresent();
   }
 
-  String getSpillPath() {
-    return SPILL_DIRECTORY + "/" + id.toString().replace('/', '-') + "-" + epoch;
+  String getSpillPath(long serialNumber) {
+    return SPILL_DIRECTORY + "/" + id.toString().replace('/', '-') + "-" + serialNumber;
   }
 
   String getLoopName() {

@@ -9,6 +9,7 @@ import dev.gtflow.storage.LogService;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ public final class MemoryLogStore {
   private static final class Content {
     final NavigableMap<Long, Bytes> entries = new TreeMap<>();
     long epoch;
+    long readEntryCount;
     long firstIndex;
     long endIndex;
   }
@@ -34,6 +36,11 @@ public final class MemoryLogStore {
         .filter(log -> log.getKey().task().groupId() == groupId)
         .mapToLong(log -> log.getValue().endIndex)
         .sum();
+  }
+
+  /** Returns how many entries of the task's checkpoint log have been read. */
+  long countReadEntries(TaskId task) {
+    return Objects.requireNonNull(logs.get(new LogId(task, LogId.Kind.CHECKPOINT))).readEntryCount;
   }
 
   public void eraseLog(TaskId task) {
@@ -85,6 +92,11 @@ public final class MemoryLogStore {
     }
 
     @Override
+    public long getDurableIndex() {
+      return content.endIndex;
+    }
+
+    @Override
     public long getEndIndex() {
       return endIndex;
     }
@@ -103,7 +115,14 @@ public final class MemoryLogStore {
     @Override
     public CompletableFuture<List<Bytes>> read(long fromIndex, int maxBytes) {
       return runIfOwner(
-          () -> List.copyOf(content.entries.subMap(fromIndex, fromIndex + 50).values()));
+          () -> {
+            List<Bytes> entries =
+                fromIndex < content.firstIndex
+                    ? List.of()
+                    : List.copyOf(content.entries.subMap(fromIndex, fromIndex + 50).values());
+            content.readEntryCount += entries.size();
+            return entries;
+          });
     }
 
     @Override

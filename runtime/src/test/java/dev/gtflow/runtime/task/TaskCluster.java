@@ -15,6 +15,7 @@ import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.PrepareMove;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -55,7 +56,8 @@ final class TaskCluster {
   private static final long JOB_ID = 1;
   private static final long MAX_METADATA_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
-  record Node(SimulatedProcess process, MemoryClusterView view, TaskHost host) {}
+  record Node(
+      SimulatedProcess process, MemoryClusterView view, TaskHost host, Messenger messenger) {}
 
   final Simulator simulator;
   final MemoryLogStore logs = new MemoryLogStore();
@@ -70,6 +72,7 @@ final class TaskCluster {
   private final Map<String, NodeInfo> nodeInfos = new TreeMap<>();
   private final Map<TaskId, TaskAssignment> assignments = new TreeMap<>();
   private final Map<TaskId, Node> owners = new TreeMap<>();
+  private long metadataVersion;
 
   TaskCluster(long seed, Job definition, Map<String, Integer> partitionCounts, TaskConfig config)
       throws JobRejectedException {
@@ -86,7 +89,7 @@ final class TaskCluster {
             .toList();
     Bytes encoded = WireFormat.of(JobDefinition.class).encode(JobDefinition.of(plan));
     job = new JobInfo(JOB_ID, "job", 1, JobState.RUNNING, groups, encoded);
-    job.listTasks().forEach(this::assignToNewNode);
+    job.listTasks().forEach(task -> assignTask(task, startNode()));
     publishAssignments();
     simulator.runFor(Duration.ofMillis(100));
   }
@@ -110,8 +113,7 @@ final class TaskCluster {
   /** Moves a task to a new node. Its previous owner, which is returned, is not told. */
   Node replaceOwner(TaskId task) {
     Node previous = getOwner(task);
-    assignToNewNode(task);
-    publishAssignments();
+    moveTask(task, startNode());
     return previous;
   }
 
@@ -143,15 +145,43 @@ final class TaskCluster {
         });
   }
 
-  private void assignToNewNode(TaskId task) {
+  /** Has a new node copy the task's state, and returns it once it is ready. */
+  Node prepareMove(TaskId task) {
+    Node target = startNode();
+    target.view().applyAssignments(++metadataVersion, job, new TreeMap<>(assignments));
+    PrepareMove request =
+        new PrepareMove(task, Objects.requireNonNull(assignments.get(task)).epoch());
+    simulator.await(
+        target
+            .messenger()
+            .call(
+                target.process().getAddress(),
+                request,
+                PrepareMove.Response.class,
+                PrepareMove.TIMEOUT_NANOS),
+        Duration.ofSeconds(10));
+    return target;
+  }
+
+  /** Moves a task to {@code target}. Its previous owner is not told. */
+  void moveTask(TaskId task, Node target) {
+    assignTask(task, target);
+    publishAssignments();
+  }
+
+  private void assignTask(TaskId task, Node node) {
+    TaskAssignment previous = assignments.get(task);
+    long epoch = previous == null ? 1 : previous.epoch() + 1;
+    assignments.put(task, new TaskAssignment(task, node.view().getLocalNodeId(), 1, epoch));
+    owners.put(task, node);
+  }
+
+  private Node startNode() {
     String nodeId = "node" + nodeInfos.size();
     Peer address = new Peer(nodeId, 1);
     nodeInfos.put(
         nodeId,
         new NodeInfo(nodeId, nodeId, NodeRole.WORKER, address, 1, 1, NodeState.UP, 0, "", ""));
-    TaskAssignment previous = assignments.get(task);
-    assignments.put(
-        task, new TaskAssignment(task, nodeId, 1, previous == null ? 1 : previous.epoch() + 1));
     SimulatedProcess process = simulator.startNode(address, simulator.createDisk());
     MemoryClusterView view = new MemoryClusterView(nodeId, job, nodeInfos);
     LogService logService = logs.createService(process.getMainLoop());
@@ -164,12 +194,12 @@ final class TaskCluster {
             List.of(workload),
             config);
     host.start();
-    owners.put(task, new Node(process, view, host));
+    return new Node(process, view, host, services.messenger());
   }
 
   private void publishAssignments() {
     Map<TaskId, TaskAssignment> snapshot = new TreeMap<>(assignments);
-    long version = nodeInfos.size();
+    long version = ++metadataVersion;
     for (Node node : owners.values()) {
       node.process()
           .getMainLoop()

@@ -11,6 +11,11 @@ import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.Unordered;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Output;
+import dev.gtflow.api.state.ValueState;
 import java.util.function.Function;
 
 /** Jobs that copy the lines of a {@link GeneratedWorkload} through channels of a chosen type. */
@@ -33,6 +38,36 @@ final class TestJobs {
         addSender(pipeline)
             .keyBy(KEY, line -> line.substring(0, line.indexOf(',')))
             .commitArrivalOrder("receive")
+            .writeTo("out", Guarantee.orderedBy(KEY).exactlyOnce());
+  }
+
+  /**
+   * Stage "receive" has state for each key until line {@code deletionNumber}, and drops a line that
+   * finds that state lost or resurrected.
+   */
+  static Job createDeletingJob(long deletionNumber) {
+    Output<String> output = new Output<>("lines", Codecs.STRING);
+    Function<KeyedContext<String>, OneInputOperator<String>> factory =
+        context -> {
+          ValueState<String> marker = context.getValueState("marker", Codecs.STRING);
+          Emitter<String> emitter = context.getEmitter(output);
+          return line -> {
+            long number = Long.parseLong(line.split(",", 3)[1]);
+            if (number == 0) {
+              marker.set(line);
+            } else if (number == deletionNumber) {
+              marker.clear();
+            }
+            if ((marker.get() != null) == (number < deletionNumber)) {
+              emitter.emit(line);
+            }
+          };
+        };
+    return (pipeline, parameters) ->
+        addSender(pipeline)
+            .keyBy(KEY, line -> line.substring(0, line.indexOf(',')))
+            .process("receive", Guarantee.orderedBy(KEY).exactlyOnce(), factory, output)
+            .get(output)
             .writeTo("out", Guarantee.orderedBy(KEY).exactlyOnce());
   }
 

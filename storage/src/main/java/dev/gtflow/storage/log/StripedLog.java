@@ -83,6 +83,11 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   }
 
   @Override
+  public long getDurableIndex() {
+    return durableIndex;
+  }
+
+  @Override
   public long getEndIndex() {
     return durableIndex + pendingEntries.size();
   }
