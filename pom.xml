@@ -38,6 +38,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <compiler.warningOption>-Werror</compiler.warningOption>
     <slf4j.version>2.0.20</slf4j.version>
     <test.logLevel>error</test.logLevel>
   </properties>
@@ -209,7 +210,7 @@
                 <configuration>
                   <showWarnings>true</showWarnings>
                   <compilerArgs>
-                    <arg>-Werror</arg>
+                    <arg>${compiler.warningOption}</arg>
                     <arg>-Xlint:rawtypes,unchecked,deprecation</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
@@ -280,13 +281,15 @@
         </plugins>
       </build>
     </profile>
-    <!-- No version of the formatter runs on both JDK 17 and JDK 25, and versions may disagree. -->
+    <!-- No version of the formatter runs on both JDK 17 and JDK 25, and versions may disagree.
+         Newer compilers also warn of ExtendedOpenOption, which no annotation suppresses. -->
     <profile>
-      <id>without-formatter</id>
+      <id>newer-jdk</id>
       <activation>
         <jdk>[25,)</jdk>
       </activation>
       <properties>
+        <compiler.warningOption>-Xlint:removal</compiler.warningOption>
         <spotless.check.skip>true</spotless.check.skip>
       </properties>
     </profile>
