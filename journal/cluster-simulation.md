@@ -30,7 +30,7 @@ After 6,000 seeds passed, a run of 102,500 had 21 failures, and the next, of 110
 | A drain never ended | 2 | The node had restarted meanwhile |
 | Repair or a removal never ended | 2 | A repartitioning that rolled back left a log without an owner |
 | A bare majority never started | 1 | Restarted peers still listed a removed server, and raised a starting server's quorum. The first fix only changed the first of the check's two rounds, and the seed still failed |
-| A removal was refused | 2 | Not fixed. Other servers had just been killed, so the refusal is right and the check is too strict. Relaxing it once hid a real defect, so it stays |
+| A removal was refused | 2 | An error of the check: half of the remaining servers had just been killed. Tolerating every refusal once hid a real defect, so `ServerRemoval` derives from the simulator's processes whether it is right, and then requires the repeat to succeed |
 
 ## Deliberate bugs
 

@@ -41,8 +41,9 @@ with an empty commit, after which the node's metadata includes all earlier ones.
 
 Wrong guess: that repeating a finished deploy is harmless. In 10 of 102,500 seeds a delayed attempt ran after the
 job had been deleted, and deployed it again. A deploy now carries the next job id at its start, and stops if any job
-from that id on has been deleted. A node whose create was already in flight can still leave an empty job in state
-`deploying`, which the next deploy of that name replaces.
+from that id on has been deleted. That check reads local metadata, so a create that was already in flight still left an
+empty job in state `deploying`. The create is now a compare-and-set on the job's id. It is encoded as an update of
+version 0, because a new kind of change would renumber those in stored Raft logs.
 
 Two designs were dropped before they ran:
 

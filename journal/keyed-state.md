@@ -39,7 +39,10 @@ Value, list and map state keep absolute updates. List slices go from newest to o
 
 A list first spilled as soon as it had eight chunks. In a test with one disk limited to 10 operations a second, one late
 plan then stopped a whole partition, with an almost empty heap. Lists now spill only when the node has used a quarter of
-its state limit.
+its state limit, and a task that waits 500 ms for its spill file is reported to the controller, which may move it.
+
+Spilling stays synchronous. `peekFirst` returns its element, so a read must wait wherever it runs. Writes are never synced, so
+the page cache already is a write-behind queue; a second, bounded one would block at the same point.
 
 ## Wrong guesses
 
