@@ -18,6 +18,9 @@ public interface LogService {
   /** Returns whether any owner has finished opening the log. */
   boolean exists(LogId log);
 
+  /** Returns the most members that a new segment may have. */
+  int getMaxStripeWidth();
+
   /** Returns why a log that is open, or being opened, on this node makes no progress. */
   Optional<String> findStallCause(LogId log);
 }

@@ -153,6 +153,8 @@ public final class AsyncProducer {
     runGuarded(
         () -> {
           sequence.appendRecords(records);
+          session.backlog.recordAppend(
+              loop.nowNanos(), records.getByteCount(), sequence.getBufferedBytes());
           sendAllBatches();
           reportAcknowledgments();
         });

@@ -272,6 +272,7 @@ final class PartitionSender {
               grantId,
               attempt,
               isFlush,
+              session.backlog.getBacklogNanos(loop.nowNanos()),
               session.isCompressed ? batch.compress() : batch));
     }
   }

@@ -24,6 +24,7 @@ final class ProducerSession {
   final String producerId;
   final long instanceId;
   final boolean isCompressed;
+  final BacklogEstimator backlog;
 
   /** The size of the unacknowledged batches of all partitions. */
   long batchBytes;
@@ -40,6 +41,7 @@ final class ProducerSession {
     connection = routes.getConnection();
     instanceId = connection.getRandom().nextLong();
     isCompressed = options.isCompressed();
+    backlog = new BacklogEstimator(options.bufferBytes());
     producerId = options.producerId().orElse("~" + Long.toHexString(instanceId));
   }
 

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.net.MessageType;
  *
  * @param attempt rises whenever the producer rewinds, so that it rewinds once for each loss
  * @param isFlush whether the producer is waiting, so that the task should checkpoint now
+ * @param backlogNanos how long records stay in the producer's buffer if it is throttled, or else 0
  */
 @MessageType(id = 412)
 public record ProduceBatch(
@@ -17,5 +18,6 @@ public record ProduceBatch(
     long grantId,
     int attempt,
     boolean isFlush,
+    long backlogNanos,
     StreamBatch batch)
     implements Message {}

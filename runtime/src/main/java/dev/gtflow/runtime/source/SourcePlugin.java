@@ -90,6 +90,7 @@ public final class SourcePlugin implements TaskPlugin {
         };
     int byteCount =
         Math.max(message.batch().records().length(), message.batch().uncompressedBytes());
+    router.recordProducerBacklog(task.jobId(), byteCount, message.backlogNanos());
     boolean isAccepted =
         (byteCount == 0 || message.isFlush())
             ? router.execute(task, Sources.class, action)

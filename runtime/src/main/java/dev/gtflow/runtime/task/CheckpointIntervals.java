@@ -11,8 +11,6 @@ import java.util.concurrent.TimeUnit;
  *     wall-clock times, and their batches should arrive just before a tick.
  */
 record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNanos) {
-  private static final int MAX_STRIPE_WIDTH = 64;
-
   /** Up to this many shards per server and tick, the configured source interval applies. */
   private static final int UNSCALED_SHARD_COUNT = 16;
 
@@ -21,8 +19,9 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
   private static final long BURST_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long BURST_NANOS_PER_SHARD = TimeUnit.MICROSECONDS.toNanos(300);
 
-  static CheckpointIntervals scaleToCluster(TaskConfig config, int taskCount, int serverCount) {
-    long stripeWidth = Math.min(serverCount, MAX_STRIPE_WIDTH);
+  static CheckpointIntervals scaleToCluster(
+      TaskConfig config, int taskCount, int serverCount, int maxStripeWidth) {
+    long stripeWidth = Math.min(serverCount, maxStripeWidth);
     long shardsPerServer = taskCount * stripeWidth / Math.max(1, serverCount);
     long extensionNanos =
         Math.min(

@@ -3,18 +3,26 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks that this node runs, by identifier. Main loop only. */
 final class LocalTasks implements TaskRouter {
   private final Map<TaskId, TaskHandle> handles = new LinkedHashMap<>();
   private final BlockedTasks blockedTasks = new BlockedTasks();
+  private final Map<Long, ProducerBacklog> backlogsByJob = new HashMap<>();
+  private final LongSupplier clock;
+
+  LocalTasks(LongSupplier clock) {
+    this.clock = clock;
+  }
 
   /** Returns every task, including fenced ones whose assignment has not changed yet. */
   Collection<TaskHandle> getAll() {
@@ -27,11 +35,23 @@ final class LocalTasks implements TaskRouter {
 
   void add(TaskHandle handle) {
     handles.put(handle.getSpec().id(), handle);
+    backlogsByJob.computeIfAbsent(
+        handle.getSpec().id().jobId(), jobId -> new ProducerBacklog(clock));
     blockedTasks.suspendIfReplacement(handle);
   }
 
   void remove(TaskHandle handle) {
+    long jobId = handle.getSpec().id().jobId();
     handles.remove(handle.getSpec().id());
+    if (handles.keySet().stream().noneMatch(task -> task.jobId() == jobId)) {
+      backlogsByJob.remove(jobId);
+    }
+  }
+
+  /** See {@link ProducerBacklog#getIntervalLimitNanos}. */
+  long getIntervalLimitNanos(long jobId, boolean hasSource) {
+    ProducerBacklog backlog = backlogsByJob.get(jobId);
+    return backlog == null ? 0 : backlog.getIntervalLimitNanos(hasSource);
   }
 
   @Nullable TaskHandle findLive(TaskId task) {
@@ -69,6 +89,14 @@ final class LocalTasks implements TaskRouter {
   public <C extends TaskComponent> boolean executeBatched(
       TaskId task, Class<C> type, int byteCount, Consumer<C> action) {
     return offerAction(task, type, action, byteCount, /* isBatched= */ true);
+  }
+
+  @Override
+  public void recordProducerBacklog(long jobId, int byteCount, long backlogNanos) {
+    ProducerBacklog backlog = backlogsByJob.get(jobId);
+    if (backlog != null) {
+      backlog.recordBatch(byteCount, backlogNanos);
+    }
   }
 
   @Override

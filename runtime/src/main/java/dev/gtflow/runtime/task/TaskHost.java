@@ -39,7 +39,7 @@ public final class TaskHost {
   private final List<TaskPlugin> plugins;
   private final TaskConfig config;
   private final StateMemory stateMemory;
-  private final LocalTasks tasks = new LocalTasks();
+  private final LocalTasks tasks;
   private final FrameDispatcher frameDispatcher;
   private final JobFlusher flusher;
   private final long wallClockOffsetNanos;
@@ -56,6 +56,7 @@ public final class TaskHost {
     this.codeLoader = codeLoader;
     this.plugins = List.copyOf(plugins);
     this.config = config;
+    tasks = new LocalTasks(services.getMainLoop()::nowNanos);
     stateMemory = new StateMemory(config.stateMemoryBytes());
     frameDispatcher = new FrameDispatcher(services, tasks);
     flusher = new JobFlusher(services, tasks);
@@ -210,10 +211,17 @@ public final class TaskHost {
     int taskCount = spec.plan().chains().stream().mapToInt(ChainPlan::partitionCount).sum();
     CheckpointIntervals intervals =
         CheckpointIntervals.scaleToCluster(
-            config, taskCount, services.cluster().getServers().size());
-    long intervalNanos = spec.hasSource() ? intervals.sourceNanos() : intervals.downstreamNanos();
+            config,
+            taskCount,
+            services.cluster().getServers().size(),
+            services.logService().getMaxStripeWidth());
+    boolean hasSource = spec.hasSource();
+    long intervalNanos = hasSource ? intervals.sourceNanos() : intervals.downstreamNanos();
     TickSchedule ticks =
-        new TickSchedule(intervalNanos, wallClockOffsetNanos - intervals.phaseNanos());
+        new TickSchedule(
+            intervalNanos,
+            wallClockOffsetNanos - intervals.phaseNanos(),
+            () -> tasks.getIntervalLimitNanos(spec.id().jobId(), hasSource));
     TaskHandle handle =
         new TaskHandle(spec, services, stateMemory, ticks, startedTaskCount++, follower);
     handle.start(codeLoader, plugins);

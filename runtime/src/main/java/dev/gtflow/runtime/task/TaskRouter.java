@@ -37,6 +37,12 @@ public interface TaskRouter {
       TaskId task, Class<C> type, int byteCount, Consumer<C> action);
 
   /**
+   * Records that {@code byteCount} bytes arrived from a producer whose records wait for {@code
+   * backlogNanos}. A long backlog extends the checkpoint intervals of the job's tasks on this node.
+   */
+  void recordProducerBacklog(long jobId, int byteCount, long backlogNanos);
+
+  /**
    * Runs {@code request} on the task's loop. The result completes on the main loop, and fails with
    * {@link #TASK_UNAVAILABLE} if the component is absent or the task stops first.
    */

@@ -1,5 +1,7 @@
 package dev.gtflow.runtime.task;
 
+import java.util.function.LongSupplier;
+
 /**
  * The times at which a task may checkpoint: multiples of the interval on the wall clock. Tasks that
  * tick together share socket writes, fsyncs and their receivers' checkpoints. Clock skew between
@@ -7,8 +9,10 @@ package dev.gtflow.runtime.task;
  *
  * @param wallClockOffsetNanos the wall clock minus the monotonic clock, when the node started, less
  *     the phase
+ * @param intervalLimit returns the length up to which the interval is doubled. The remaining ticks
+ *     stay aligned.
  */
-record TickSchedule(long intervalNanos, long wallClockOffsetNanos) {
+record TickSchedule(long intervalNanos, long wallClockOffsetNanos, LongSupplier intervalLimit) {
   private static final int FIRST_TICK_DIVISOR = 8;
 
   /**
@@ -16,8 +20,10 @@ record TickSchedule(long intervalNanos, long wallClockOffsetNanos) {
    * earlier ones at doubling distances, because its replayed input is late already.
    */
   long getDelayNanos(long nowNanos, long runningNanos) {
+    long factor = Long.highestOneBit(intervalLimit.getAsLong() / intervalNanos);
+    long extendedNanos = intervalNanos * Math.max(1, factor);
     return Math.min(
-        intervalNanos - Math.floorMod(nowNanos + wallClockOffsetNanos, intervalNanos),
+        extendedNanos - Math.floorMod(nowNanos + wallClockOffsetNanos, extendedNanos),
         Math.max(intervalNanos / FIRST_TICK_DIVISOR, runningNanos));
   }
 }

@@ -8,11 +8,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckpointIntervalsTest {
   @ParameterizedTest
-  @CsvSource({"12,3,250,50", "25,25,268,134", "400,9,500,125", "1000,1000,346,173"})
+  @CsvSource({
+    "12,3,3,250,50",
+    "25,25,25,268,134",
+    "400,9,9,500,125",
+    "1000,1000,64,346,173",
+    "1000,1000,5,250,50"
+  })
   void scalesWithStripeWidthAndTasksPerMachine(
-      int taskCount, int serverCount, long sourceMillis, long downstreamMillis) {
+      int taskCount, int serverCount, int stripeWidth, long sourceMillis, long downstreamMillis) {
     CheckpointIntervals intervals =
-        CheckpointIntervals.scaleToCluster(TaskConfig.DEFAULT, taskCount, serverCount);
+        CheckpointIntervals.scaleToCluster(TaskConfig.DEFAULT, taskCount, serverCount, stripeWidth);
 
     assertThat(Duration.ofNanos(intervals.sourceNanos())).hasMillis(sourceMillis);
     assertThat(Duration.ofNanos(intervals.downstreamNanos())).hasMillis(downstreamMillis);

@@ -63,6 +63,11 @@ public final class MemoryLogStore {
       }
 
       @Override
+      public int getMaxStripeWidth() {
+        return 3;
+      }
+
+      @Override
       public Optional<String> findStallCause(LogId id) {
         return Optional.empty();
       }

@@ -82,6 +82,13 @@ public final class StripedLogService implements LogService {
   }
 
   @Override
+  public int getMaxStripeWidth() {
+    return StripeShape.computeMaxMemberCount(
+        StripeShape.computeTolerance(
+            context.view().getServers().size(), context.settings().maxTolerance()));
+  }
+
+  @Override
   public Optional<String> findStallCause(LogId id) {
     return findLog(id).flatMap(StripedLog::findStallCause);
   }

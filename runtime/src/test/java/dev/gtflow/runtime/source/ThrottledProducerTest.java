@@ -1,0 +1,47 @@
+package dev.gtflow.runtime.source;
+
+import static dev.gtflow.runtime.route.CopyJobCluster.appendLines;
+import static dev.gtflow.runtime.route.CopyJobCluster.createLines;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.runtime.route.CopyJobCluster;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ThrottledProducerTest {
+  private final CopyJobCluster cluster = new CopyJobCluster(1, 1);
+  private final AsyncProducer producer =
+      cluster.openProducer(ProducerOptions.DEFAULT.withBufferBytes(40_000));
+  private int lineCount;
+
+  @Test
+  void checkpointsAreRareOnlyWhileTheProducerHasABacklog() {
+    sendFor10Seconds(40);
+    long throttledCount = sendFor10Seconds(40);
+    cluster.await(producer.flush());
+    sendFor10Seconds(1);
+    long normalCount = sendFor10Seconds(1);
+
+    assertThat(throttledCount).isBetween(1L, normalCount / 3);
+    cluster.await(producer.flush());
+    cluster.verifyOutput(createLines(0, lineCount));
+  }
+
+  /** Sends to an owner that runs briefly every 250 ms. Returns the number of its checkpoints. */
+  private long sendFor10Seconds(int batchesPerStep) {
+    long initialCount = cluster.sumMetric("gtflow_checkpoints_total");
+    for (int step = 0; step < 40; step++) {
+      cluster.getOwner(0).pause();
+      for (int batch = 0; batch < batchesPerStep && producer.hasCapacity(); batch++) {
+        appendLines(producer, createLines(lineCount, lineCount + 20));
+        lineCount += 20;
+      }
+      cluster.simulator.runFor(Duration.ofMillis(250));
+      cluster.getOwner(0).resume();
+      cluster.simulator.runFor(Duration.ofNanos(100_000));
+    }
+    return cluster.sumMetric("gtflow_checkpoints_total") - initialCount;
+  }
+}
