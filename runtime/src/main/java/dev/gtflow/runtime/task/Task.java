@@ -44,6 +44,7 @@ final class Task implements TaskContext, ChannelContext {
   private final NodeServices services;
   private final StateMemory stateMemory;
   private final TaskHandle handle;
+  private final FrameRelay relay;
   private final TaskLoop loop;
   private final SpillFile spillFile;
   private final TaskMonitor monitor;
@@ -63,6 +64,7 @@ final class Task implements TaskContext, ChannelContext {
     this.services = services;
     this.stateMemory = stateMemory;
     this.handle = handle;
+    relay = new FrameRelay(services);
     EventLoop thread = services.environment().createLoop(spec.getLoopName());
     loop = new TaskLoop(thread, services.getMainLoop(), this::makeProgress);
     spillFile =
@@ -209,7 +211,7 @@ final class Task implements TaskContext, ChannelContext {
 
   @Override
   public void send(Peer peer, Message message) {
-    executeOnMainLoop(() -> services.messenger().send(peer, message));
+    executeOnMainLoop(() -> relay.send(peer, message));
   }
 
   @Override
