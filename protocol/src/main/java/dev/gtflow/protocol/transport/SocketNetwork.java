@@ -48,8 +48,6 @@ public final class SocketNetwork implements Network {
   private final @Nullable SslContext clientTls;
   private final long instanceId = Handshake.createInstanceId();
   private final Executor resolver = createResolver();
-  private final SharedReadBuffer readBuffer =
-      new SharedReadBuffer(Sockets.TRANSFER_BYTES);
   private final Map<Peer, Link> links = new HashMap<>();
   private final Set<Link> unflushedLinks = new LinkedHashSet<>();
   private final Set<Peer> recentlyFailedPeers = new HashSet<>();
@@ -263,9 +261,6 @@ public final class SocketNetwork implements Network {
       @Override
       protected void initChannel(Channel channel) {
         Sockets.configure(channel);
-        if (tls == null) {
-          channel.config().setRecvByteBufAllocator(readBuffer.maxMessagesPerRead(8));
-        }
         if (tls != null) {
           SslHandler handler = tls.newHandler(channel.alloc());
           // Connection's timer covers this handshake too, and reports the peer as unreachable.
