@@ -45,6 +45,10 @@
   </dependencySets>
   <files>
     <file>
+      <source>../cli/src/main/resources/dev/gtflow/cli/local/node.options</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+    <file>
       <source>../pom.xml</source>
       <destName>maven/repository/dev/gtflow/gtflow-parent/${project.version}/gtflow-parent-${project.version}.pom</destName>
     </file>

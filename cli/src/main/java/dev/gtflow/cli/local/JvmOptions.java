@@ -1,6 +1,12 @@
 package dev.gtflow.cli.local;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.protocol.cluster.NodeRole;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,16 +25,7 @@ final class JvmOptions {
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED",
           "-Dsun.misc.unsafe.memory.access=allow");
-  private static final List<String> FULL_SIZE =
-      List.of(
-          "-Xms320m",
-          "-Xmn224m",
-          "-Xmx3g",
-          "-XX:SurvivorRatio=4",
-          "-XX:MinHeapFreeRatio=60",
-          "-XX:MaxHeapFreeRatio=90",
-          "-XX:+IgnoreUnrecognizedVMOptions",
-          "-XX:+UseTransparentHugePages");
+  private static final List<String> FULL_SIZE = List.of("-Xms320m", "-Xmn224m", "-Xmx3g");
   private static final List<String> LEAN_SERVER =
       List.of("-Xms96m", "-Xmn64m", "-Xmx1g", "-XX:CICompilerCount=2");
   private static final List<String> LEAN_WORKER =
@@ -62,6 +59,7 @@ final class JvmOptions {
       options.addAll(role == NodeRole.SERVER ? LEAN_SERVER : LEAN_WORKER);
     } else {
       options.addAll(FULL_SIZE);
+      options.addAll(readNodeOptions());
     }
     if (role == NodeRole.WORKER && nodeCount > MAX_UNCOALESCED_NODES) {
       options.add("-Dgtflow.socketPollIntervalMillis=30");
@@ -72,6 +70,18 @@ final class JvmOptions {
     }
     options.addAll(overrides);
     return options;
+  }
+
+  /** Returns the options in the argument file that {@code gtflow node} also uses. */
+  private static List<String> readNodeOptions() {
+    try (InputStream file = requireNonNull(JvmOptions.class.getResourceAsStream("node.options"))) {
+      return new String(file.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static boolean selectsCollector(String option) {
