@@ -15,6 +15,11 @@ public record NodeSettings(
     SinkConfig sink) {
   /** Creates settings with the default bounds for sources and sinks. */
   public NodeSettings(ControlSettings control, StorageSettings storage, TaskConfig tasks) {
-    this(control, storage, tasks, SourceConfig.DEFAULT, SinkConfig.DEFAULT);
+    this(
+        control,
+        storage,
+        tasks,
+        SourceConfig.scaleToWakeUps(tasks.wakeUpBytes()),
+        SinkConfig.DEFAULT);
   }
 }

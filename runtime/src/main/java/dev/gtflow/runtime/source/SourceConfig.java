@@ -8,4 +8,13 @@ package dev.gtflow.runtime.source;
  */
 public record SourceConfig(int queueBytes, int maxProducerCount) {
   public static final SourceConfig DEFAULT = new SourceConfig(8 << 20, 100_000);
+
+  /**
+   * Returns the default bounds with a queue for eight wake-ups of the task. A longer queue gives
+   * producers larger windows, so that they need no progress report between two checkpoints.
+   */
+  public static SourceConfig scaleToWakeUps(int wakeUpBytes) {
+    return new SourceConfig(
+        Math.max(DEFAULT.queueBytes, 8 * wakeUpBytes), DEFAULT.maxProducerCount);
+  }
 }

@@ -37,6 +37,9 @@ public record TaskConfig(
           CheckpointLimits.DEFAULT,
           1L << 30);
 
+  /** Processing this much input takes about 10 ms, by which it can delay a checkpoint. */
+  private static final int MAX_WAKE_UP_BYTES = 4 << 20;
+
   /** Returns this configuration with 40% of the heap for state, and buffers that fit the rest. */
   public TaskConfig limitToHeap(long heapBytes) {
     return new TaskConfig(
@@ -45,7 +48,7 @@ public record TaskConfig(
         Math.min(retainedOutputBytes, heapBytes / 16),
         Math.min(creditBudgetBytes, heapBytes / 32),
         reservedCreditBytes,
-        wakeUpBytes,
+        (int) Math.max(wakeUpBytes, Math.min(MAX_WAKE_UP_BYTES, heapBytes / 768)),
         checkpointLimits,
         heapBytes / 5 * 2);
   }
