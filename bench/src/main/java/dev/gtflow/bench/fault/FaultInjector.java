@@ -64,6 +64,12 @@ public final class FaultInjector {
     return window;
   }
 
+  public StallWindow terminateNodes(List<LocalNode> nodes) throws IOException {
+    StallWindow window = openFaultWindow("terminate", nodes, fetchStatus());
+    cluster.terminateNodes(nodes);
+    return window;
+  }
+
   public StallWindow restartNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
     StallWindow window = openFaultWindow("restart", nodes, fetchStatus());
     nodes.forEach(tasksByFailedNode::remove);

@@ -14,6 +14,9 @@ public final class FaultSchedule {
   /** The time before the first fault, in which the normal p99 is measured. */
   private static final long STEADY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Spreads the faults over a second, since a stall depends on the time since the last tick. */
+  private static final long PHASE_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(404);
+
   /** What happens to the chosen nodes. */
   public enum Kind {
     NONE,
@@ -25,6 +28,8 @@ public final class FaultSchedule {
     RESTART,
     /** One of the faults above each time, with a random part of the duration. */
     RANDOM,
+    /** SIGTERM, which drains the node, and a start after the fault's duration. */
+    TERMINATE,
     /** Once: a pause for the duration, SIGKILL, and SIGKILL of the next owner during the replay. */
     STORM,
     /** Once: a sender of the target is paused with a full buffer, replaced, and resumed. */
@@ -66,8 +71,8 @@ public final class FaultSchedule {
           ? faults.injectReplayStorm(target, Duration.ofNanos(durationNanos))
           : faults.injectZombie(target, Duration.ofNanos(durationNanos));
     }
-    while (kind != Kind.NONE && faultNanos + durationNanos < endNanos) {
-      clock.sleepUntil(faultNanos);
+    for (int count = 0; kind != Kind.NONE && faultNanos + durationNanos < endNanos; count++) {
+      clock.sleepUntil(faultNanos + (count * PHASE_STEP_NANOS) % TimeUnit.SECONDS.toNanos(1));
       if (kind == Kind.RANDOM) {
         Kind chosenKind = List.of(Kind.KILL, Kind.PAUSE, Kind.RESTART).get(random.nextInt(3));
         injectFault(injector, chosenKind, random.nextLong(durationNanos + 1));
@@ -94,7 +99,11 @@ public final class FaultSchedule {
     } else if (chosenKind == Kind.RESTART) {
       injector.restartNodes(nodes);
     } else {
-      injector.killNodes(nodes);
+      if (chosenKind == Kind.TERMINATE) {
+        injector.terminateNodes(nodes);
+      } else {
+        injector.killNodes(nodes);
+      }
       TimeUnit.NANOSECONDS.sleep(durationNanos);
       injector.startNodes(nodes);
     }

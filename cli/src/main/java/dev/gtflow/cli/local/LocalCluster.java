@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * A cluster of node processes on loopback. All its state is in one directory, so any later process
@@ -157,15 +158,25 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGKILL to all of {@code selection} at once, and waits until they have exited. */
   public void killNodes(List<LocalNode> selection) throws IOException {
+    endProcesses(selection, ProcessHandle::destroyForcibly);
+  }
+
+  /** Sends SIGTERM to all of {@code selection}, and waits until they have drained and exited. */
+  public void terminateNodes(List<LocalNode> selection) throws IOException {
+    endProcesses(selection, ProcessHandle::destroy);
+  }
+
+  private void endProcesses(List<LocalNode> selection, Consumer<ProcessHandle> signalSender)
+      throws IOException {
     List<ProcessHandle> processes =
         selection.stream().flatMap(node -> findProcess(node).stream()).toList();
-    processes.forEach(ProcessHandle::destroyForcibly);
+    processes.forEach(signalSender);
     long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
     try {
       for (LocalNode node : selection) {
         if (!createLauncher(node).waitUntilStopped(deadlineNanos)) {
           throw new IOException(
-              node.id() + " still runs " + STOP_TIMEOUT.toSeconds() + " s after SIGKILL");
+              node.id() + " still runs " + STOP_TIMEOUT.toSeconds() + " s after the signal");
         }
       }
     } catch (InterruptedException e) {
