@@ -7,6 +7,11 @@ package dev.gtflow.runtime.checkpoint;
 final class SnapshotPolicy {
   private static final int DELTA_TO_SNAPSHOT_RATIO = 2;
 
+  /**
+   * About 0.3 s of replay. Beyond it the ratio falls to a half, for up to a quarter more writes.
+   */
+  private static final long LARGE_DELTA_COST = 64 << 20;
+
   /** What a checkpoint costs to index and read besides its bytes. It bounds the entry count. */
   private static final int CHECKPOINT_OVERHEAD = 4 << 10;
 
@@ -29,7 +34,12 @@ final class SnapshotPolicy {
   }
 
   boolean isSnapshotDue() {
-    return deltaCost >= Math.max(minDeltaCost, DELTA_TO_SNAPSHOT_RATIO * lastPassCost);
+    return deltaCost
+        >= Math.max(
+            minDeltaCost,
+            Math.min(
+                DELTA_TO_SNAPSHOT_RATIO * lastPassCost,
+                Math.max(LARGE_DELTA_COST, lastPassCost / 2)));
   }
 
   void recordCheckpoint(long bodyBytes, int flags) {

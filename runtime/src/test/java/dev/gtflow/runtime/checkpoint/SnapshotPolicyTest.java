@@ -1,0 +1,28 @@
+package dev.gtflow.runtime.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SnapshotPolicyTest {
+  /** With its overhead, such a checkpoint costs 1 MiB. */
+  private static final long CHECKPOINT_BYTES = 1020 << 10;
+
+  @ParameterizedTest
+  @CsvSource({"4,8", "32,64", "100,64", "400,200"})
+  void largeStateHasFewerDeltasPerSnapshotByte(int passMebibytes, int expectedDeltaMebibytes) {
+    SnapshotPolicy policy = new SnapshotPolicy(0);
+    for (int count = 1; count <= passMebibytes; count++) {
+      policy.recordCheckpoint(
+          CHECKPOINT_BYTES, count == passMebibytes ? CheckpointFragment.ENDS_SNAPSHOT : 0);
+    }
+
+    int deltaMebibytes = 0;
+    for (; !policy.isSnapshotDue(); deltaMebibytes++) {
+      policy.recordCheckpoint(CHECKPOINT_BYTES, 0);
+    }
+
+    assertThat(deltaMebibytes).isEqualTo(expectedDeltaMebibytes);
+  }
+}
