@@ -183,7 +183,7 @@ final class KeyTable {
       firstFreeSlot = (int) rows[getRowOffset(slot)];
     } else {
       if (getRowOffset(slotLimit) == rows.length) {
-        grow();
+        grow(Math.multiplyExact(slotLimit, 2));
       }
       slot = slotLimit++;
     }
@@ -196,11 +196,22 @@ final class KeyTable {
     return slot;
   }
 
-  private void grow() {
-    rows = Arrays.copyOf(rows, Math.multiplyExact(rows.length, 2));
-    index = new int[Math.multiplyExact(index.length, 2)];
+  /**
+   * Grows to {@code slotCount} and a margin in one step, which touches less memory than doubling.
+   */
+  void reserveSlots(int slotCount) {
+    if (slotCount > rows.length / rowLength) {
+      grow(Math.max(slotCount + slotCount / 8, 2 * (rows.length / rowLength)));
+    }
+  }
+
+  private void grow(int capacity) {
+    rows = Arrays.copyOf(rows, Math.multiplyExact(capacity, rowLength));
+    index = new int[Math.multiplyExact(Integer.highestOneBit(capacity - 1), 4)];
     for (int slot = 0; slot < slotLimit; slot++) {
-      addToIndex(slot);
+      if (isOccupied(slot)) {
+        addToIndex(slot);
+      }
     }
   }
 

@@ -159,7 +159,8 @@ public final class KeyedStore implements CheckpointParticipant {
 
   @Override
   public void restoreSection(Bytes section) {
-    reader.readSection(section, key -> true);
+    reader.reserveSlots(reader.readSection(section, key -> true));
+    rows = table.rows;
   }
 
   /**

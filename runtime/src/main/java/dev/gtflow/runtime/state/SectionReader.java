@@ -13,6 +13,9 @@ import java.util.stream.IntStream;
 final class SectionReader {
   private static final int DIFFERENCE_BATCH_SIZE = 512;
 
+  /** Bounds the estimate for a writer that has deleted most of its keys. */
+  private static final int MAX_KEYS_PER_DELTA = 32;
+
   private final KeyedStore store;
   private final KeyTable table;
   private final ColumnSet columns;
@@ -28,7 +31,8 @@ final class SectionReader {
     this.rowDeltas = rowDeltas;
   }
 
-  void readSection(Bytes section, Predicate<Text> isLocalKey) {
+  /** Returns an estimate of the writer's key count, from the slots that changed. */
+  int readSection(Bytes section, Predicate<Text> isLocalKey) {
     Decoder decoder = new Decoder().reset(section.array(), section.offset(), section.length());
     long version = decoder.readUnsigned();
     FormatVersions.requireVersion("keyed state", version, SectionWriter.FORMAT_VERSION);
@@ -39,10 +43,11 @@ final class SectionReader {
     }
     List<Column> sectionColumns =
         SectionWriter.NAMES_CODEC.read(decoder).stream().map(columns::getColumn).toList();
-    readRowDeltas(decoder, sectionColumns);
+    int keyCount = readRowDeltas(decoder, sectionColumns);
     while (decoder.getRemaining() > 0) {
       readKeyUpdate(decoder, sectionColumns, isLocalKey);
     }
+    return keyCount;
   }
 
   /** Ends one writer's sections. Until then a bound key stays in the table even if it is empty. */
@@ -57,12 +62,18 @@ final class SectionReader {
         });
   }
 
+  /** Allocates early, so that a standby does not leave it to {@link #finishReplay}. */
+  void reserveSlots(int keyCount) {
+    table.reserveSlots(keyCount);
+    rowDeltas.ensureCapacity();
+  }
+
   boolean isReplayFinished() {
     return bindings.isUnused();
   }
 
   /** Decodes a batch of differences before applying any, so that the rows' cache misses overlap. */
-  private void readRowDeltas(Decoder decoder, List<Column> sectionColumns) {
+  private int readRowDeltas(Decoder decoder, List<Column> sectionColumns) {
     int[] wordIndexes =
         sectionColumns.stream()
             .flatMapToInt(
@@ -73,8 +84,10 @@ final class SectionReader {
     long[] differences = new long[positions.length];
     int count = 0;
     int writerSlot = -1;
+    long deltaCount = 0;
     for (long distance = decoder.readUnsigned(); distance != 0; distance = decoder.readUnsigned()) {
       writerSlot += (int) distance;
+      deltaCount++;
       int slot = bindings.findLocalSlot(writerSlot);
       int endCount =
           RowDeltas.readDelta(
@@ -86,6 +99,7 @@ final class SectionReader {
       }
     }
     addDifferences(positions, differences, count);
+    return (int) Math.min(writerSlot + 1, MAX_KEYS_PER_DELTA * deltaCount);
   }
 
   private void addDifferences(int[] positions, long[] differences, int count) {
