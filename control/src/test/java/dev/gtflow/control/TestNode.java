@@ -6,14 +6,17 @@ import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.PrepareMove;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated node that runs only its control plane. */
@@ -23,6 +26,10 @@ final class TestNode {
   final NodeRole role;
   SimulatedDisk disk;
   long incarnation = Member.FIRST_INCARNATION;
+
+  /** The response to every request to prepare a move. */
+  CompletableFuture<PrepareMove.Response> preparation =
+      CompletableFuture.completedFuture(new PrepareMove.Response());
 
   private final Simulator simulator;
   private final ControlSettings settings;
@@ -44,7 +51,9 @@ final class TestNode {
   void startProcess() {
     process = simulator.startNode(address, disk);
     metrics = new Metrics();
-    ControlPlane plane = new ControlPlane(process, new Messenger(process), metrics, settings);
+    Messenger messenger = new Messenger(process);
+    messenger.serve(PrepareMove.class, Permission.NODE, (peer, request) -> preparation);
+    ControlPlane plane = new ControlPlane(process, messenger, metrics, settings);
     control = plane;
     if (role == NodeRole.WORKER) {
       plane.startWorker();

@@ -38,8 +38,8 @@ class StandbyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 150, 300, 450, 600, 3000})
-  void promotionAppliesLaterEntriesEvenIfSomeAreTrimmed(int delayMillis) {
+  @ValueSource(ints = {0, 150, 3000})
+  void promotionAppliesLaterEntries(int delayMillis) {
     for (String stageName : List.of("receive", "send")) {
       TaskId task = cluster.getTask(stageName, 0);
       TaskCluster.Node target = cluster.prepareMove(task);
@@ -57,6 +57,25 @@ class StandbyTest {
     cluster.getOwner(task).process().pause();
 
     cluster.moveTask(task, cluster.prepareMove(task));
+
+    verifyOutput();
+  }
+
+  /** The standby meets the gap while it follows the owner, or when it opens the log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void standbyThatMissedTrimmedEntriesRestoresAgain(boolean isOwnerAlive) {
+    TaskId task = cluster.getTask("receive", 0);
+    TaskCluster.Node target = cluster.prepareMove(task);
+    target.process().pause();
+    cluster.simulator.runFor(Duration.ofMillis(1900));
+    if (!isOwnerAlive) {
+      cluster.getOwner(task).process().kill();
+    }
+    target.process().resume();
+    cluster.simulator.runFor(Duration.ofMillis(100));
+
+    cluster.moveTask(task, target);
 
     verifyOutput();
   }
