@@ -179,12 +179,15 @@ public final class InterfaceAudit implements Callable<Integer> {
       assertThat(rowCount).as("rows").isBetween(previousCount, expectedCount);
       roundsByPath.put("postgresql", rowCount / TRUCK_COUNT);
     }
-    String exactRows =
-        "SELECT DISTINCT truck_id, segment_no FROM segments"
-            + " WHERE segment_no = first_seq AND segment_no BETWEEN 1 AND "
-            + roundCount;
-    assertThat(queryCount("SELECT count(*) FROM (" + exactRows + ") AS exact"))
-        .isEqualTo(expectedCount);
+    String query =
+        """
+        SELECT sum(count) FROM (
+          SELECT count(DISTINCT segment_no) FROM segments
+          WHERE segment_no = first_seq AND segment_no BETWEEN 1 AND %d
+          GROUP BY truck_id) AS trucks
+        """
+            .formatted(roundCount);
+    assertThat(queryCount(query)).isEqualTo(expectedCount);
     return "postgresql";
   }
 
