@@ -129,6 +129,33 @@ class FailoverTest {
   }
 
   @Test
+  void silentWorkerGetsMoreTimeWhileOtherWorkersAreLate() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 9);
+    cluster.createJob("job", 12);
+    starveWorkers(cluster, 2);
+
+    cluster.getLastNode().getProcess().pause();
+    starveWorkers(cluster, 4);
+    assertThat(cluster.getLeader().getControl().getRecentFailovers()).isEmpty();
+
+    starveWorkers(cluster, 3);
+    assertThat(cluster.getLeader().getControl().getRecentFailovers())
+        .extracting(Failover::nodeId)
+        .containsExactly(cluster.getLastNode().id);
+  }
+
+  /** Lets four workers run for only 50 ms of every 1.5 s. */
+  private static void starveWorkers(TestCluster cluster, int cycleCount) {
+    List<TestNode> workers = cluster.nodes.subList(3, 7);
+    for (int cycle = 0; cycle < cycleCount; cycle++) {
+      workers.forEach(node -> node.getProcess().pause());
+      cluster.simulator.runFor(Duration.ofMillis(1450));
+      workers.forEach(node -> node.getProcess().resume());
+      cluster.simulator.runFor(Duration.ofMillis(50));
+    }
+  }
+
+  @Test
   void movesTaskThatCannotCommit() {
     TestCluster cluster = TestCluster.startCluster(1, 3, 1);
     cluster.createJob("job", 4);

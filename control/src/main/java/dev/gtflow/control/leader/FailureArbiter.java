@@ -5,6 +5,7 @@ import dev.gtflow.control.metadata.Command;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,7 @@ final class FailureArbiter {
   private final RandomGenerator random;
   private final Map<String, Investigation> investigations = new HashMap<>();
   private final Set<String> recentlyAliveIds = new HashSet<>();
+  private final OverloadDetector overload = new OverloadDetector();
 
   FailureArbiter(
       ControlContext context,
@@ -103,10 +105,14 @@ final class FailureArbiter {
       context
           .getLoop()
           .schedule(context.timeouts().getFailureNanos(), () -> recentlyAliveIds.remove(node.id()));
+      if (node.role() == NodeRole.WORKER) {
+        overload.recordLateWorker(
+            node.id(), context.getLoop().nowNanos(), context.timeouts().getFailureNanos());
+      }
     }
     boolean hasDirectVerdict = investigation.directVerdict != null;
     if (verdict != Prober.Verdict.ALIVE && hasDirectVerdict && investigation.isCorroborated) {
-      if (investigations.remove(node.id(), investigation)) {
+      if (investigations.remove(node.id(), investigation) && !deferFailover(investigation)) {
         String cause =
             investigation.directVerdict == Prober.Verdict.EXITED ? "process exited" : "no response";
         failureHandler.accept(
@@ -117,6 +123,16 @@ final class FailureArbiter {
         || (hasDirectVerdict && investigation.pendingObserverCount == 0)) {
       investigations.remove(node.id(), investigation);
     }
+  }
+
+  /** The worker's watcher repeats its suspicion, which starts the next investigation. */
+  private boolean deferFailover(Investigation investigation) {
+    return investigation.node.role() == NodeRole.WORKER
+        && investigation.directVerdict == Prober.Verdict.SILENT
+        && overload.deferFailover(
+            investigation.node.id(),
+            context.getLoop().nowNanos(),
+            context.timeouts().getFailureNanos());
   }
 
   /** Chooses at random, among recently heard servers if possible, since many may fail together. */
