@@ -16,8 +16,13 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
 
   private static final long SOURCE_NANOS_PER_SHARD = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_SOURCE_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** With narrow stripes, many shards mean many small tasks, whose latency matters more. */
+  private static final long MAX_NARROW_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int MAX_NARROW_STRIPE_WIDTH = 16;
   private static final long BURST_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(4);
-  private static final long BURST_NANOS_PER_SHARD = TimeUnit.MICROSECONDS.toNanos(300);
+  private static final long BURST_NANOS_PER_SHARD = TimeUnit.MICROSECONDS.toNanos(200);
 
   static CheckpointIntervals scaleToCluster(
       TaskConfig config, int taskCount, int serverCount, int maxStripeWidth) {
@@ -25,7 +30,9 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
     long shardsPerServer = taskCount * stripeWidth / Math.max(1, serverCount);
     long extensionNanos =
         Math.min(
-            MAX_SOURCE_EXTENSION_NANOS,
+            stripeWidth <= MAX_NARROW_STRIPE_WIDTH
+                ? MAX_NARROW_EXTENSION_NANOS
+                : MAX_SOURCE_EXTENSION_NANOS,
             Math.max(0, shardsPerServer - UNSCALED_SHARD_COUNT) * SOURCE_NANOS_PER_SHARD);
     long sourceNanos = config.sourceCheckpointInterval().toNanos() + extensionNanos;
     // The output of one source tick arrives as a burst, which one checkpoint should cover.
@@ -38,6 +45,6 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
     return new CheckpointIntervals(
         downstreamNanos * ticksPerSourceTick,
         downstreamNanos,
-        Math.max(downstreamNanos * 2 / 3, extensionNanos / 2));
+        Math.max(downstreamNanos * 2 / 3, Math.min(extensionNanos, MAX_NARROW_EXTENSION_NANOS)));
   }
 }
