@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BenchCommandTest {
   @RegisterExtension final Scenario scenario = new Scenario();
@@ -32,6 +34,30 @@ class BenchCommandTest {
     assertThat(replayShare(1)).isZero();
     assertThat(firstExitCode.join()).isZero();
     assertThat(replayShare(1)).isOne();
+  }
+
+  @SlowTest
+  @ParameterizedTest
+  @ValueSource(strings = {"storm", "zombie"})
+  void outputIsExactAfterFaultWithFullBacklog(String fault) {
+    assertThat(
+            BenchMain.runCommand(
+                "bench",
+                "--jar=" + Scenario.FLEET_JAR,
+                "--work-dir=" + directory,
+                "--nodes=12",
+                "--machines=3",
+                "--no-fusion",
+                "--partitions=2",
+                "--trucks=2000",
+                "--rate=60000",
+                "--warmup=5",
+                "--duration=60",
+                "--set=failure.timeout.ms=30000",
+                "--fault=" + fault,
+                "--fault-target=join",
+                "--fault-duration=18"))
+        .isZero();
   }
 
   private int replayShare(int processIndex) {

@@ -17,7 +17,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -59,10 +58,16 @@ final class BacklogFaults {
     Thread.sleep(pause.toMillis());
     checkNotReplaced(receiver);
     String firstBacklog = describeBacklog(receiver);
-    long firstResumeMillis = killAndAwaitOutput(receiver, () -> {});
-    CompletableFuture<String> secondBacklog = new CompletableFuture<>();
-    long secondResumeMillis =
-        killAndAwaitOutput(receiver, () -> secondBacklog.complete(describeBacklog(receiver)));
+    long firstResumeMillis = awaitOutput(receiver, killOwner(receiver));
+    long secondKillNanos = killOwner(receiver);
+    String secondBacklog = describeBacklog(receiver);
+    // Until the third owner has processed input, readers may still receive the second one's output.
+    pollUntilPresent(
+        "input at the third owner of " + receiver.name(),
+        RECOVERY_TIMEOUT,
+        STATUS_POLL_MILLIS,
+        () -> fetchSuccessor(receiver).filter(task -> task.processedRecordCount() > 0));
+    long secondResumeMillis = awaitOutput(receiver, secondKillNanos);
     long resumeNanos = run.getClock().getElapsedNanos();
     pollUntilPresent(
         "the end of the replay",
@@ -72,7 +77,7 @@ final class BacklogFaults {
     return List.of(
         "backlog before the pause of " + receiver.name() + ": " + normalBacklog,
         "backlog at the first kill: " + firstBacklog,
-        "backlog after the second kill: " + secondBacklog.join(),
+        "backlog after the second kill: " + secondBacklog,
         "output resumed %d ms after the first kill, and %d ms after the second"
             .formatted(firstResumeMillis, secondResumeMillis),
         checkInFlightBytes(findCurrentTask(receiver)));
@@ -114,9 +119,8 @@ final class BacklogFaults {
                 fetchChannelRejectionCount(receiver) - previousRejectionCount));
   }
 
-  /** Returns the milliseconds from the kill until a billing line has passed the next owner. */
-  private long killAndAwaitOutput(TaskSummary task, Runnable onReassigned)
-      throws IOException, InterruptedException {
+  /** Kills the task's owner, waits until the task is reassigned, and returns the kill's time. */
+  private long killOwner(TaskSummary task) throws IOException, InterruptedException {
     TaskSummary current = findCurrentTask(task);
     long killNanos = run.getClock().getElapsedNanos();
     injector.killNodes(listOwner(current), status);
@@ -125,7 +129,11 @@ final class BacklogFaults {
         RECOVERY_TIMEOUT,
         STATUS_POLL_MILLIS,
         () -> fetchSuccessor(current));
-    onReassigned.run();
+    return killNanos;
+  }
+
+  /** Returns the milliseconds from {@code killNanos} until the next billing line via the task. */
+  private long awaitOutput(TaskSummary task, long killNanos) {
     long outputNanos =
         run.getLatencies()
             .awaitBillingLine(new AffectedKeys(getJob(), List.of(task)))
