@@ -36,7 +36,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
-      description = "A node setting, or jvm.options.")
+      description = "A node setting, jvm.options or worker.jvm.options.")
   private Map<String, String> nodeProperties = new TreeMap<>();
 
   @Option(names = "--work-dir", description = "Where to create the cluster's directory.")

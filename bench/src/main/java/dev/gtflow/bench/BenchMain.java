@@ -26,6 +26,7 @@ public final class BenchMain {
   public static int runCommand(String... arguments) {
     return new CommandLine(new BenchMain())
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOverwrittenOptionsAllowed(true)
         .setExecutionExceptionHandler(
             (exception, command, parseResult) -> {
               boolean isWrapper =

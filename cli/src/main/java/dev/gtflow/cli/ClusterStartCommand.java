@@ -55,7 +55,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
-      description = "A node configuration entry, or jvm.options.")
+      description = "A node configuration entry, jvm.options or worker.jvm.options.")
   private Map<String, String> properties = new TreeMap<>();
 
   @Override

@@ -26,6 +26,9 @@ public final class LocalCluster implements AutoCloseable {
   /** The property whose space-separated value is added to each node's JVM options. */
   public static final String JVM_OPTIONS = "jvm.options";
 
+  /** The property whose options follow those of {@link #JVM_OPTIONS}, for workers only. */
+  public static final String WORKER_JVM_OPTIONS = "worker.jvm.options";
+
   private static final String LAYOUT_FILE = "cluster.properties";
   private static final int CORES_PER_STARTING_WORKER = 6;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
@@ -34,16 +37,18 @@ public final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final Path runDirectory;
   private final ClusterLayout layout;
-  private final List<String> jvmOverrides;
+  private final String jvmOverrides;
+  private final String workerJvmOverrides;
   private final List<LocalNode> nodes;
 
-  private LocalCluster(Path directory, ClusterLayout layout, String jvmOverrides)
+  private LocalCluster(
+      Path directory, ClusterLayout layout, String jvmOverrides, String workerJvmOverrides)
       throws IOException {
     this.directory = directory.toRealPath();
     this.runDirectory = Files.createDirectories(this.directory.resolve("run"));
     this.layout = layout;
-    this.jvmOverrides =
-        jvmOverrides.isBlank() ? List.of() : List.of(jvmOverrides.strip().split("\\s+", -1));
+    this.jvmOverrides = jvmOverrides;
+    this.workerJvmOverrides = workerJvmOverrides;
     this.nodes = layout.createNodes(this.directory);
   }
 
@@ -67,7 +72,11 @@ public final class LocalCluster implements AutoCloseable {
     }
     Files.createDirectories(directory);
     LocalCluster cluster =
-        new LocalCluster(directory, layout, properties.getOrDefault(JVM_OPTIONS, ""));
+        new LocalCluster(
+            directory,
+            layout,
+            properties.getOrDefault(JVM_OPTIONS, ""),
+            properties.getOrDefault(WORKER_JVM_OPTIONS, ""));
     cluster.writeConfiguration(properties);
     return cluster;
   }
@@ -83,7 +92,10 @@ public final class LocalCluster implements AutoCloseable {
             file.getValue("machines", Integer::valueOf),
             file.getValue("base.port", Integer::valueOf));
     return new LocalCluster(
-        directory, layout, file.findValue(JVM_OPTIONS, text -> text).orElse(""));
+        directory,
+        layout,
+        file.findValue(JVM_OPTIONS, text -> text).orElse(""),
+        file.findValue(WORKER_JVM_OPTIONS, text -> text).orElse(""));
   }
 
   public ClusterLayout getLayout() {
@@ -146,7 +158,13 @@ public final class LocalCluster implements AutoCloseable {
     if (findProcess(node).isPresent()) {
       throw new IllegalStateException(node.id() + " is already running");
     }
-    List<String> options = JvmOptions.selectOptions(node.role(), nodes.size(), jvmOverrides);
+    String overrides =
+        node.role() == NodeRole.WORKER ? jvmOverrides + " " + workerJvmOverrides : jvmOverrides;
+    List<String> options =
+        JvmOptions.selectOptions(
+            node.role(),
+            nodes.size(),
+            overrides.isBlank() ? List.of() : List.of(overrides.strip().split("\\s+", -1)));
     return createLauncher(node)
         .launchProcess(directory.resolve(ClusterFiles.NODE_CONFIG_FILE), options);
   }
@@ -244,10 +262,11 @@ public final class LocalCluster implements AutoCloseable {
             .toList();
     Map<String, String> nodeProperties = new TreeMap<>(properties);
     nodeProperties.remove(JVM_OPTIONS);
+    nodeProperties.remove(WORKER_JVM_OPTIONS);
     ClusterFiles.generate(directory, servers, nodeProperties);
     ConfigFile.write(
         directory.resolve(LAYOUT_FILE),
-        "The layout of this local cluster. Only jvm.options may be changed.",
+        "The layout of this local cluster. Only the JVM options may be changed.",
         Map.of(
             "nodes",
             Integer.toString(layout.nodeCount()),
@@ -256,6 +275,8 @@ public final class LocalCluster implements AutoCloseable {
             "base.port",
             Integer.toString(layout.basePort()),
             JVM_OPTIONS,
-            String.join(" ", jvmOverrides)));
+            jvmOverrides,
+            WORKER_JVM_OPTIONS,
+            workerJvmOverrides));
   }
 }
