@@ -132,3 +132,32 @@ The whole suite passed on 176ab5b. In the next run, after the change to the star
 could not bind its HTTP port (`Address already in use`), as one had in an earlier run; all others passed. The likely cause is that
 those machines give outgoing connections ports within the launcher's range, which assumes Linux's default of 32768 and up. That
 was not verified. The launcher should read `ip_local_port_range`.
+
+## Design review, and assumptions about other software
+
+A model that wrote no product code followed one record from producer to reader, and compared each assumption with the
+sources of Netty 4.2.21, MicroRaft 0.9 and kafka-clients 4.4.0. Reading found five ways to lose or repeat data that two audits
+under faults had missed. Each needs a combination that no workload had: retention with repartitioning, an unusual
+producer id, several brokers, or a failing `open`.
+
+| Finding | How it was shown | Fix |
+|---|---|---|
+| After a repartitioning, a saved cursor skipped deleted records without `cursor_trimmed` | Reproduced: 40,387 of 599,991 records, exit code 0 | `90ae3cc` |
+| Netty's query decoder ends a value at `;`, so the HTTP producers `gw;1` and `gw;2` were one | Reproduced: two 200s, one record | `edf73f1` |
+| A Kafka connector's state topic had the brokers' default of one replica, so its cursor could be lost while its records survived | Reading | `a32b08a` |
+| Any failed read, such as at the limit of open files, counted as corruption, and compaction replaced the intact shard by a tombstone | Reading, then a test | `650b026` |
+| After a rename whose directory sync failed, the retry never synced the directory | Reading | `650b026` |
+| A corrupt TLS record on an established connection counted as a rejected certificate, which ends a reader | Reading | `3373187` |
+| `SslHandler`'s own handshake timer only closes the channel, so a paused peer looked like a killed one | Netty's source | `3373187` |
+| A reconnecting Kafka connector could take the ownership back from its successor | Reading | `a32b08a` |
+
+These assumptions held:
+
+| Software | Assumption |
+|---|---|
+| Netty | Epoll errors name their errno; a failed write with a void promise reaches `exceptionCaught`; `TCP_NODELAY` is the default; a request that is cut off gets no `LastHttpContent`; `FlowControlHandler` holds pipelined requests; `delayNanos` takes `System.nanoTime()` |
+| MicroRaft | A vote or an append is stored in the task that answers it; a snapshot is stored before the log is truncated; exceptions in its tasks are only logged, so the state machine must halt by itself |
+| Kafka | A send that fails before it is queued still fails its transaction |
+
+PostgreSQL and `fsync` were not compared with their sources. The statements and the order of syncs were read against their
+known semantics, and both were tested by power loss.
