@@ -23,7 +23,7 @@ check_mutation publish_before_rewrite StripedLog \
 check_mutation release_before_publish StripedLog \
   $'      return;\n    }\n    while (!isClosed' $'      if (!opened.isDone()) return;\n    }\n    while (!isClosed'
 check_mutation publish_ignores_epoch_and_version FakeController \
-  ' || owner.epoch() != epoch || getChain(log).version() != expectedVersion' ''
+  ' || owner.epoch() != epoch || getSegmentList(log).version() != expectedVersion' ''
 check_mutation unknown_is_absent LogRecovery \
   'return hasWholeHistory && ' 'return '
 check_mutation absent_quorum_too_small LogRecovery \
@@ -39,7 +39,7 @@ check_mutation delete_seal_with_segment Journal \
   'index.deleteMarks(log -> index.getSegmentIds().stream().noneMatch(id -> id.log().equals(log)));'
 check_mutation delete_unpublished Journal \
   'segment.id().compareTo(id) > 0' 'true'
-check_mutation segment_id_is_reused OwnedChain \
+check_mutation segment_id_is_reused OwnedSegments \
   'attemptCount++;' ''
 check_mutation no_start_rule LogRecovery \
   'new Result(marks.trimIndex(),' 'new Result(publishedMarks.trimIndex(),'

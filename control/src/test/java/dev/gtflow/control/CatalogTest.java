@@ -6,9 +6,9 @@ import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.LogCatalog;
-import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -89,19 +89,19 @@ class CatalogTest {
   }
 
   @Test
-  void publishesChainOnlyWithCurrentEpochAndVersion() {
+  void publishesSegmentsOnlyWithCurrentEpochAndVersion() {
     cluster.createJob("job", 4);
     TaskAssignment assignment = worker.getView().getLocalAssignments().iterator().next();
     LogId log = new LogId(assignment.task(), LogId.Kind.CHECKPOINT);
-    LogChain chain =
+    SegmentList segmentList =
         cluster.awaitResult(
-            TestCluster.publishChain(worker, assignment, cluster.nodes.subList(0, 3)));
+            TestCluster.publishSegments(worker, assignment, cluster.nodes.subList(0, 3)));
 
     assertRefused(
-        logs.publishChain(log, 1, 0, List.of()), LogCatalog.VERSION_CONFLICT, "expected 0");
+        logs.publishSegments(log, 1, 0, List.of()), LogCatalog.VERSION_CONFLICT, "expected 0");
     cluster.awaitResult(jobs.restartTask(assignment.task(), 1));
-    assertRefused(logs.publishChain(log, 1, 1, List.of()), LogCatalog.STALE_EPOCH, "epoch 1");
-    assertThat(logs.getChain(log)).isEqualTo(chain);
+    assertRefused(logs.publishSegments(log, 1, 1, List.of()), LogCatalog.STALE_EPOCH, "epoch 1");
+    assertThat(logs.getSegmentList(log)).isEqualTo(segmentList);
     assertThat(cluster.getLeader().countStaleEpochs()).isEqualTo(1);
   }
 
@@ -138,9 +138,9 @@ class CatalogTest {
     TaskAssignment assignment = worker.getView().getLocalAssignments().iterator().next();
     for (int publication = 0; publication < 600; publication++) {
       cluster.awaitResult(
-          TestCluster.publishChain(worker, assignment, cluster.nodes.subList(0, 3)));
+          TestCluster.publishSegments(worker, assignment, cluster.nodes.subList(0, 3)));
     }
-    Map<LogId, LogChain> expectedChains = Map.copyOf(logs.getChains());
+    Map<LogId, SegmentList> expectedLists = Map.copyOf(logs.getSegmentLists());
     lagging.startProcess();
     cluster.simulator.runFor(Duration.ofSeconds(3));
     TestNode leader = cluster.getLeader();
@@ -150,7 +150,7 @@ class CatalogTest {
     cluster.waitUntilConnected();
 
     for (TestNode node : cluster.listActiveNodes()) {
-      assertThat(node.getControl().getLogCatalog().getChains()).isEqualTo(expectedChains);
+      assertThat(node.getControl().getLogCatalog().getSegmentLists()).isEqualTo(expectedLists);
       assertThat(node.incarnation).isEqualTo(Member.FIRST_INCARNATION);
       assertThat(node.disk.getUsedBytes()).isLessThan(32 << 10);
     }

@@ -115,13 +115,13 @@ class MembershipTest {
     TestNode leaving = cluster.getLeader();
     TestNode owner = cluster.listFollowers().get(0);
     TaskAssignment assignment = owner.getView().getLocalAssignments().iterator().next();
-    cluster.awaitResult(TestCluster.publishChain(owner, assignment, cluster.nodes));
+    cluster.awaitResult(TestCluster.publishSegments(owner, assignment, cluster.nodes));
     CompletableFuture<Void> removal = owner.getControl().getNodeCatalog().removeNode(leaving.id);
     cluster.simulator.runFor(Duration.ofSeconds(10));
     assertThat(removal).isNotDone();
     assertThat(owner.getView().getServers()).hasSize(2);
 
-    TestCluster.publishChain(owner, assignment, cluster.listNodesExcept(leaving));
+    TestCluster.publishSegments(owner, assignment, cluster.listNodesExcept(leaving));
     cluster.awaitResult(removal);
     cluster.awaitResult(leaving.getControl().whenRemoved());
     cluster.simulator.runFor(Duration.ofSeconds(5));

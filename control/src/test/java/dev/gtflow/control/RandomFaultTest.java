@@ -3,8 +3,8 @@ package dev.gtflow.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.JobInfo;
-import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.simulator.NetworkFaults;
 import dev.gtflow.simulator.SimulatedNetwork;
@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Random faults while tasks publish chains. {@code -DseedCount} runs more seeds. */
+/** Random faults while tasks publish segment lists. {@code -DseedCount} runs more seeds. */
 class RandomFaultTest {
   private static final class Run {
     final TestCluster cluster;
@@ -31,7 +31,7 @@ class RandomFaultTest {
     final List<TestNode> servers;
     final JobInfo job;
     final Map<List<Object>, Object> observedValues = new HashMap<>();
-    final List<CompletableFuture<LogChain>> publications = new ArrayList<>();
+    final List<CompletableFuture<SegmentList>> publications = new ArrayList<>();
 
     Run(int seed) {
       int serverCount = 3 + seed % 4;
@@ -54,7 +54,8 @@ class RandomFaultTest {
         if (node.isActive()) {
           node.getView()
               .getLocalAssignments()
-              .forEach(owned -> publications.add(TestCluster.publishChain(node, owned, servers)));
+              .forEach(
+                  owned -> publications.add(TestCluster.publishSegments(node, owned, servers)));
         }
         cluster.simulator.runFor(Duration.ofMillis(random.nextInt(400)));
         cluster.nodes.forEach(this::verifyAgreement);
@@ -98,7 +99,7 @@ class RandomFaultTest {
       }
     }
 
-    /** No two replicas may ever differ on an epoch's owner or on a version of a chain. */
+    /** No two replicas may ever differ on an epoch's owner or on a version of a segment list. */
     void verifyAgreement(TestNode node) {
       for (TaskId task : job.listTasks()) {
         node.getView()
@@ -107,8 +108,9 @@ class RandomFaultTest {
       }
       node.getControl()
           .getLogCatalog()
-          .getChains()
-          .forEach((log, chain) -> verifyValue(List.of(log, chain.version()), chain));
+          .getSegmentLists()
+          .forEach(
+              (log, segmentList) -> verifyValue(List.of(log, segmentList.version()), segmentList));
     }
 
     void verifyValue(List<Object> key, Object value) {
@@ -131,19 +133,19 @@ class RandomFaultTest {
       cluster.awaitResult(observer.getControl().getJobCatalog().updateJob(job, false));
       cluster.waitUntilOwned(job, majority);
 
-      List<LogChain> confirmed =
+      List<SegmentList> confirmed =
           publications.stream()
               .filter(result -> result.isDone() && !result.isCompletedExceptionally())
               .map(CompletableFuture::join)
               .toList();
       Set<List<Object>> confirmedVersions = new HashSet<>();
-      for (LogChain chain : confirmed) {
-        LogId log = chain.segments().get(0).id().log();
-        assertThat(confirmedVersions.add(List.of(log, chain.version())))
+      for (SegmentList segmentList : confirmed) {
+        LogId log = segmentList.segments().get(0).id().log();
+        assertThat(confirmedVersions.add(List.of(log, segmentList.version())))
             .as("one winner per version")
             .isTrue();
-        assertThat(observer.getControl().getLogCatalog().getChain(log).version())
-            .isGreaterThanOrEqualTo(chain.version());
+        assertThat(observer.getControl().getLogCatalog().getSegmentList(log).version())
+            .isGreaterThanOrEqualTo(segmentList.version());
       }
     }
   }

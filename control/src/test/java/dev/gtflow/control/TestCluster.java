@@ -6,12 +6,12 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.LogCatalog;
-import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
@@ -124,8 +124,8 @@ final class TestCluster {
     return job;
   }
 
-  /** Publishes a one-segment chain over {@code members} for a task of {@code owner}. */
-  static CompletableFuture<LogChain> publishChain(
+  /** Publishes a one-segment list over {@code members} for a task of {@code owner}. */
+  static CompletableFuture<SegmentList> publishSegments(
       TestNode owner, TaskAssignment assignment, List<TestNode> members) {
     LogId log = new LogId(assignment.task(), LogId.Kind.CHECKPOINT);
     LogCatalog catalog = owner.getControl().getLogCatalog();
@@ -136,8 +136,8 @@ final class TestCluster {
             members.stream().map(node -> new Member(node.id, node.incarnation)).toList(),
             1,
             2);
-    return catalog.publishChain(
-        log, assignment.epoch(), catalog.getChain(log).version(), List.of(segment));
+    return catalog.publishSegments(
+        log, assignment.epoch(), catalog.getSegmentList(log).version(), List.of(segment));
   }
 
   <T> T awaitResult(CompletableFuture<T> future) {

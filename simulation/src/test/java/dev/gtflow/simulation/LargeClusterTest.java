@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.control.ControlPlane;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.ClusterView;
-import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.runtime.sink.SinkConfig;
 import dev.gtflow.runtime.source.SourceConfig;
 import dev.gtflow.runtime.task.TaskConfig;
@@ -87,8 +87,8 @@ class LargeClusterTest {
         simulator.getNetwork().getFrameCount(),
         view.getJobs().stream().mapToLong(view::sumEpochs).sum(),
         view.getJobs().stream().mapToInt(job -> job.listTasks().size()).sum(),
-        controller.getLogCatalog().getChains().values().stream()
-            .mapToLong(LogChain::version)
+        controller.getLogCatalog().getSegmentLists().values().stream()
+            .mapToLong(SegmentList::version)
             .sum());
     phaseStartNanos = simulator.nowNanos();
   }

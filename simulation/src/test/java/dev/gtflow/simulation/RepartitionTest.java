@@ -111,7 +111,7 @@ class RepartitionTest {
     CompletableFuture<Void> operation = repartitionJob(workload, 2);
     simulator.runUntil(
         () -> {
-          logs.getChains().keySet().forEach(log -> groupIdsWithLog.add(log.task().groupId()));
+          logs.getSegmentLists().keySet().forEach(log -> groupIdsWithLog.add(log.task().groupId()));
           return operation.isDone();
         },
         TIMEOUT);

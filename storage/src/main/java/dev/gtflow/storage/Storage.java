@@ -103,8 +103,8 @@ public final class Storage {
   }
 
   private boolean isFormerIncarnationInUse() {
-    return catalog.getChains().values().stream()
-        .flatMap(chain -> chain.segments().stream())
+    return catalog.getSegmentLists().values().stream()
+        .flatMap(segmentList -> segmentList.segments().stream())
         .flatMap(segment -> segment.members().stream())
         .anyMatch(member -> member.nodeId().equals(identity.nodeId()) && !member.equals(identity));
   }

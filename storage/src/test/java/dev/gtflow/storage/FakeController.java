@@ -1,11 +1,11 @@
 package dev.gtflow.storage;
 
-import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -25,15 +25,15 @@ final class FakeController {
       long version,
       Map<String, NodeInfo> nodes,
       Map<TaskId, TaskAssignment> assignments,
-      Map<LogId, LogChain> chains,
+      Map<LogId, SegmentList> segmentLists,
       Set<TaskId> deletedTasks) {}
 
   private final Map<String, NodeInfo> nodes = new TreeMap<>();
   private final Map<TaskId, TaskAssignment> assignments = new TreeMap<>();
-  private final Map<LogId, LogChain> chains = new TreeMap<>();
+  private final Map<LogId, SegmentList> segmentLists = new TreeMap<>();
   private final Set<TaskId> deletedTasks = new TreeSet<>();
   private final Map<String, FakeReplica> replicas = new TreeMap<>();
-  private Snapshot snapshot = new Snapshot(0, nodes, assignments, chains, deletedTasks);
+  private Snapshot snapshot = new Snapshot(0, nodes, assignments, segmentLists, deletedTasks);
   private LongSupplier delayNanos = () -> 1_000_000;
 
   Snapshot getSnapshot() {
@@ -94,25 +94,27 @@ final class FakeController {
 
   void deleteTask(TaskId task) {
     assignments.remove(task);
-    chains.keySet().removeIf(log -> log.task().equals(task));
+    segmentLists.keySet().removeIf(log -> log.task().equals(task));
     deletedTasks.add(task);
     commitChanges();
   }
 
-  LogChain getChain(LogId log) {
-    return chains.getOrDefault(log, LogChain.EMPTY);
+  SegmentList getSegmentList(LogId log) {
+    return segmentLists.getOrDefault(log, SegmentList.EMPTY);
   }
 
-  /** Returns the new chain, or empty if the epoch or the version does not match. */
-  Optional<LogChain> publishChain(
+  /** Returns the new segment list, or empty if the epoch or the version does not match. */
+  Optional<SegmentList> publishSegments(
       LogId log, long epoch, long expectedVersion, List<Segment> segments) {
     TaskAssignment owner = assignments.get(log.task());
-    if (owner == null || owner.epoch() != epoch || getChain(log).version() != expectedVersion) {
+    if (owner == null
+        || owner.epoch() != epoch
+        || getSegmentList(log).version() != expectedVersion) {
       return Optional.empty();
     }
-    chains.put(log, new LogChain(expectedVersion + 1, segments));
+    segmentLists.put(log, new SegmentList(expectedVersion + 1, segments));
     commitChanges();
-    return Optional.of(getChain(log));
+    return Optional.of(getSegmentList(log));
   }
 
   private void commitChanges() {
@@ -121,7 +123,7 @@ final class FakeController {
             snapshot.version() + 1,
             new TreeMap<>(nodes),
             new TreeMap<>(assignments),
-            new TreeMap<>(chains),
+            new TreeMap<>(segmentLists),
             Set.copyOf(deletedTasks));
     replicas.values().forEach(replica -> replica.deliverSnapshot(() -> {}));
   }

@@ -4,10 +4,10 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogCatalog;
-import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
@@ -65,28 +65,29 @@ final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
   }
 
   @Override
-  public CompletableFuture<LogChain> publishChain(
+  public CompletableFuture<SegmentList> publishSegments(
       LogId log, long epoch, long expectedVersion, List<Segment> segments) {
-    CompletableFuture<LogChain> result = new CompletableFuture<>();
+    CompletableFuture<SegmentList> result = new CompletableFuture<>();
     Runnable reject =
         () -> result.completeExceptionally(new RequestException(STALE_EPOCH, "stale"));
     simulator.schedule(
         controller.drawDelayNanos(),
         () -> {
-          Optional<LogChain> chain = controller.publishChain(log, epoch, expectedVersion, segments);
-          deliverSnapshot(() -> chain.ifPresentOrElse(result::complete, reject));
+          Optional<SegmentList> segmentList =
+              controller.publishSegments(log, epoch, expectedVersion, segments);
+          deliverSnapshot(() -> segmentList.ifPresentOrElse(result::complete, reject));
         });
     return result;
   }
 
   @Override
-  public LogChain getChain(LogId log) {
-    return snapshot.chains().getOrDefault(log, LogChain.EMPTY);
+  public SegmentList getSegmentList(LogId log) {
+    return snapshot.segmentLists().getOrDefault(log, SegmentList.EMPTY);
   }
 
   @Override
-  public Map<LogId, LogChain> getChains() {
-    return snapshot.chains();
+  public Map<LogId, SegmentList> getSegmentLists() {
+    return snapshot.segmentLists();
   }
 
   @Override

@@ -84,7 +84,7 @@ final class LogHistory {
           + ", "
           + server.getStorage().getLogService().findStallCause(id).orElse("no cause")
           + ", "
-          + cluster.controller.getChain(id);
+          + cluster.controller.getSegmentList(id);
     }
 
     boolean isActive() {

@@ -3,10 +3,10 @@ package dev.gtflow.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
@@ -68,7 +68,7 @@ class LogTest {
     cluster.waitUntil(
         "all members are used again",
         () ->
-            getChain().segments().stream()
+            getSegmentList().segments().stream()
                 .allMatch(segment -> segment.members().size() == serverCount));
     assertThat(readEntries(log)).isEqualTo(appendedEntries);
   }
@@ -97,7 +97,7 @@ class LogTest {
       log.trim(log.getEndIndex() - 5);
     }
 
-    assertThat(getChain().version()).isEqualTo(1);
+    assertThat(getSegmentList().version()).isEqualTo(1);
     assertThat(getServer(1).listJournalFiles()).hasSizeLessThanOrEqualTo(5);
   }
 
@@ -273,7 +273,7 @@ class LogTest {
     }
     cluster.simulator.runFor(Duration.ofSeconds(10));
 
-    assertThat(getChain().segments()).hasSizeLessThanOrEqualTo(32);
+    assertThat(getSegmentList().segments()).hasSizeLessThanOrEqualTo(32);
     assertThat(readEntries(openLog(0))).isEqualTo(appendedEntries);
   }
 
@@ -281,8 +281,8 @@ class LogTest {
     return cluster.servers.get(index);
   }
 
-  private LogChain getChain() {
-    return cluster.controller.getChain(LOG_ID);
+  private SegmentList getSegmentList() {
+    return cluster.controller.getSegmentList(LOG_ID);
   }
 
   private Log openLog(int serverIndex) {

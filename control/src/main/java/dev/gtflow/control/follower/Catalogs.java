@@ -7,11 +7,11 @@ import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.LogCatalog;
-import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
@@ -31,13 +31,13 @@ public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
   }
 
   @Override
-  public LogChain getChain(LogId log) {
-    return getChains().getOrDefault(log, LogChain.EMPTY);
+  public SegmentList getSegmentList(LogId log) {
+    return getSegmentLists().getOrDefault(log, SegmentList.EMPTY);
   }
 
   @Override
-  public Map<LogId, LogChain> getChains() {
-    return replica.getMetadata().getJobTable().getChains();
+  public Map<LogId, SegmentList> getSegmentLists() {
+    return replica.getMetadata().getJobTable().getSegmentLists();
   }
 
   @Override
@@ -46,12 +46,12 @@ public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
   }
 
   @Override
-  public CompletableFuture<LogChain> publishChain(
+  public CompletableFuture<SegmentList> publishSegments(
       LogId log, long epoch, long expectedVersion, List<Segment> segments) {
     List<Segment> published = List.copyOf(segments);
     return client
-        .submitChange(new Change.PublishChain(log, epoch, expectedVersion, published))
-        .thenApply(outcome -> new LogChain(expectedVersion + 1, published));
+        .submitChange(new Change.PublishSegments(log, epoch, expectedVersion, published))
+        .thenApply(outcome -> new SegmentList(expectedVersion + 1, published));
   }
 
   @Override

@@ -85,8 +85,8 @@ final class MembershipManager {
   private boolean isInUse(JobTable jobs, String nodeId) {
     return jobs.countTasks(nodeId) > 0
         || raft.getVoters().stream().anyMatch(voter -> voter.nodeId().equals(nodeId))
-        || jobs.getChains().values().stream()
-            .flatMap(chain -> chain.segments().stream())
+        || jobs.getSegmentLists().values().stream()
+            .flatMap(segmentList -> segmentList.segments().stream())
             .flatMap(segment -> segment.members().stream())
             .anyMatch(member -> member.nodeId().equals(nodeId));
   }

@@ -26,8 +26,8 @@ public sealed interface Change {
   /** See {@code JobCatalog.restartTask}. */
   record RestartTask(TaskId task, long epoch) implements Change {}
 
-  /** See {@code LogCatalog.publishChain}. */
-  record PublishChain(LogId log, long epoch, long expectedVersion, List<Segment> segments)
+  /** See {@code LogCatalog.publishSegments}. */
+  record PublishSegments(LogId log, long epoch, long expectedVersion, List<Segment> segments)
       implements Change {}
 
   /** See {@code NodeCatalog}. */

@@ -3,9 +3,9 @@ package dev.gtflow.control.metadata;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogCatalog;
-import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -21,7 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The jobs, the owners of their tasks, and the segment chains of the tasks' logs. */
+/** The jobs, the owners of their tasks, and the segment lists of the tasks' logs. */
 public final class JobTable {
   /** The limit on the tasks of all jobs. */
   public static final int MAX_TASK_COUNT = 32_768;
@@ -35,25 +35,25 @@ public final class JobTable {
       long nextJobId,
       List<JobRecord> jobs,
       List<TaskAssignment> assignments,
-      ChainTable.Snapshot chains) {}
+      SegmentTable.Snapshot segmentLists) {}
 
   private final NavigableMap<Long, JobRecord> jobs = new TreeMap<>();
   private final Map<TaskId, TaskAssignment> assignments = new LinkedHashMap<>();
-  private final ChainTable chains;
+  private final SegmentTable segmentLists;
   private long nextJobId;
 
   JobTable(Snapshot snapshot) {
     nextJobId = snapshot.nextJobId();
     snapshot.jobs().forEach(job -> jobs.put(job.info().id(), job));
     snapshot.assignments().forEach(assignment -> assignments.put(assignment.task(), assignment));
-    chains = new ChainTable(snapshot.chains());
+    segmentLists = new SegmentTable(snapshot.segmentLists());
   }
 
   JobTable(JobTable original) {
     nextJobId = original.nextJobId;
     jobs.putAll(original.jobs);
     assignments.putAll(original.assignments);
-    chains = new ChainTable(original.chains);
+    segmentLists = new SegmentTable(original.segmentLists);
   }
 
   Snapshot toSnapshot() {
@@ -61,7 +61,7 @@ public final class JobTable {
         nextJobId,
         List.copyOf(jobs.values()),
         List.copyOf(assignments.values()),
-        chains.toSnapshot());
+        segmentLists.toSnapshot());
   }
 
   public long getNextJobId() {
@@ -94,8 +94,8 @@ public final class JobTable {
         assignments.values().stream().filter(owner -> owner.nodeId().equals(nodeId)).count();
   }
 
-  public Map<LogId, LogChain> getChains() {
-    return chains.getChains();
+  public Map<LogId, SegmentList> getSegmentLists() {
+    return segmentLists.getSegmentLists();
   }
 
   /** Returns whether the task's job or group once existed and was deleted. */
@@ -177,14 +177,14 @@ public final class JobTable {
     return Outcome.SUCCESS;
   }
 
-  Outcome publishChain(Change.PublishChain change) {
+  Outcome publishSegments(Change.PublishSegments change) {
     TaskId task = change.log().task();
     if (!isCurrentEpoch(task, change.epoch())) {
       return Outcome.createFailure(
           LogCatalog.STALE_EPOCH,
           "epoch " + change.epoch() + " of task " + task + " is superseded");
     }
-    return chains.publishChain(change);
+    return segmentLists.publishSegments(change);
   }
 
   public boolean isCurrentEpoch(TaskId task, long epoch) {
@@ -201,7 +201,7 @@ public final class JobTable {
 
   private void dropDeletedTasks() {
     assignments.keySet().removeIf(this::isDeleted);
-    chains.removeChains(log -> isDeleted(log.task()));
+    segmentLists.removeLogs(log -> isDeleted(log.task()));
   }
 
   /** Stores the job unless it conflicts with another or exceeds a limit. */

@@ -31,7 +31,7 @@ public final class Metadata {
             "",
             new NodeTable.Snapshot(List.of(), Map.of()),
             new JobTable.Snapshot(
-                1, List.of(), List.of(), new ChainTable.Snapshot(List.of(), List.of())),
+                1, List.of(), List.of(), new SegmentTable.Snapshot(List.of(), List.of())),
             Map.of(),
             List.of());
   }
@@ -183,8 +183,8 @@ public final class Metadata {
   }
 
   private Outcome applyChange(Change change) {
-    if (change instanceof Change.PublishChain publish) {
-      return jobs.publishChain(publish);
+    if (change instanceof Change.PublishSegments publish) {
+      return jobs.publishSegments(publish);
     } else if (change instanceof Change.CreateJob create) {
       return jobs.createJob(create);
     } else if (change instanceof Change.UpdateJob update) {

@@ -4,30 +4,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The segment chains, in the same replica as the {@link ClusterView}. Main loop only. */
+/** The segment lists, in the same replica as the {@link ClusterView}. Main loop only. */
 public interface LogCatalog {
   /** Error code: the task has a higher epoch, or no longer exists. */
   String STALE_EPOCH = "stale_epoch";
 
-  /** Error code: the chain's version is not the expected one. */
+  /** Error code: the segment list's version is not the expected one. */
   String VERSION_CONFLICT = "version_conflict";
 
   /**
-   * Returns the chain, or {@link LogChain#EMPTY}. A node that has seen its assignment sees the
-   * chain as of that commit or later.
+   * Returns the segment list, or {@link SegmentList#EMPTY}. A node that has seen its assignment
+   * sees the segment list as of that commit or later.
    */
-  LogChain getChain(LogId log);
+  SegmentList getSegmentList(LogId log);
 
-  /** Returns every published chain. */
-  Map<LogId, LogChain> getChains();
+  /** Returns every published segment list. */
+  Map<LogId, SegmentList> getSegmentLists();
 
   /** Returns whether the log's task was removed for good; false if it is merely unknown yet. */
   boolean isDeleted(LogId log);
 
   /**
-   * Replaces the chain if both the task's epoch and the chain's version match. Retries until the
-   * outcome is known, and fails only with {@link #STALE_EPOCH} or {@link #VERSION_CONFLICT}.
+   * Replaces the segment list if both the task's epoch and the segment list's version match.
+   * Retries until the outcome is known, and fails only with {@link #STALE_EPOCH} or {@link
+   * #VERSION_CONFLICT}.
    */
-  CompletableFuture<LogChain> publishChain(
+  CompletableFuture<SegmentList> publishSegments(
       LogId log, long epoch, long expectedVersion, List<Segment> segments);
 }

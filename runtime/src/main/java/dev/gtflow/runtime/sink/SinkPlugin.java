@@ -13,7 +13,6 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.TrimRequest;
-import dev.gtflow.runtime.route.ClientCalls;
 import dev.gtflow.runtime.task.JobDefinitions;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
@@ -77,8 +76,7 @@ public final class SinkPlugin implements TaskPlugin {
         ReadRequest.class,
         Permission.READ,
         (sender, request) ->
-            ClientCalls.callTask(
-                router,
+            router.call(
                 request.task(),
                 Sinks.class,
                 sinks -> sinks.getSink(request.sinkName()).readService().handleRequest(request)));
@@ -88,8 +86,7 @@ public final class SinkPlugin implements TaskPlugin {
         (sender, request) -> {
           TrimRequest.Response response =
               new TrimRequest.Response(router.findLocalEpoch(request.task()).orElse(0));
-          return ClientCalls.callTask(
-              router,
+          return router.call(
               request.task(),
               Sinks.class,
               sinks ->

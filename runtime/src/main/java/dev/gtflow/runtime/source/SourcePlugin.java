@@ -13,7 +13,6 @@ import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.runtime.route.ClientCalls;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
@@ -113,8 +112,7 @@ public final class SourcePlugin implements TaskPlugin {
       TaskRouter router,
       SourcePartition partition,
       Function<ProducerRegistrar, CompletableFuture<ProducerRequest.Response>> request) {
-    return ClientCalls.callTask(
-        router,
+    return router.call(
         partition.task(),
         Sources.class,
         sources -> {

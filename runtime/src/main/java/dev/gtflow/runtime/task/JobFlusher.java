@@ -106,7 +106,7 @@ final class JobFlusher {
               (response, failure) -> {
                 if (failure == null) {
                   taskResult.complete(null);
-                } else if (isRetriable(RequestException.from(failure))) {
+                } else if (RequestException.from(failure).isTransient()) {
                   services
                       .getMainLoop()
                       .schedule(RETRY_DELAY_NANOS, () -> requestFlush(flush, task, taskResult));
@@ -115,10 +115,6 @@ final class JobFlusher {
                 }
               });
     }
-  }
-
-  private static boolean isRetriable(RequestException failure) {
-    return failure.isTransient() || failure.getCode().equals(TaskRouter.TASK_UNAVAILABLE);
   }
 
   private CompletableFuture<Void> flushLocalTask(FlushTask request) {

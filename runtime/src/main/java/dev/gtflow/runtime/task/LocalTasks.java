@@ -71,7 +71,7 @@ final class LocalTasks implements TaskRouter {
   }
 
   static RequestException createUnavailableError(TaskId task, String reason) {
-    return new RequestException(TASK_UNAVAILABLE, "task " + task + " " + reason);
+    return new RequestException(RequestException.UNAVAILABLE, "task " + task + " " + reason);
   }
 
   @Override

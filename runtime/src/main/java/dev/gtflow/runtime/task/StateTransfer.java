@@ -9,7 +9,6 @@ import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
-import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.Log;
 import java.util.List;
@@ -87,16 +86,7 @@ final class StateTransfer {
               Math.min(
                   MAX_CALL_TIMEOUT_NANOS,
                   FIRST_CALL_TIMEOUT_NANOS + (loop.nowNanos() - startNanos) / 2);
-          return services
-              .messenger()
-              .call(owner, request, CheckpointPage.class, timeoutNanos)
-              .exceptionally(
-                  cause -> {
-                    RequestException failure = RequestException.from(cause);
-                    throw failure.getCode().equals(TaskRouter.TASK_UNAVAILABLE)
-                        ? Retries.createUnavailable(failure.getMessage())
-                        : failure;
-                  });
+          return services.messenger().call(owner, request, CheckpointPage.class, timeoutNanos);
         });
   }
 }

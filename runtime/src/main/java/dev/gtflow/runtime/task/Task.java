@@ -10,6 +10,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.channel.ChannelContext;
 import dev.gtflow.runtime.channel.ForwardingCommitter;
 import dev.gtflow.runtime.channel.OutboundChannel;
@@ -391,8 +392,11 @@ final class Task implements TaskContext, ChannelContext {
     } catch (OutOfMemoryError e) {
       // Any loop of this process may have been affected.
       throw e;
+    } catch (StageFailure e) {
+      LOG.error("task {}: job code failed", spec.id(), e);
+      suspend("job code failed: " + e.getMessage());
     } catch (Throwable e) {
-      suspendAfterFailure("job code failed", e);
+      suspendAfterFailure("the task failed outside its stages", e);
     }
     monitor.leaveUserCode();
   }

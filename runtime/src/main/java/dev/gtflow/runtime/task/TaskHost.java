@@ -13,7 +13,6 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.runtime.state.StateMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -229,7 +228,7 @@ public final class TaskHost {
   }
 
   private static ExecutionPlan decodePlan(JobInfo job) {
-    JobDefinition definition = WireFormat.of(JobDefinition.class).decode(job.definition());
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
     return job.state() == JobState.IMPORTING
         ? definition.repartition().orElseThrow().plan()
         : definition.plan();

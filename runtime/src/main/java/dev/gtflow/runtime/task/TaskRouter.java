@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.RequestException;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -11,10 +12,6 @@ import java.util.function.Function;
  * Actions for one task run in submission order; they wait while the task restores.
  */
 public interface TaskRouter {
-  /**
-   * Error code of a call to a task that this node does not run, or that stopped before replying.
-   */
-  String TASK_UNAVAILABLE = "task_unavailable";
 
   /** Returns the epoch under which this node runs {@code task}, if it does. */
   OptionalLong findLocalEpoch(TaskId task);
@@ -44,7 +41,7 @@ public interface TaskRouter {
 
   /**
    * Runs {@code request} on the task's loop. The result completes on the main loop, and fails with
-   * {@link #TASK_UNAVAILABLE} if the component is absent or the task stops first.
+   * {@link RequestException#UNAVAILABLE} if the component is absent or the task stops first.
    */
   <C extends TaskComponent, R> CompletableFuture<R> call(
       TaskId task, Class<C> type, Function<C, CompletableFuture<R>> request);

@@ -3,12 +3,10 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
-import dev.gtflow.protocol.wire.WireFormat;
 import java.util.List;
 import java.util.Optional;
 
@@ -71,7 +69,7 @@ record TaskSpec(
   /** A stateless one must not create a log: after a rollback, no task would open and repair it. */
   private Optional<ChainPlan> findReplacedChain() {
     return job.state() == JobState.IMPORTING
-        ? WireFormat.of(JobDefinition.class).decode(job.definition()).plan().findChain(group.id())
+        ? JobDefinitions.decodeDefinition(job).plan().findChain(group.id())
         : Optional.empty();
   }
 }

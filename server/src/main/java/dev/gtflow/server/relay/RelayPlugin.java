@@ -7,7 +7,6 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.runtime.route.ClientCalls;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
@@ -58,8 +57,7 @@ public final class RelayPlugin implements TaskPlugin {
             RelayRequest.class,
             Permission.NODE,
             (sender, request) ->
-                ClientCalls.callTask(
-                    router,
+                router.call(
                     request.partition().task(),
                     Relay.class,
                     relay -> relay.handleRequest(request)));

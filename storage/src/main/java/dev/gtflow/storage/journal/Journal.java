@@ -200,11 +200,12 @@ public final class Journal {
     compactFiles();
   }
 
-  // Segments are published in the order of their identifiers, so one that is not in the chain may
-  // still be published unless the chain has a higher one.
+  // Segments are published in the order of their identifiers, so one that is not in the segment
+  // list may
+  // still be published unless the segment list has a higher one.
   private static long findFirstNeededIndex(LogCatalog catalog, SegmentId id) {
     boolean isExcluded = catalog.isDeleted(id.log());
-    for (Segment segment : catalog.getChain(id.log()).segments()) {
+    for (Segment segment : catalog.getSegmentList(id.log()).segments()) {
       if (segment.id().equals(id)) {
         return segment.firstIndex();
       }

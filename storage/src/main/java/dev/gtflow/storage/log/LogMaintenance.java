@@ -16,9 +16,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a log's chain to the shape that the policy prescribes, one step at a time: drops trimmed
- * segments, renews the open one, and repairs or merges closed ones. It has no timer while there is
- * nothing to do.
+ * Brings a log's segment list to the shape that the policy prescribes, one step at a time: drops
+ * trimmed segments, renews the open one, and repairs or merges closed ones. It has no timer while
+ * there is nothing to do.
  */
 final class LogMaintenance {
   private static final long REVIEW_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -28,7 +28,7 @@ final class LogMaintenance {
   private final LogContext context;
   private final MemberSelector selector;
   private final StripedLog log;
-  private final OwnedChain chain;
+  private final OwnedSegments segmentList;
   private final Set<SegmentId> corruptSegments = new HashSet<>();
   private final Map<SegmentId, Long> degradedSinceNanos = new HashMap<>();
   private final Map<SegmentId, Long> auditedRunDigests = new HashMap<>();
@@ -36,17 +36,17 @@ final class LogMaintenance {
   private boolean isAuditing;
   private boolean isReviewScheduled;
 
-  LogMaintenance(LogContext context, StripedLog log, OwnedChain chain) {
+  LogMaintenance(LogContext context, StripedLog log, OwnedSegments segmentList) {
     this.context = context;
     this.log = log;
-    this.chain = chain;
+    this.segmentList = segmentList;
     selector = context.selector();
   }
 
   void scheduleReview() {
     if (!isReviewScheduled) {
       isReviewScheduled = true;
-      context.loop().schedule(REVIEW_DELAY_NANOS, this::reviewChain);
+      context.loop().schedule(REVIEW_DELAY_NANOS, this::reviewSegments);
     }
   }
 
@@ -69,18 +69,18 @@ final class LogMaintenance {
   }
 
   // Every publication and the end of every repair schedule the next review.
-  private void reviewChain() {
+  private void reviewSegments() {
     isReviewScheduled = false;
-    if (log.findPublishedSegment().isEmpty() || chain.isPublishing() || repair != null) {
+    if (log.findPublishedSegment().isEmpty() || segmentList.isPublishing() || repair != null) {
       return;
     }
-    List<Segment> segments = chain.getSegments();
+    List<Segment> segments = segmentList.getSegments();
     List<Member> members = selector.selectMembers();
     trackDegradedSegments(segments, members);
     auditNextSegment(segments);
     Segment open = segments.get(segments.size() - 1);
     if (segments.size() > 1 && segments.get(1).firstIndex() <= log.getFirstIndex()) {
-      chain.publishTrim(log.getFirstIndex());
+      segmentList.publishTrim(log.getFirstIndex());
     } else if (!members.isEmpty()
         && (isRepairDue(open) || members.size() > open.members().size())) {
       log.startSegment(members);
@@ -99,7 +99,7 @@ final class LogMaintenance {
     degradedSinceNanos.keySet().retainAll(ids);
     for (Segment segment : segments) {
       boolean isOutsideGroup =
-          chain.endsWith(segment.id())
+          segmentList.endsWith(segment.id())
               && members.size() == segment.members().size()
               && !members.equals(segment.members());
       boolean isWasteful =
@@ -139,7 +139,7 @@ final class LogMaintenance {
 
   private void endAudit(SegmentAudit audit, Segment segment, long endIndex) {
     isAuditing = false;
-    boolean isUnchanged = chain.getSegments().contains(segment);
+    boolean isUnchanged = segmentList.getSegments().contains(segment);
     if (isUnchanged
         && audit.hasLostShards(Math.max(segment.firstIndex(), log.getFirstIndex()), endIndex)) {
       corruptSegments.add(segment.id());
@@ -175,11 +175,11 @@ final class LogMaintenance {
     }
     if (start < end) {
       Segment target =
-          chain.createSegment(
+          segmentList.createSegment(
               Math.max(log.getFirstIndex(), segments.get(start).firstIndex()), members);
       repair =
           new SegmentRepair(
-              context, log, chain, target, segments.get(end).firstIndex(), this::endRepair);
+              context, log, segmentList, target, segments.get(end).firstIndex(), this::endRepair);
     }
   }
 

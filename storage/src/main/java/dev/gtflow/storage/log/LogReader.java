@@ -9,19 +9,19 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Repeats an owner's reads until they succeed, each time with the present chain. */
+/** Repeats an owner's reads until they succeed, each time with the present segment list. */
 final class LogReader {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final EventLoop loop;
   private final StripedLog log;
-  private final OwnedChain chain;
+  private final OwnedSegments segmentList;
   private final Set<Long> unreadableIndexes = new TreeSet<>();
 
-  LogReader(EventLoop loop, StripedLog log, OwnedChain chain) {
+  LogReader(EventLoop loop, StripedLog log, OwnedSegments segmentList) {
     this.loop = loop;
     this.log = log;
-    this.chain = chain;
+    this.segmentList = segmentList;
   }
 
   void readEntries(long fromIndex, int maxBytes, CompletableFuture<List<Bytes>> result) {
@@ -33,7 +33,7 @@ final class LogReader {
       result.complete(List.of());
       return;
     }
-    chain.readEntries(
+    segmentList.readEntries(
         fromIndex,
         log.getMarks().durableIndex(),
         maxBytes,

@@ -37,14 +37,14 @@ final class LogRecovery {
 
   LogRecovery(
       LogContext context,
-      List<Segment> chain,
+      List<Segment> segmentList,
       long epoch,
       Consumer<Result> onRecovered,
       Runnable onFenced) {
     this.context = context;
     this.onRecovered = onRecovered;
-    segment = chain.get(chain.size() - 1);
-    publishedMarks = new LogMarks(epoch, segment.firstIndex(), chain.get(0).firstIndex(), 0);
+    segment = segmentList.get(segmentList.size() - 1);
+    publishedMarks = new LogMarks(epoch, segment.firstIndex(), segmentList.get(0).firstIndex(), 0);
     poll = new MarksPoll(context, segment, publishedMarks, this::findTail, onFenced);
   }
 

@@ -18,7 +18,7 @@ final class SegmentRepair implements SegmentWriter.Listener {
 
   private final LogContext context;
   private final StripedLog log;
-  private final OwnedChain chain;
+  private final OwnedSegments segmentList;
   private final long endIndex;
   private final Runnable onEnd;
   private final SegmentWriter writer;
@@ -32,13 +32,13 @@ final class SegmentRepair implements SegmentWriter.Listener {
   SegmentRepair(
       LogContext context,
       StripedLog log,
-      OwnedChain chain,
+      OwnedSegments segmentList,
       Segment target,
       long endIndex,
       Runnable onEnd) {
     this.context = context;
     this.log = log;
-    this.chain = chain;
+    this.segmentList = segmentList;
     this.endIndex = endIndex;
     this.onEnd = onEnd;
     nextIndex = target.firstIndex();
@@ -62,10 +62,10 @@ final class SegmentRepair implements SegmentWriter.Listener {
       return;
     }
     // Publishing a prefix keeps the progress of a long repair across failures.
-    if (!chain.isPublishing()
+    if (!segmentList.isPublishing()
         && (nextIndex == endIndex || unpublishedBytes >= PUBLICATION_INTERVAL_BYTES)) {
       unpublishedBytes = 0;
-      chain.publishRepairedSegment(writer.getSegment(), nextIndex, log.getFirstIndex());
+      segmentList.publishRepairedSegment(writer.getSegment(), nextIndex, log.getFirstIndex());
     }
     if (nextIndex == endIndex) {
       endRepair();
@@ -88,7 +88,7 @@ final class SegmentRepair implements SegmentWriter.Listener {
     if (nextIndex < log.getFirstIndex()) {
       endRepair();
     } else if (unwrittenEntries.isEmpty()) {
-      chain.readEntries(nextIndex, endIndex, RepairThrottle.STEP_BYTES, this::handleEntries);
+      segmentList.readEntries(nextIndex, endIndex, RepairThrottle.STEP_BYTES, this::handleEntries);
     } else {
       writeEntries();
     }

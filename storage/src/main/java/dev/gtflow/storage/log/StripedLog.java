@@ -35,7 +35,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   private final long epoch;
   private final Runnable onFenced;
   private final Consumer<StripedLog> onClosed;
-  private final OwnedChain chain;
+  private final OwnedSegments segmentList;
   private final OwnershipConfirmer confirmer;
   private final LogMaintenance maintenance;
   private final LogReader reader;
@@ -58,21 +58,22 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     this.epoch = epoch;
     this.onFenced = onFenced;
     this.onClosed = onClosed;
-    chain = new OwnedChain(context, id, epoch, this::handlePublication, this::fence);
+    segmentList = new OwnedSegments(context, id, epoch, this::handlePublication, this::fence);
     confirmer = new OwnershipConfirmer(context, this);
-    maintenance = new LogMaintenance(context, this, chain);
-    reader = new LogReader(context.loop(), this, chain);
+    maintenance = new LogMaintenance(context, this, segmentList);
+    reader = new LogReader(context.loop(), this, segmentList);
     segmentStartNanos = context.loop().nowNanos();
   }
 
   CompletableFuture<Log> open() {
     if (isSuperseded()) {
       context.loop().execute(this::fence);
-    } else if (chain.getSegments().isEmpty()) {
+    } else if (segmentList.getSegments().isEmpty()) {
       replaceUnusableMembers();
     } else {
       recovery =
-          new LogRecovery(context, chain.getSegments(), epoch, this::rewriteTail, this::fence);
+          new LogRecovery(
+              context, segmentList.getSegments(), epoch, this::rewriteTail, this::fence);
     }
     return opened;
   }
@@ -120,7 +121,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     if (index > trimIndex) {
       trimIndex = index;
       scheduleTrimFlush();
-      if (chain.getSegments().size() > 1) {
+      if (segmentList.getSegments().size() > 1) {
         maintenance.scheduleReview();
       }
     }
@@ -165,8 +166,8 @@ final class StripedLog implements Log, SegmentWriter.Listener {
       return;
     }
     if (findPublishedSegment().isEmpty()) {
-      if (!chain.isPublishing() && current.getQuorumIndex() >= rewriteEndIndex) {
-        chain.publishOpenSegment(current.getSegment(), trimIndex);
+      if (!segmentList.isPublishing() && current.getQuorumIndex() >= rewriteEndIndex) {
+        segmentList.publishOpenSegment(current.getSegment(), trimIndex);
       }
       return;
     }
@@ -219,7 +220,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   Optional<Segment> findPublishedSegment() {
     return Optional.ofNullable(writer)
         .map(SegmentWriter::getSegment)
-        .filter(segment -> chain.endsWith(segment.id()));
+        .filter(segment -> segmentList.endsWith(segment.id()));
   }
 
   void handleResult(Member sender, AppendResult result) {
@@ -267,7 +268,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
         .increment();
     SegmentWriter next =
         new SegmentWriter(
-            context, chain.createSegment(durableIndex, members), this::getMarks, this);
+            context, segmentList.createSegment(durableIndex, members), this::getMarks, this);
     writer = next;
     rewriteEndIndex = getEndIndex();
     pendingEntries.forEach(entry -> next.addEntry(entry.data()));

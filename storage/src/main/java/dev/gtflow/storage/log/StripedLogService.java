@@ -3,9 +3,9 @@ package dev.gtflow.storage.log;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.LogCatalog;
-import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
@@ -63,7 +63,7 @@ public final class StripedLogService implements LogService {
       return new CompletableFuture<>();
     }
     if (previous.filter(log -> log.getEpoch() == epoch).isPresent()
-        || context.catalog().getChain(id).segments().stream()
+        || context.catalog().getSegmentList(id).segments().stream()
             .anyMatch(segment -> segment.id().epoch() == epoch)) {
       throw new IllegalStateException("log " + id + " was already opened in epoch " + epoch);
     }
@@ -78,7 +78,7 @@ public final class StripedLogService implements LogService {
 
   @Override
   public boolean exists(LogId id) {
-    return !context.catalog().getChain(id).segments().isEmpty();
+    return !context.catalog().getSegmentList(id).segments().isEmpty();
   }
 
   @Override
@@ -100,8 +100,8 @@ public final class StripedLogService implements LogService {
     int configured = selector.getTolerance();
     int present = configured;
     int degradedCount = 0;
-    for (LogChain chain : context.catalog().getChains().values()) {
-      for (Segment segment : chain.segments()) {
+    for (SegmentList segmentList : context.catalog().getSegmentLists().values()) {
+      for (Segment segment : segmentList.segments()) {
         int tolerance = selector.computePresentTolerance(segment);
         present = Math.min(present, tolerance);
         degradedCount += tolerance < configured ? 1 : 0;

@@ -1,10 +1,10 @@
 package dev.gtflow.storage.log;
 
-import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,31 +12,32 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log's segment chain, as its owner publishes it. Publications are serial, and new segments must
+ * A log's segment list, as its owner publishes it. Publications are serial, and new segments must
  * be published in the order of their identifiers, because members delete an unpublished segment as
- * soon as the chain has a higher one.
+ * soon as the segment list has a higher one.
  */
-final class OwnedChain {
+final class OwnedSegments {
   private final LogContext context;
   private final LogId log;
   private final long epoch;
   private final Runnable onPublished;
   private final Runnable onFenced;
-  private LogChain chain;
+  private SegmentList segmentList;
   private int attemptCount;
   private boolean isPublishing;
 
-  OwnedChain(LogContext context, LogId log, long epoch, Runnable onPublished, Runnable onFenced) {
+  OwnedSegments(
+      LogContext context, LogId log, long epoch, Runnable onPublished, Runnable onFenced) {
     this.context = context;
     this.log = log;
     this.epoch = epoch;
     this.onPublished = onPublished;
     this.onFenced = onFenced;
-    chain = context.catalog().getChain(log);
+    segmentList = context.catalog().getSegmentList(log);
   }
 
   List<Segment> getSegments() {
-    return chain.segments();
+    return segmentList.segments();
   }
 
   boolean isPublishing() {
@@ -85,25 +86,26 @@ final class OwnedChain {
     return segments;
   }
 
-  // The chain starts at the trim index, which a new segment's members would otherwise not know.
+  // The segment list starts at the trim index, which a new segment's members would otherwise not
+  // know.
   private void publishSegments(List<Segment> segments, long trimIndex) {
     if (isPublishing) {
-      throw new IllegalStateException("log " + log + " is already publishing a chain");
+      throw new IllegalStateException("log " + log + " is already publishing a segment list");
     }
     isPublishing = true;
     context
         .catalog()
-        .publishChain(log, epoch, chain.version(), sliceFrom(segments, trimIndex))
+        .publishSegments(log, epoch, segmentList.version(), sliceFrom(segments, trimIndex))
         .whenComplete(
             (published, failure) -> context.loop().execute(() -> completePublication(published)));
   }
 
-  private void completePublication(@Nullable LogChain published) {
+  private void completePublication(@Nullable SegmentList published) {
     isPublishing = false;
-    if (published == null || published.version() != chain.version() + 1) {
+    if (published == null || published.version() != segmentList.version() + 1) {
       onFenced.run();
     } else {
-      chain = published;
+      segmentList = published;
       onPublished.run();
     }
   }

@@ -1,11 +1,11 @@
 package dev.gtflow.control.metadata;
 
 import dev.gtflow.protocol.cluster.LogCatalog;
-import dev.gtflow.protocol.cluster.LogChain;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.cluster.SegmentList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,10 +15,10 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * The segment chains. Thousands of segments name the same few member lists, so each list is stored
+ * The segment lists. Thousands of segments name the same few member lists, so each list is stored
  * once, in memory and in a snapshot.
  */
-final class ChainTable {
+final class SegmentTable {
   private static final int MAX_INTERNED_LIST_COUNT = 4096;
 
   record CompactSegment(
@@ -29,19 +29,19 @@ final class ChainTable {
       int dataShardCount,
       int writeQuorum) {}
 
-  record CompactChain(LogId log, long version, List<CompactSegment> segments) {}
+  record CompactSegmentList(LogId log, long version, List<CompactSegment> segments) {}
 
-  record Snapshot(List<List<Member>> memberLists, List<CompactChain> chains) {}
+  record Snapshot(List<List<Member>> memberLists, List<CompactSegmentList> segmentLists) {}
 
-  private final Map<LogId, LogChain> chains = new LinkedHashMap<>();
+  private final Map<LogId, SegmentList> segmentLists = new LinkedHashMap<>();
   private final Map<List<Member>, List<Member>> internedLists = new HashMap<>();
 
-  ChainTable(Snapshot snapshot) {
+  SegmentTable(Snapshot snapshot) {
     snapshot.memberLists().forEach(members -> internedLists.put(members, members));
-    for (CompactChain chain : snapshot.chains()) {
+    for (CompactSegmentList segmentList : snapshot.segmentLists()) {
       List<Segment> segments = new ArrayList<>();
-      for (CompactSegment segment : chain.segments()) {
-        SegmentId id = new SegmentId(chain.log(), segment.epoch(), segment.attempt());
+      for (CompactSegment segment : segmentList.segments()) {
+        SegmentId id = new SegmentId(segmentList.log(), segment.epoch(), segment.attempt());
         List<Member> members = snapshot.memberLists().get(segment.memberListIndex());
         segments.add(
             new Segment(
@@ -51,20 +51,21 @@ final class ChainTable {
                 segment.dataShardCount(),
                 segment.writeQuorum()));
       }
-      chains.put(chain.log(), new LogChain(chain.version(), List.copyOf(segments)));
+      segmentLists.put(
+          segmentList.log(), new SegmentList(segmentList.version(), List.copyOf(segments)));
     }
   }
 
-  ChainTable(ChainTable original) {
-    chains.putAll(original.chains);
+  SegmentTable(SegmentTable original) {
+    segmentLists.putAll(original.segmentLists);
   }
 
   Snapshot toSnapshot() {
     Map<List<Member>, Integer> listIndexes = new LinkedHashMap<>();
-    List<CompactChain> compactChains = new ArrayList<>();
-    for (Map.Entry<LogId, LogChain> chain : chains.entrySet()) {
+    List<CompactSegmentList> compactLists = new ArrayList<>();
+    for (Map.Entry<LogId, SegmentList> segmentList : segmentLists.entrySet()) {
       List<CompactSegment> segments = new ArrayList<>();
-      for (Segment segment : chain.getValue().segments()) {
+      for (Segment segment : segmentList.getValue().segments()) {
         int listIndex =
             listIndexes.computeIfAbsent(segment.members(), members -> listIndexes.size());
         segments.add(
@@ -76,35 +77,36 @@ final class ChainTable {
                 segment.dataShardCount(),
                 segment.writeQuorum()));
       }
-      compactChains.add(new CompactChain(chain.getKey(), chain.getValue().version(), segments));
+      compactLists.add(
+          new CompactSegmentList(segmentList.getKey(), segmentList.getValue().version(), segments));
     }
-    return new Snapshot(List.copyOf(listIndexes.keySet()), compactChains);
+    return new Snapshot(List.copyOf(listIndexes.keySet()), compactLists);
   }
 
-  Map<LogId, LogChain> getChains() {
-    return Collections.unmodifiableMap(chains);
+  Map<LogId, SegmentList> getSegmentLists() {
+    return Collections.unmodifiableMap(segmentLists);
   }
 
-  Outcome publishChain(Change.PublishChain change) {
-    long version = chains.getOrDefault(change.log(), LogChain.EMPTY).version();
+  Outcome publishSegments(Change.PublishSegments change) {
+    long version = segmentLists.getOrDefault(change.log(), SegmentList.EMPTY).version();
     if (version != change.expectedVersion()) {
       return Outcome.createFailure(
           LogCatalog.VERSION_CONFLICT,
-          "the chain of log "
+          "the segment list of log "
               + change.log()
               + " has version "
               + version
               + ", expected "
               + change.expectedVersion());
     }
-    chains.put(
+    segmentLists.put(
         change.log(),
-        new LogChain(version + 1, change.segments().stream().map(this::internMembers).toList()));
+        new SegmentList(version + 1, change.segments().stream().map(this::internMembers).toList()));
     return Outcome.SUCCESS;
   }
 
-  void removeChains(Predicate<LogId> isDeleted) {
-    chains.keySet().removeIf(isDeleted);
+  void removeLogs(Predicate<LogId> isDeleted) {
+    segmentLists.keySet().removeIf(isDeleted);
   }
 
   private Segment internMembers(Segment segment) {
