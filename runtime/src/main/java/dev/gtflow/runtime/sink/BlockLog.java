@@ -1,12 +1,11 @@
 package dev.gtflow.runtime.sink;
 
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.TaskLog;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockLog {
   private static final int MAX_CACHED_HEADER_COUNT = 256;
+  private static final int MAX_READ_BLOCK_COUNT = 64;
   private static final int MAX_QUEUED_SEARCH_COUNT = 256;
 
   private final Supplier<CompletableFuture<TaskLog>> opener;
@@ -74,22 +74,16 @@ final class BlockLog {
                 });
   }
 
-  /** Reads the first untrimmed block that ends after {@code offset}, if there is one. */
-  CompletableFuture<Optional<EncodedChunk>> readBlockAt(long offset) {
+  /** Reads about {@code maxBytes} from the first untrimmed block that ends after {@code offset}. */
+  CompletableFuture<List<Block>> readBlocksAt(long offset, int maxBytes) {
     return enqueueSearch(
         log ->
-            search(log, header -> header.endOffset() > offset)
+            search(log, header -> header.endOffset() > offset, maxBytes)
                 .thenCompose(
-                    search -> {
-                      if (search.low == search.blockCount) {
-                        return CompletableFuture.completedFuture(Optional.empty());
-                      }
-                      CompletableFuture<Block> block =
-                          search.match != null
-                              ? CompletableFuture.completedFuture(search.match)
-                              : readBlock(log, search.low);
-                      return block.thenApply(found -> Optional.of(found.toChunk()));
-                    }));
+                    search ->
+                        search.low < search.blockCount && search.matches.isEmpty()
+                            ? readBlocks(log, search.low, maxBytes)
+                            : CompletableFuture.completedFuture(search.matches)));
   }
 
   /** Deletes the blocks before the first one that {@code isNeeded} accepts. */
@@ -99,7 +93,7 @@ final class BlockLog {
     }
     return enqueueSearch(
         log ->
-            search(log, isNeeded)
+            search(log, isNeeded, 1)
                 .thenAccept(
                     search -> {
                       if (search.low > 0) {
@@ -124,20 +118,24 @@ final class BlockLog {
     return result;
   }
 
-  private CompletableFuture<Search> search(TaskLog log, Predicate<Block.Header> isAtOrAfter) {
+  private CompletableFuture<Search> search(
+      TaskLog log, Predicate<Block.Header> isAtOrAfter, int firstProbeBytes) {
     Search search = new Search(log, isAtOrAfter);
     cachedHeaders.forEach(search::narrowRange);
     // A sequential reader needs the block after a cached one, so that is the first guess.
-    return search.probeBlock(search.low);
+    return search.probeBlock(search.low, firstProbeBytes);
   }
 
-  private CompletableFuture<Block> readBlock(TaskLog log, long blockIndex) {
-    return log.read(ranges.getLogIndex(blockIndex), 1)
+  private CompletableFuture<List<Block>> readBlocks(TaskLog log, long blockIndex, int maxBytes) {
+    long logIndex = ranges.getLogIndex(blockIndex);
+    long maxCount = Math.min(MAX_READ_BLOCK_COUNT, ranges.countConsecutiveBlocks(logIndex));
+    return log.read(logIndex, maxBytes)
         .thenApply(
             entries -> {
-              Block block = Block.decode(entries.get(0));
-              cacheHeader(blockIndex, block.header());
-              return block;
+              List<Block> blocks = entries.stream().limit(maxCount).map(Block::decode).toList();
+              int lastIndex = blocks.size() - 1;
+              cacheHeader(blockIndex + lastIndex, blocks.get(lastIndex).header());
+              return blocks;
             });
   }
 
@@ -156,7 +154,7 @@ final class BlockLog {
     final long blockCount = ranges.getBlockCount();
     long low;
     long high = blockCount;
-    @Nullable Block match;
+    List<Block> matches = List.of();
 
     Search(TaskLog log, Predicate<Block.Header> isAtOrAfter) {
       this.log = log;
@@ -175,18 +173,18 @@ final class BlockLog {
       }
     }
 
-    CompletableFuture<Search> probeBlock(long blockIndex) {
+    CompletableFuture<Search> probeBlock(long blockIndex, int maxBytes) {
       if (low >= high) {
         return CompletableFuture.completedFuture(this);
       }
-      return readBlock(log, blockIndex)
+      return readBlocks(log, blockIndex, maxBytes)
           .thenCompose(
-              block -> {
-                narrowRange(blockIndex, block.header());
+              blocks -> {
+                narrowRange(blockIndex, blocks.get(0).header());
                 if (high == blockIndex) {
-                  match = block;
+                  matches = blocks;
                 }
-                return probeBlock((low + high) >>> 1);
+                return probeBlock((low + high) >>> 1, 1);
               });
     }
   }

@@ -35,6 +35,11 @@ record BlockRanges(List<Range> ranges) {
         .sum();
   }
 
+  /** Counts the blocks from {@code logIndex} to the end of its range. */
+  long countConsecutiveBlocks(long logIndex) {
+    return removeRangesBefore(logIndex).ranges.get(0).end() - logIndex;
+  }
+
   long getLogIndex(long blockIndex) {
     long remaining = blockIndex;
     for (Range range : ranges) {

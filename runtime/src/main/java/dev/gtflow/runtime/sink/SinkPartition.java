@@ -190,19 +190,27 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
       return CompletableFuture.completedFuture(List.of());
     }
     return blocks
-        .readBlockAt(offset)
+        .readBlocksAt(offset, maxBytes)
+        .thenApply(found -> sliceCommitted(found, offset))
         .thenApply(
-            block ->
-                block
-                    .filter(chunk -> chunk.firstOffset() < committedOffset)
-                    .map(chunk -> List.of(chunk.slice(offset, committedOffset)))
-                    .orElseGet(() -> tail.readChunks(offset, committedOffset, maxBytes, false)));
+            chunks ->
+                chunks.isEmpty()
+                    ? tail.readChunks(offset, committedOffset, maxBytes, false)
+                    : chunks);
   }
 
   /** Deletes the committed blocks before the first one that {@code isNeeded} accepts. */
   CompletableFuture<Void> trimBlocks(Predicate<Block.Header> isNeeded) {
     long limitOffset = committedRolledOffset;
     return blocks.trimBlocks(isNeeded.or(header -> header.endOffset() > limitOffset));
+  }
+
+  private List<EncodedChunk> sliceCommitted(List<Block> found, long offset) {
+    return found.stream()
+        .map(Block::toChunk)
+        .filter(chunk -> chunk.firstOffset() < committedOffset)
+        .map(chunk -> chunk.slice(offset, committedOffset))
+        .toList();
   }
 
   private boolean isBusy() {

@@ -102,6 +102,22 @@ class SinkPartitionTest {
     assertThat(readRecords(restorePartition(last), 0)).isEqualTo(createRecords(40, 80));
   }
 
+  @Test
+  void oneReadReturnsConsecutiveBlocksButNoAbandonedOne() {
+    writeRecords(partition, 0, 120);
+    CheckpointSection first = commitBlocks(partition);
+    writeRecords(partition, 1_000, 1_040);
+    commitBlocks(partition);
+    SinkPartition successor = restorePartition(first);
+    writeRecords(successor, 120, 160);
+    SinkPartition restored = restorePartition(commitBlocks(successor));
+
+    List<EncodedChunk> chunks = restored.readRecords(0, 10_000, false).join();
+
+    assertThat(chunks).extracting(EncodedChunk::getEndOffset).containsExactly(40L, 80L, 120L);
+    assertThat(readRecords(restored, 120)).isEqualTo(createRecords(120, 160));
+  }
+
   private SinkPartition createPartition() {
     BlockLog blocks = new BlockLog(() -> CompletableFuture.completedFuture(log));
     return new SinkPartition(
