@@ -202,6 +202,10 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   /** Deletes the committed blocks before the first one that {@code isNeeded} accepts. */
   CompletableFuture<Void> trimBlocks(Predicate<Block.Header> isNeeded) {
     long limitOffset = committedRolledOffset;
+    // It is 0 during a restore, which renumbers the blocks, so no search may run then.
+    if (limitOffset == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
     return blocks.trimBlocks(isNeeded.or(header -> header.endOffset() > limitOffset));
   }
 

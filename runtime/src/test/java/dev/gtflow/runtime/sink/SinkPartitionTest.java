@@ -118,6 +118,18 @@ class SinkPartitionTest {
     assertThat(readRecords(restored, 120)).isEqualTo(createRecords(120, 160));
   }
 
+  @Test
+  void trimDuringRestoreSearchesNoBlock() {
+    writeRecords(partition, 0, 80);
+    SinkPartition restoring = createPartition();
+    restoring.restoreSection(commitBlocks(partition).data());
+    List<Block.Header> searchedHeaders = new ArrayList<>();
+
+    restoring.trimBlocks(searchedHeaders::add).join();
+
+    assertThat(searchedHeaders).isEmpty();
+  }
+
   private SinkPartition createPartition() {
     BlockLog blocks = new BlockLog(() -> CompletableFuture.completedFuture(log));
     return new SinkPartition(
