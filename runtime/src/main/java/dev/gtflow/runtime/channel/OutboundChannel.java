@@ -26,7 +26,7 @@ public final class OutboundChannel implements CheckpointParticipant {
   private static final int SNAPSHOT_BYTES_PER_SECTION = 4 << 20;
   private static final int UNKEYED_RUN_BYTES = 32 << 10;
 
-  private record Link(int partition, LinkOutput output, LinkSender sender) {
+  private record Link(int partition, LinkOutput output, LinkSender sender, LocalWeight weight) {
     ReplayBuffer getBuffer() {
       return output.getBuffer();
     }
@@ -38,6 +38,7 @@ public final class OutboundChannel implements CheckpointParticipant {
 
   private final ChannelDescriptor channel;
   private final ChannelContext context;
+  private final Peer localAddress;
   private final ChannelMetrics metrics;
   private final long retentionLimitBytes;
   private final DeadlineTimer probeTimer;
@@ -59,10 +60,12 @@ public final class OutboundChannel implements CheckpointParticipant {
   public OutboundChannel(
       ChannelDescriptor channel,
       ChannelContext context,
+      Peer localAddress,
       ChannelMetrics metrics,
       long retentionLimitBytes) {
     this.channel = channel;
     this.context = context;
+    this.localAddress = localAddress;
     this.metrics = metrics;
     this.retentionLimitBytes = retentionLimitBytes;
     probeTimer = new DeadlineTimer(context.getLoop(), this::probeLinks);
@@ -82,12 +85,13 @@ public final class OutboundChannel implements CheckpointParticipant {
     uncountedRecords++;
   }
 
-  /** Copies one encoded record for any receiver, preferring those that have credit. */
+  /** Copies one encoded record for any receiver, preferring local ones and those with credit. */
   public void writeUnkeyed(byte[] array, int offset, int length) {
     if (unkeyedRunRemainder <= 0) {
       isUnkeyed = true;
-      unkeyedPartition = chooseReceiver().partition();
-      unkeyedRunRemainder = UNKEYED_RUN_BYTES;
+      Link link = chooseReceiver();
+      unkeyedPartition = link.partition();
+      unkeyedRunRemainder = UNKEYED_RUN_BYTES * computeWeight(link);
     }
     unkeyedRunRemainder -= length + 1;
     write(unkeyedPartition, array, offset, length);
@@ -305,6 +309,15 @@ public final class OutboundChannel implements CheckpointParticipant {
     return best;
   }
 
+  private int computeWeight(Link link) {
+    if (receivers.isEmpty() || !receivers.get(link.partition()).address().equals(localAddress)) {
+      return 1;
+    }
+    long nowNanos = context.getLoop().nowNanos();
+    return link.weight()
+        .updateWeight(nowNanos, link.sender().getReleased(), link.getBuffer().getStart());
+  }
+
   private Link getLink(int partition) {
     Link link = linksByPartition[partition];
     return link != null ? link : createLink(partition);
@@ -317,7 +330,7 @@ public final class OutboundChannel implements CheckpointParticipant {
     if (!receivers.isEmpty()) {
       sender.setLocation(receivers.get(partition));
     }
-    Link link = new Link(partition, output, sender);
+    Link link = new Link(partition, output, sender, new LocalWeight());
     linksByPartition[partition] = link;
     links.add(link);
     return link;

@@ -21,7 +21,7 @@ final class ChainPorts implements ChainEnvironment {
   ChainPorts(TaskSpec spec, NodeServices services, ChannelContext context) {
     this.services = services;
     jobName = spec.job().name();
-    channels = new TaskChannels(spec, services.metrics(), context, this::getChannelQueue);
+    channels = new TaskChannels(spec, services, context, this::getChannelQueue);
   }
 
   TaskChannels getChannels() {

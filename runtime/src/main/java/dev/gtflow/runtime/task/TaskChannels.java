@@ -26,10 +26,11 @@ final class TaskChannels {
 
   TaskChannels(
       TaskSpec spec,
-      Metrics metrics,
+      NodeServices services,
       ChannelContext context,
       Function<ChannelPlan, InputQueue> queueByChannel) {
     TaskConfig config = spec.config();
+    Metrics metrics = services.metrics();
     for (ChannelPlan channel : spec.getInboundChannels()) {
       InputQueue queue = queueByChannel.apply(channel);
       inboundChannels.add(
@@ -48,6 +49,7 @@ final class TaskChannels {
           new OutboundChannel(
               describeChannel(channel, spec.plan(), config),
               context,
+              services.messenger().getLocalPeer(),
               new ChannelMetrics(metrics, spec.job().name(), channel.channel().name()),
               config.retainedOutputBytes() / spec.getOutboundChannels().size()));
     }

@@ -1,0 +1,107 @@
+package dev.gtflow.runtime.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Sends unkeyed records to three receivers, of which partition 0 is on the sender's node. */
+class UnkeyedRoutingTest implements ChannelContext {
+  private static final Peer LOCAL = new Peer("local", 1);
+  private static final int RECORD_COUNT = 20_000;
+  private static final int RECORD_BYTES = 100;
+
+  private final Simulator simulator = new Simulator(1);
+  private final EventLoop loop = simulator.startNode(LOCAL, simulator.createDisk()).getMainLoop();
+  private final Deque<DataFrame> frames = new ArrayDeque<>();
+  private final OutboundChannel channel =
+      new OutboundChannel(
+          new ChannelDescriptor(0, "channel", 1, 1, 3, false, true, 1 << 20),
+          this,
+          LOCAL,
+          new ChannelMetrics(new Metrics(), "job", "channel"),
+          1L << 30);
+  private long serialNumber;
+
+  @BeforeEach
+  void setReceivers() {
+    TaskLocation remote = new TaskLocation(new Peer("remote", 1), 1);
+    channel.setReceivers(List.of(new TaskLocation(LOCAL, 1), remote, remote));
+  }
+
+  @Test
+  void localReceiverIsPreferredOnlyWhileItKeepsUp() {
+    assertThat(measureLocalShare(1, true)).isBetween(0.3, 0.4);
+    assertThat(measureLocalShare(40, true)).isGreaterThan(0.9);
+    assertThat(measureLocalShare(7, false)).isLessThan(0.4);
+  }
+
+  /** Returns the local receiver's share of the last of several checkpoint intervals. */
+  private double measureLocalShare(int intervalCount, boolean isLocalCommitting) {
+    long localBytes = 0;
+    byte[] record = new byte[RECORD_BYTES - 1];
+    for (int interval = 0; interval < intervalCount; interval++) {
+      for (int index = 0; index < RECORD_COUNT; index++) {
+        channel.writeUnkeyed(record, 0, record.length);
+      }
+      channel.writeSection().onDurable().run();
+      localBytes = 0;
+      for (DataFrame frame; (frame = frames.poll()) != null; ) {
+        boolean isLocal = frame.header().receiver().partition() == 0;
+        localBytes += isLocal ? frame.records().length() : 0;
+        long committed = isLocal && !isLocalCommitting ? 0 : frame.getEnd();
+        channel.onAck(
+            new AckFrame(
+                frame.header(),
+                ++serialNumber,
+                AckFrame.Kind.IMMEDIATE,
+                committed,
+                frame.getEnd(),
+                Long.MAX_VALUE));
+      }
+      simulator.runFor(Duration.ofMillis(250));
+    }
+    return localBytes / (double) (RECORD_COUNT * RECORD_BYTES);
+  }
+
+  @Override
+  public TaskId getTaskId() {
+    return new TaskId(1, 0, 0);
+  }
+
+  @Override
+  public long getEpoch() {
+    return 1;
+  }
+
+  @Override
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  @Override
+  public void send(Peer peer, Message message) {
+    frames.add((DataFrame) message);
+  }
+
+  @Override
+  public void reportUnresponsive(TaskId receiver) {}
+
+  @Override
+  public void requestCheckpoint() {}
+
+  @Override
+  public void suspend(String cause) {
+    throw new AssertionError(cause);
+  }
+}
