@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * input and each sink. Memory grows with keys and outstanding records, not with the run's length.
  */
 public final class OutputChecker {
+  private static final int MIN_PARALLEL_RECORD_COUNT = 4096;
+
   private final long windowMillis;
   private final boolean hasArchive;
   private final boolean hasAllInput;
@@ -72,13 +75,35 @@ public final class OutputChecker {
 
   /** Checks the next record of a sink, and returns the expectation that it meets, if any. */
   public @Nullable ExpectedRecord checkRecord(Sink sink, String json) {
-    OutputRecord record;
+    OutputRecord record = parseRecord(sink, json);
+    return record == null ? null : matchRecord(sink, record);
+  }
+
+  /** Checks consecutive records of a sink, and returns the expectations that they meet. */
+  public List<ExpectedRecord> checkRecords(Sink sink, List<String> jsonRecords) {
+    Stream<String> stream =
+        jsonRecords.size() < MIN_PARALLEL_RECORD_COUNT
+            ? jsonRecords.stream()
+            : jsonRecords.parallelStream();
+    List<OutputRecord> records =
+        stream.map(json -> parseRecord(sink, json)).filter(Objects::nonNull).toList();
+    return records.stream()
+        .map(record -> matchRecord(sink, record))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private @Nullable OutputRecord parseRecord(Sink sink, String json) {
     try {
-      record = sink.parseRecord(json);
+      return sink.parseRecord(json);
     } catch (JsonProcessingException e) {
       violations.add(sink.getName() + ": malformed record " + json + ": " + e.getOriginalMessage());
       return null;
     }
+  }
+
+  private @Nullable ExpectedRecord matchRecord(Sink sink, OutputRecord parsed) {
+    OutputRecord record = parsed;
     if (record instanceof BillingLine line) {
       ledger.checkLine(line);
       record = line.withoutLedgerFields();

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 final class LineBatch implements LineConsumer {
   private static final int TARGET_BYTES = 256 << 10;
   private static final int HEADER_BYTES = 13;
-  private static final long MAX_SPAN_NANOS = 20_000_000;
+  private static final long MAX_SPAN_NANOS = 8_000_000;
   private static final Source[] SOURCES = Source.values();
 
   private ByteBuffer buffer = ByteBuffer.allocate(4096);

@@ -18,6 +18,9 @@ public final class LoadOptions {
   @Option(names = "--producers", description = "Telemetry producers of each gateway.")
   public int producersPerGateway = 1;
 
+  @Option(names = "--separate-clients", description = "Give each producer its own connections.")
+  public boolean hasSeparateClients;
+
   @Option(names = "--processes", description = "Processes that share the gateways.")
   public int processCount = 1;
 

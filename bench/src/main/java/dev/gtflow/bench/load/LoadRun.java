@@ -11,6 +11,7 @@ import dev.gtflow.client.SinkBatch;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -131,16 +132,29 @@ public final class LoadRun implements AutoCloseable {
 
   private void addGateway(LoadOptions options, int gatewayIndex, Duration duration)
       throws IOException {
-    GtflowClient client = GtflowClient.connect(job.getConfig());
-    clients.add(client);
+    GtflowClient client = connectClient();
     gateways.add(
         new Gateway(
             options.workload.openStream(gatewayIndex, duration),
             checker.createInput(),
             openProducer(client, Source.PLANS),
-            Stream.generate(() -> openProducer(client, Source.TELEMETRY))
+            Stream.generate(
+                    () ->
+                        openProducer(
+                            options.hasSeparateClients ? connectClient() : client,
+                            Source.TELEMETRY))
                 .limit(options.producersPerGateway)
                 .toList()));
+  }
+
+  private GtflowClient connectClient() {
+    try {
+      GtflowClient client = GtflowClient.connect(job.getConfig());
+      clients.add(client);
+      return client;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private TrackedProducer openProducer(GtflowClient client, Source source) {
@@ -156,11 +170,8 @@ public final class LoadRun implements AutoCloseable {
 
   private void checkBatch(Sink sink, SinkBatch batch) {
     long receiveNanos = clock.getElapsedNanos();
-    for (String json : batch.toJson()) {
-      ExpectedRecord match = checker.checkRecord(sink, json);
-      if (match != null) {
-        latencies.recordOutput(sink, match, receiveNanos);
-      }
+    for (ExpectedRecord match : checker.checkRecords(sink, batch.toJson())) {
+      latencies.recordOutput(sink, match, receiveNanos);
     }
   }
 
