@@ -130,7 +130,8 @@ final class PartitionSender {
     if (isProbeUnanswered && address != null) {
       session.routes.suspectOwner(address);
     }
-    if (loop.nowNanos() - lastContactNanos >= PROBE_INTERVAL_NANOS) {
+    if (loop.nowNanos() - lastContactNanos
+        >= Math.max(PROBE_INTERVAL_NANOS, session.routes.getRetryNanos())) {
       lastContactNanos = loop.nowNanos();
       isProbeUnanswered = true;
       sendProbe();

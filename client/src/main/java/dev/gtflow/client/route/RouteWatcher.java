@@ -34,6 +34,8 @@ public final class RouteWatcher {
   private static final int POLL_MILLIS = 10_000;
   private static final long RESPONSE_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long RETRY_NANOS_PER_CLIENT = 500_000;
+  private static final long MAX_RETRY_NANOS = SECONDS.toNanos(5);
   private static final int MAX_WITNESS_COUNT = 16;
   private static final long UNKNOWN_JOB_GRACE_NANOS = MILLISECONDS.toNanos(500);
 
@@ -47,6 +49,7 @@ public final class RouteWatcher {
   private final Set<Peer> polledServers = new HashSet<>();
   private final Set<Peer> refusingServers = new HashSet<>();
   private int nextServerIndex;
+  private long retryNanos = RETRY_NANOS;
   private long nextRefreshNanos;
   private long firstRefusalNanos;
   private boolean isRefreshPending;
@@ -105,6 +108,14 @@ public final class RouteWatcher {
     return nodeCount;
   }
 
+  /**
+   * Returns the least time between repeated requests. It grows with the number of clients, so that
+   * together they cannot keep an overloaded node from recovering.
+   */
+  public long getRetryNanos() {
+    return retryNanos;
+  }
+
   public long getJobId() {
     return version.jobId();
   }
@@ -131,11 +142,11 @@ public final class RouteWatcher {
   /** Asks further nodes, at a limited rate, until one answers. For when an owner is silent. */
   public void refreshRoutes() {
     if (!isStopped && loop.nowNanos() >= nextRefreshNanos) {
-      nextRefreshNanos = loop.nowNanos() + RETRY_NANOS;
+      nextRefreshNanos = loop.nowNanos() + retryNanos;
       isRefreshPending = true;
       requestRoutes(selectServer(), 0).thenRun(() -> isRefreshPending = false);
       loop.schedule(
-          RETRY_NANOS,
+          retryNanos,
           () -> {
             if (isRefreshPending) {
               refreshRoutes();
@@ -192,7 +203,7 @@ public final class RouteWatcher {
         requestRoutes(server, POLL_MILLIS)
             .whenComplete(
                 (response, cause) ->
-                    loop.schedule(cause == null ? 0 : RETRY_NANOS, () -> renewPoll(server)));
+                    loop.schedule(cause == null ? 0 : retryNanos, () -> renewPoll(server)));
       }
     }
   }
@@ -226,11 +237,18 @@ public final class RouteWatcher {
                 () -> {
                   if (cause == null) {
                     refusingServers.remove(server);
+                    recordClientCount(response.clientCount());
                     response.routes().ifPresent(this::adoptRoutes);
                   } else {
                     handleFailure(server, RequestException.from(cause));
                   }
                 }));
+  }
+
+  /** One low count proves little, because a change of the routes empties the node's list. */
+  private void recordClientCount(int clientCount) {
+    long scaledNanos = Math.max(clientCount * RETRY_NANOS_PER_CLIENT, retryNanos * 3 / 4);
+    retryNanos = Math.max(RETRY_NANOS, Math.min(scaledNanos, MAX_RETRY_NANOS));
   }
 
   private void adoptRoutes(JobRoutes routes) {

@@ -14,6 +14,11 @@ public record RouteRequest(String jobName, RouteVersion knownVersion, int waitMi
   /** Error code: the node knows no job of that name. Its metadata may lag. */
   public static final String UNKNOWN_JOB = "unknown_job";
 
-  /** The answer; {@code routes} is empty if the node knows nothing newer. */
-  public record Response(Optional<JobRoutes> routes) {}
+  /**
+   * The answer.
+   *
+   * @param routes empty if the node knows nothing newer
+   * @param clientCount how many clients have a request waiting at the node
+   */
+  public record Response(Optional<JobRoutes> routes, int clientCount) {}
 }

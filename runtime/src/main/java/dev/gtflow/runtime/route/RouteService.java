@@ -98,7 +98,9 @@ public final class RouteService {
       waiter.timeout =
           loop.schedule(
               MILLISECONDS.toNanos(waitMillis),
-              () -> removeWaiter(waiter).complete(new RouteRequest.Response(Optional.empty())));
+              () ->
+                  removeWaiter(waiter)
+                      .complete(new RouteRequest.Response(Optional.empty(), waiters.size())));
     }
     return waiter.response;
   }
@@ -127,7 +129,7 @@ public final class RouteService {
             ? null
             : cachedRoutes.computeIfAbsent(job.id(), jobId -> createRoutes(job));
     if (routes != null && routes.version().isNewerThan(waiter.request.knownVersion())) {
-      removeWaiter(waiter).complete(new RouteRequest.Response(Optional.of(routes)));
+      removeWaiter(waiter).complete(new RouteRequest.Response(Optional.of(routes), waiters.size()));
     } else if (!isViewCurrent.getAsBoolean()) {
       // A node in a minority would otherwise hide the majority's reassignments from the client.
       removeWaiter(waiter)

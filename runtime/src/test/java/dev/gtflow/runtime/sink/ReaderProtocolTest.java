@@ -135,6 +135,25 @@ class ReaderProtocolTest {
   }
 
   @Test
+  void manyClientsRetryLessOftenWhileNodesHaveNoController() {
+    for (int index = 0; index < 1_500; index++) {
+      cluster.startClient().connection().watchRoutes("job").addListener(() -> {});
+    }
+    client.connection().watchRoutes("job").addListener(() -> {});
+    cluster.repartitionJob(3);
+    cluster.simulator.runFor(Duration.ofSeconds(12));
+    for (int partition = 0; partition < 3; partition++) {
+      cluster.isolateNode(cluster.getOwner(partition));
+    }
+    long frameCount = client.process().getFrameCount();
+
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+
+    // A single client sends 20 requests a second.
+    assertThat(client.process().getFrameCount() - frameCount).isBetween(5L, 60L);
+  }
+
+  @Test
   void invalidCursorFailsOnlyItsReader() {
     cluster.sendLines(producer, createLines(0, 10));
     Cursor ofOtherSink =
