@@ -13,6 +13,8 @@ import org.HdrHistogram.Histogram;
 
 /** Prints the figures of the interval between two samples. */
 record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
+  private static final int MIN_REPORTED_WAIT_PERCENT = 5;
+
   void printProgress() {
     output.printf(
         "%5.0f s %,11.0f events/s, max latency %5d ms, oldest unread record %5d ms",
@@ -46,6 +48,12 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
     printStalls(run.getLatencies().listStalls());
     additionalLines.forEach(output::println);
     output.printf("throughput: %.0f events/s%n", computeEventRate());
+    double generatorWaitPercent = last.computeRate(first, Sample::generatorWaitNanos) / 1e7;
+    if (generatorWaitPercent >= MIN_REPORTED_WAIT_PERCENT) {
+      output.printf(
+          "warning: the generator was behind for %.0f%% of the time, which limits throughput and adds latency; use more --gateways or cores%n",
+          generatorWaitPercent);
+    }
     if (hasClusterUsage()) {
       printFootprint(networkBytes);
       printEfficiency();

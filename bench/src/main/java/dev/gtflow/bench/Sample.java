@@ -15,6 +15,7 @@ record Sample(
     long elapsedNanos,
     long eventCount,
     long generatorCpuNanos,
+    long generatorWaitNanos,
     long clientCpuNanos,
     ResourceMeter.Usage cluster) {
 
@@ -24,6 +25,7 @@ record Sample(
         run.getClock().getElapsedNanos(),
         run.getAcknowledgedEventCount(),
         generatorCpuNanos,
+        run.getGeneratorWaitNanos(),
         ResourceMeter.readCpuNanos(ProcessHandle.current()) - generatorCpuNanos,
         meter == null ? ResourceMeter.Usage.UNKNOWN : meter.sampleUsage());
   }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -23,6 +24,7 @@ final class Gateway {
   private final List<TrackedProducer> telemetry;
   private final BlockingQueue<LineBatch> emptyBatches = new ArrayBlockingQueue<>(BATCH_COUNT);
   private final BlockingQueue<LineBatch> filledBatches = new ArrayBlockingQueue<>(BATCH_COUNT);
+  private final AtomicLong generatorWaitNanos = new AtomicLong();
   private long lastClockNanos = Long.MIN_VALUE;
 
   Gateway(
@@ -65,7 +67,7 @@ final class Gateway {
           selectProducer(source, bytes, offset, length)
               .sendLine(scheduledNanos, bytes, offset, length);
         };
-    for (LineBatch batch = filledBatches.take(); !batch.isEmpty(); batch = filledBatches.take()) {
+    for (LineBatch batch = takeBatch(clock); !batch.isEmpty(); batch = takeBatch(clock)) {
       batch.replayLines(sender);
       batch.clear();
       emptyBatches.add(batch);
@@ -80,6 +82,18 @@ final class Gateway {
 
   long getAcknowledgedEventCount() {
     return telemetry.stream().mapToLong(TrackedProducer::getAcknowledgedCount).sum();
+  }
+
+  /** Returns how long the sending thread has waited for the generating thread. */
+  long getGeneratorWaitNanos() {
+    return generatorWaitNanos.get();
+  }
+
+  private LineBatch takeBatch(LoadClock clock) throws InterruptedException {
+    long startNanos = clock.getElapsedNanos();
+    LineBatch batch = filledBatches.take();
+    generatorWaitNanos.addAndGet(clock.getElapsedNanos() - startNanos);
+    return batch;
   }
 
   private void waitUntil(LoadClock clock, long scheduledNanos) {

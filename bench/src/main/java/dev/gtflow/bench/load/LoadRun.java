@@ -93,6 +93,11 @@ public final class LoadRun implements AutoCloseable {
     return generatorThreads.getCpuNanos();
   }
 
+  /** Returns the mean time for which a gateway has had no generated lines to send. */
+  public long getGeneratorWaitNanos() {
+    return (long) gateways.stream().mapToLong(Gateway::getGeneratorWaitNanos).average().orElse(0);
+  }
+
   public boolean isSending() {
     return senderThreads.isRunning();
   }
