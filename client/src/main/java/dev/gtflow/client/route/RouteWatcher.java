@@ -36,6 +36,7 @@ public final class RouteWatcher {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
   private static final long RETRY_NANOS_PER_CLIENT = 500_000;
   private static final long MAX_RETRY_NANOS = SECONDS.toNanos(5);
+  private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final int MAX_WITNESS_COUNT = 16;
   private static final long UNKNOWN_JOB_GRACE_NANOS = MILLISECONDS.toNanos(500);
 
@@ -52,6 +53,8 @@ public final class RouteWatcher {
   private long retryNanos = RETRY_NANOS;
   private long nextRefreshNanos;
   private long firstRefusalNanos;
+  private long monitorEndNanos = Long.MIN_VALUE;
+  private boolean isSilenceCheckScheduled;
   private boolean isRefreshPending;
   private boolean isStopped;
   private int nodeCount;
@@ -161,6 +164,15 @@ public final class RouteWatcher {
     ownerMonitor.suspectOwner(owner);
   }
 
+  /**
+   * Until {@code endNanos}, refreshes the routes whenever the polled servers are silent. They may
+   * be lost together with an owner, whose silence during a long poll raises no suspicion.
+   */
+  void monitorPolledServersUntil(long endNanos) {
+    monitorEndNanos = Math.max(monitorEndNanos, endNanos);
+    scheduleSilenceCheck();
+  }
+
   boolean isNeededOwner(Peer node) {
     return !isStopped
         && !listeners.isEmpty()
@@ -187,6 +199,23 @@ public final class RouteWatcher {
           "job \"%s\" has no %s \"%s\"; it has %s".formatted(jobName, kind, name, names));
     }
     return candidates.get(names.indexOf(name));
+  }
+
+  private void scheduleSilenceCheck() {
+    if (!isSilenceCheckScheduled && !isStopped && loop.nowNanos() < monitorEndNanos) {
+      isSilenceCheckScheduled = true;
+      loop.schedule(SILENCE_TIMEOUT_NANOS, this::refreshIfSilent);
+    }
+  }
+
+  private void refreshIfSilent() {
+    isSilenceCheckScheduled = false;
+    long oldestNanos = loop.nowNanos() - SILENCE_TIMEOUT_NANOS;
+    if (polledServers.stream()
+        .allMatch(server -> connection.getMessenger().getLastReceiveNanos(server) < oldestNanos)) {
+      refreshRoutes();
+    }
+    scheduleSilenceCheck();
   }
 
   private void refreshUntilResolved() {

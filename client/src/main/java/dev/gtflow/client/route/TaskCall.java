@@ -113,12 +113,15 @@ public final class TaskCall<R extends Record & TaskResponse> {
   }
 
   private void sendRequest(JobRoutes.Owner target) {
+    long waitEndNanos = connection.getLoop().nowNanos() + waitNanos;
     connection
         .getMessenger()
         .call(target.address(), request, responseType, waitNanos + timeoutNanos)
         .whenComplete(
             (response, failure) -> {
               if (failure == null) {
+                // Only a poll that ended early had data, so an idle client sends nothing more.
+                routes.monitorPolledServersUntil(waitEndNanos);
                 handleResponse(target, response);
               } else {
                 handleFailure(target, RequestException.from(failure));

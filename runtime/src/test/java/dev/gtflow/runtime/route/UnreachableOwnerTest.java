@@ -2,10 +2,13 @@ package dev.gtflow.runtime.route;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.simulator.SimulatedProcess;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,36 @@ class UnreachableOwnerTest {
     cluster.simulator.runFor(Duration.ofSeconds(30));
 
     assertThat(cluster.reportedOwners).isEmpty();
+  }
+
+  /** For one value of {@code partition}, the lost nodes are the two that the client polls. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void readerFindsSuccessorsOfTwoSilentNodesBeforeItsPollsTimeOut(int partition) {
+    var reader = client.createReader("keyed-out", ReaderOptions.FOLLOW);
+    cluster.sendLines(cluster.openProducer(ProducerOptions.DEFAULT), List.of("first,0"));
+    cluster.await(reader.readNext());
+    var batch = reader.readNext();
+    cluster.simulator.runFor(Duration.ofMillis(200));
+    SimulatedProcess first = cluster.getOwner(partition);
+    SimulatedProcess second = cluster.getOwner((partition + 1) % 3);
+    first.pause();
+    second.pause();
+    cluster.moveTasks(first);
+    cluster.moveTasks(second);
+    List<String> lines =
+        CopyJobCluster.createLines(0, 20).stream()
+            .filter(
+                line ->
+                    Partitioner.computePartition(
+                            line.getBytes(StandardCharsets.UTF_8), 0, line.indexOf(','), 3)
+                        == partition)
+            .toList();
+    CopyJobCluster.appendLines(cluster.openProducer(ProducerOptions.DEFAULT), lines);
+
+    cluster.simulator.runFor(Duration.ofMillis(2500));
+
+    assertThat(batch).isCompleted();
   }
 
   private Peer disconnectOwner(int partition) {
