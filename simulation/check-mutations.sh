@@ -51,9 +51,9 @@ check_mutation relay_forwards_before_durable RelayBuffer \
 check_mutation relay_answers_before_durable RelayBuffer \
   'state.relaySequence() <= token.recordCount()' 'true'
 check_mutation sink_exposes_before_durable SinkPartition \
-  'return new CheckpointSection(' 'commitRecords(endOffset, blockEndOffset); if (true) return new CheckpointSection(section); return new CheckpointSection('
+  'return new CheckpointSection(' 'commitRecords(endOffset, rolledOffset); if (true) return new CheckpointSection(FORMAT.encode(section)); return new CheckpointSection('
 check_mutation sink_trusts_unwritten_block SinkPartition \
-  'submittedOffset = endOffset;' 'submittedOffset = endOffset; rolledOffset = endOffset;'
+  'long rolledOffset = writer.getDurableOffset();' 'long rolledOffset = sealedOffset;'
 check_mutation snapshot_omits_sink_tail SinkPartition \
   'isSnapshotDue ? rolledOffset :' ''
 

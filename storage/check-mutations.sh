@@ -23,7 +23,7 @@ check_mutation publish_before_rewrite StripedLog \
 check_mutation release_before_publish StripedLog \
   $'      return;\n    }\n    while (!isClosed' $'      if (!opened.isDone()) return;\n    }\n    while (!isClosed'
 check_mutation publish_ignores_epoch_and_version FakeController \
-  ' || owner.epoch() != epoch || getSegmentList(log).version() != expectedVersion' ''
+  $'|| owner.epoch() != epoch\n        || getSegmentList(log).version() != expectedVersion' ''
 check_mutation unknown_is_absent LogRecovery \
   'return hasWholeHistory && ' 'return '
 check_mutation absent_quorum_too_small LogRecovery \
