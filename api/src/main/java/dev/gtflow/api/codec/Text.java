@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A view keeps its whole input batch in memory. Call {@link #copy} or {@link #toString} on one
  * that is kept in a long-lived object.
  */
-public final class Text implements Comparable<Text> {
+public sealed class Text implements Comparable<Text> permits TextBatch.Element {
   private final byte[] array;
   private final int offset;
   private final int length;
 
-  private Text(byte[] array, int offset, int length) {
+  Text(byte[] array, int offset, int length) {
     this.array = array;
     this.offset = offset;
     this.length = length;

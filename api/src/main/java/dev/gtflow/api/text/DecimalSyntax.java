@@ -1,13 +1,11 @@
 package dev.gtflow.api.text;
 
-import static dev.gtflow.api.codec.Words.getWord;
-import static dev.gtflow.api.text.AsciiWords.convertDigits;
-import static dev.gtflow.api.text.AsciiWords.findNonDigit;
 import static dev.gtflow.api.text.UnsignedSyntax.appendDigits;
 import static dev.gtflow.api.text.UnsignedSyntax.hasOnlyDigits;
 
 import dev.gtflow.api.codec.Text;
 import java.math.BigInteger;
+import java.util.Arrays;
 
 /** A decimal, read as a fixed-point number. {@code unit} is 10 to the power of {@code scale}. */
 record DecimalSyntax(int maxIntegerDigits, int scale, long unit) implements FieldSyntax {
@@ -33,33 +31,57 @@ record DecimalSyntax(int maxIntegerDigits, int scale, long unit) implements Fiel
     return signLength == 0 ? magnitude : -magnitude;
   }
 
-  /** Covers decimals with exactly {@code scale} fraction digits. */
+  /** Covers decimals with 1 to 7 characters on each side of the point. */
   @Override
-  public int parseWords(Slot slot, int position, byte[] array, int lineEnd, long[] values) {
-    if (scale == 0) {
-      return NO_MATCH;
+  public void parseColumn(ColumnScanner scanner) {
+    if (scale == 0 || scale > Long.BYTES) {
+      Arrays.fill(scanner.mismatches, 1);
+      return;
     }
-    long head = getWord(array, position);
-    int pointIndex = findNonDigit(head, 1);
-    long tail = getWord(array, position + pointIndex);
-    // Signs are unpredictable, so a minus becomes a leading zero without a branch.
-    long signMask = (((head & 0xFF) ^ '-') - 1) >> 63;
-    head += signMask & ('0' - '-');
-    int integerDigitCount = pointIndex + (int) signMask;
-    if (((head ^ '0') & 0xFF) > 9
-        || integerDigitCount < 1
-        || integerDigitCount > maxIntegerDigits
-        || !AsciiWords.isFraction(tail, scale)) {
-      return NO_MATCH;
+    scanner.loadWords(scanner.positions);
+    replaceSignsWithZeros(scanner);
+    scanner.skipDigits();
+    scanner.checkTerminators('.');
+    scanner.checkLengths(scanner.scratch, maxIntegerDigits);
+    scanner.convertIntegers(scanner.values);
+    scanner.skipCharacter();
+    scanner.loadWords(scanner.positions);
+    scanner.skipDigits();
+
+    alignFractions(scanner, (Long.BYTES - scale) * Byte.SIZE);
+    scanner.convertDigits(scanner.words);
+    combineParts(scanner, unit);
+  }
+
+  private static void replaceSignsWithZeros(ColumnScanner scanner) {
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      long sign = AsciiWords.matchFirstCharacter(scanner.words[line], '-');
+      scanner.signs[line] = sign;
     }
-    long magnitude =
-        convertDigits(head, pointIndex, maxIntegerDigits) * unit
-            + convertDigits(tail >>> Byte.SIZE, scale, scale);
-    return slot.finishField(
-        (magnitude ^ signMask) - signMask,
-        position + pointIndex + 1 + scale,
-        array,
-        lineEnd,
-        values);
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      scanner.words[line] += scanner.signs[line] & ('0' - '-');
+      scanner.scratch[line] = scanner.positions[line] - scanner.signs[line];
+    }
+  }
+
+  private static void alignFractions(ColumnScanner scanner, int shift) {
+    long delimiters = AsciiWords.repeatCharacter(scanner.delimiter);
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      // An end bit of 1 is a point without digits after it.
+      long endBit = scanner.endBits[line];
+      scanner.mismatches[line] |=
+          (endBit & 1) | AsciiWords.compareTerminator(scanner.words[line], endBit, delimiters);
+    }
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      scanner.words[line] =
+          AsciiWords.alignFraction(scanner.words[line], scanner.endBits[line], shift);
+    }
+  }
+
+  private static void combineParts(ColumnScanner scanner, long unit) {
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      long magnitude = scanner.values[line] * unit + scanner.words[line];
+      scanner.values[line] = (magnitude ^ scanner.signs[line]) - scanner.signs[line];
+    }
   }
 }

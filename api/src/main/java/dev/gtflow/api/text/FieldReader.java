@@ -1,23 +1,40 @@
 package dev.gtflow.api.text;
 
 import dev.gtflow.api.codec.Text;
-import java.lang.invoke.MethodHandle;
+import dev.gtflow.api.codec.TextBatch;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Parses and validates lines of one {@link LineFormat}. It is reusable and not thread-safe. */
+/**
+ * Parses and validates lines of one {@link LineFormat}. It is reusable and not thread-safe.
+ *
+ * <p>Lines that come straight from a source or a channel are parsed a batch at a time, which is
+ * several times faster than other text.
+ */
 public final class FieldReader {
-  private final char delimiter;
-  private final List<FieldSyntax> syntaxes;
-  private final MethodHandle wordParser;
-  private final long[] values;
-  private byte[] array = {};
+  private static final int MIN_BATCH_SIZE = 8;
 
-  FieldReader(char delimiter, List<FieldSyntax> syntaxes, MethodHandle wordParser) {
-    this.delimiter = delimiter;
+  /** The row for a line that is parsed alone. Its extra cache line also staggers the columns. */
+  private static final int SINGLE_ROW = TextBatch.MAX_SIZE;
+
+  private static final int ROW_COUNT = SINGLE_ROW + 8;
+
+  private final List<FieldSyntax> syntaxes;
+  private final ColumnScanner scanner;
+
+  /** One column for each field. The rows are the lines of the scanner's batch. */
+  private final long[] values;
+
+  private final boolean[] isInvalid = new boolean[TextBatch.MAX_SIZE];
+  private @Nullable TextBatch previousBatch;
+  private byte[] array = {};
+  private int row;
+
+  FieldReader(char delimiter, List<FieldSyntax> syntaxes) {
     this.syntaxes = syntaxes;
-    this.wordParser = wordParser;
-    this.values = new long[syntaxes.size()];
+    scanner = new ColumnScanner(delimiter);
+    values = new long[syntaxes.size() * ROW_COUNT];
   }
 
   /**
@@ -25,62 +42,85 @@ public final class FieldReader {
    * getters return its values.
    */
   public boolean parseLine(Text line) {
-    byte[] source = line.getArray();
-    int start = line.getOffset();
-    int paddedLength = line.getLength() + values.length * FieldSyntax.MAX_OVERRUN_BYTES;
-    if (source.length - start < paddedLength) {
-      source = Arrays.copyOfRange(source, start, start + paddedLength);
-      start = 0;
-    }
     // Consecutive lines share an array; skipping the store avoids the GC write barrier.
-    if (array != source) {
-      array = source;
+    if (array != line.getArray()) {
+      array = line.getArray();
     }
-    int lineEnd = start + line.getLength();
-    return parseWords(start, lineEnd) || parseEachField(start, lineEnd);
+    if (line instanceof TextBatch.Element element
+        && (element.getBatch() == scanner.getBatch() || tryParseBatch(element.getBatch()))) {
+      row = element.getIndex();
+      return !isInvalid[row];
+    }
+    return parseSingleLine(line.getOffset(), line.getOffset() + line.getLength());
   }
 
   public long get(LineFormat.NumberField field) {
-    return values[field.index()];
+    return getValue(field.index());
   }
 
   /** Returns a view of the line. */
   public Text get(LineFormat.TextField field) {
-    long range = values[field.index()];
+    long range = getValue(field.index());
     return Text.wrap(array, (int) (range >>> Integer.SIZE), (int) range);
   }
 
   public long getOrDefault(LineFormat.OptionalField field, long defaultValue) {
-    long value = values[field.index()];
+    long value = getValue(field.index());
     return value == OptionalSyntax.EMPTY ? defaultValue : value;
   }
 
-  private boolean parseWords(int start, int lineEnd) {
-    try {
-      return (int) wordParser.invokeExact(start, array, lineEnd, values) > lineEnd;
-    } catch (RuntimeException | Error e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new IllegalStateException("parseWords declares no checked exception", e);
-    }
+  private long getValue(int fieldIndex) {
+    return values[fieldIndex * ROW_COUNT + row];
   }
 
-  private boolean parseEachField(int start, int lineEnd) {
-    int position = start;
-    for (int index = 0; index < values.length; index++) {
-      if (position < 0 || position > lineEnd) {
+  private boolean parseSingleLine(int start, int lineEnd) {
+    row = SINGLE_ROW;
+    int fieldEnd = start - 1;
+    for (int index = 0; index < syntaxes.size(); index++) {
+      int fieldStart = fieldEnd + 1;
+      fieldEnd = TextSyntax.findFieldEnd(array, fieldStart, lineEnd, scanner.delimiter);
+      if (fieldStart > lineEnd || !parseScalar(index, row, fieldStart, fieldEnd)) {
         return false;
       }
-      FieldSyntax.Slot slot = new FieldSyntax.Slot(index, delimiter, index == values.length - 1);
-      int next = syntaxes.get(index).parseWords(slot, position, array, lineEnd, values);
-      position = FieldSyntax.isMatch(next) ? next : parseScalar(index, position, lineEnd);
     }
-    return position > lineEnd;
+    return fieldEnd == lineEnd;
   }
 
-  private int parseScalar(int index, int position, int lineEnd) {
-    int end = TextSyntax.findFieldEnd(array, position, lineEnd, delimiter);
-    values[index] = syntaxes.get(index).parseScalar(TextSyntax.trimSpaces(array, position, end));
-    return values[index] == FieldSyntax.INVALID ? FieldSyntax.NO_MATCH : end + 1;
+  /** Waits for a batch's second line in a row, so that scattered lines do not each cost a batch. */
+  private boolean tryParseBatch(TextBatch batch) {
+    if (batch != previousBatch || batch.getSize() < MIN_BATCH_SIZE) {
+      previousBatch = batch;
+      return false;
+    }
+    Arrays.fill(isInvalid, false);
+    scanner.beginBatch(batch);
+    for (int index = 0; index < syntaxes.size(); index++) {
+      scanner.beginField(index == syntaxes.size() - 1);
+      syntaxes.get(index).parseColumn(scanner);
+      System.arraycopy(scanner.values, 0, values, index * ROW_COUNT, batch.getSize());
+      for (int line = scanner.findMismatch(0); line >= 0; line = scanner.findMismatch(line + 1)) {
+        reparseField(index, line, batch.getEnd(line));
+      }
+    }
+    for (int line = 0; line < batch.getSize(); line++) {
+      if (scanner.positions[line] != batch.getEnd(line)) {
+        isInvalid[line] = true;
+      }
+    }
+    return true;
+  }
+
+  private void reparseField(int fieldIndex, int line, int lineEnd) {
+    int fieldStart = (int) scanner.fieldStarts[line];
+    int fieldEnd = TextSyntax.findFieldEnd(array, fieldStart, lineEnd, scanner.delimiter);
+    isInvalid[line] |= fieldStart > lineEnd || !parseScalar(fieldIndex, line, fieldStart, fieldEnd);
+    scanner.positions[line] = fieldEnd;
+  }
+
+  private boolean parseScalar(int fieldIndex, int line, int fieldStart, int fieldEnd) {
+    long value =
+        syntaxes.get(fieldIndex).parseScalar(TextSyntax.trimSpaces(array, fieldStart, fieldEnd));
+    values[fieldIndex * ROW_COUNT + line] = value;
+    return value != FieldSyntax.INVALID;
   }
 }

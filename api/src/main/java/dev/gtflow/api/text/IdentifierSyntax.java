@@ -1,35 +1,55 @@
 package dev.gtflow.api.text;
 
-import static dev.gtflow.api.codec.Words.getWord;
-import static dev.gtflow.api.text.AsciiWords.countIdentifierCharacters;
-
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Words;
 
 /** Characters of {@code A-Z a-z 0-9 _ -}. The value is a range, as in {@link TextSyntax}. */
 record IdentifierSyntax(int maxLength) implements FieldSyntax {
+  /** One long field makes every line of its batch take another pass, so passes are limited. */
+  private static final int MAX_COLUMN_LENGTH = 64;
+
+  static boolean isIdentifierCharacter(byte next) {
+    return next == '_' || next == '-' || (next > 0 && Character.isLetterOrDigit(next));
+  }
+
   @Override
   public long parseScalar(Text field) {
     boolean isValid = field.getLength() > 0 && field.getLength() <= maxLength;
     for (int index = 0; isValid && index < field.getLength(); index++) {
-      byte next = field.getByte(index);
-      isValid = next == '_' || next == '-' || (next > 0 && Character.isLetterOrDigit(next));
+      isValid = isIdentifierCharacter(field.getByte(index));
     }
     return isValid ? TextSyntax.packRange(field.getOffset(), field.getLength()) : INVALID;
   }
 
   @Override
-  public int parseWords(Slot slot, int position, byte[] array, int lineEnd, long[] values) {
+  public void parseColumn(ColumnScanner scanner) {
+    int length = 0;
+    do {
+      scanner.loadWords(scanner.positions);
+      findRuns(scanner.words, scanner.endBits, scanner.getLineCount());
+      scanner.skipRuns();
 
-    int length = countIdentifierCharacters(getWord(array, position));
-    for (int lastCount = length; lastCount == Long.BYTES && position + length < lineEnd; ) {
-      lastCount = countIdentifierCharacters(getWord(array, position + length));
-      length += lastCount;
+      scanner.checkTerminators(scanner.delimiter);
+      length += AsciiWords.MAX_RUN_LENGTH;
+    } while (length < Math.min(maxLength, MAX_COLUMN_LENGTH) && scanner.findMismatch(0) >= 0);
+    scanner.checkLengths(scanner.fieldStarts, maxLength);
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      long start = scanner.fieldStarts[line];
+      scanner.values[line] = TextSyntax.packRange(start, scanner.positions[line] - start);
     }
-    length = slot.clampLength(length, position, lineEnd);
-    if (length < 1 || length > maxLength) {
-      return NO_MATCH;
+  }
+
+  private static void findRuns(long[] words, long[] endBits, int count) {
+    for (int line = 0; line < count; line++) {
+      endBits[line] =
+          AsciiWords.markLetters(words[line]) | AsciiWords.markRange(words[line], '0', '9');
     }
-    return slot.finishField(
-        TextSyntax.packRange(position, length), position + length, array, lineEnd, values);
+    for (int line = 0; line < count; line++) {
+      endBits[line] |=
+          AsciiWords.markRange(words[line], '_', '_') | AsciiWords.markRange(words[line], '-', '-');
+    }
+    for (int line = 0; line < count; line++) {
+      endBits[line] = AsciiWords.findEndBit((~endBits[line] | words[line]) & Words.HIGH_BITS);
+    }
   }
 }

@@ -1,13 +1,7 @@
 package dev.gtflow.api.text;
 
-import static java.lang.invoke.MethodHandles.dropArguments;
-
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of a delimited line, declared from left to right. There is no quoting, and U+0020
@@ -28,13 +22,12 @@ public final class LineFormat {
 
   private final char delimiter;
   private final List<FieldSyntax> syntaxes = new ArrayList<>();
-  private @Nullable MethodHandle wordParser;
 
   /** Creates a format whose ASCII {@code delimiter} occurs in neither identifiers nor decimals. */
   public LineFormat(char delimiter) {
     if (delimiter > Byte.MAX_VALUE
         || delimiter == '.'
-        || AsciiWords.countIdentifierCharacters(delimiter) > 0) {
+        || IdentifierSyntax.isIdentifierCharacter((byte) delimiter)) {
       throw new IllegalArgumentException(
           "delimiter '" + delimiter + "' must be ASCII and none of A-Z a-z 0-9 _ - .");
     }
@@ -75,45 +68,14 @@ public final class LineFormat {
 
   /** Returns a new reader of the fields added so far. */
   public synchronized FieldReader createReader() {
-    if (wordParser == null) {
-      wordParser = composeWordParser();
-    }
-    return new FieldReader(delimiter, List.copyOf(syntaxes), wordParser);
+
+    return new FieldReader(delimiter, List.copyOf(syntaxes));
   }
 
   private synchronized int addSyntax(FieldSyntax syntax) {
-    wordParser = null;
+
     syntaxes.add(syntax);
     return syntaxes.size() - 1;
-  }
-
-  /**
-   * Chains every field's {@link FieldSyntax#parseWords} into one method handle. The JIT compiler
-   * turns it into straight-line code in which the fields' limits are constants.
-   */
-  private MethodHandle composeWordParser() {
-    MethodType type =
-        MethodType.methodType(
-            int.class, FieldSyntax.Slot.class, int.class, byte[].class, int.class, long[].class);
-    MethodHandle returnPosition =
-        dropArguments(MethodHandles.identity(int.class), 1, byte[].class, int.class, long[].class);
-    MethodHandles.Lookup lookup = MethodHandles.lookup();
-    try {
-      MethodHandle isMatch =
-          lookup.findStatic(
-              FieldSyntax.class, "isMatch", MethodType.methodType(boolean.class, int.class));
-      MethodHandle parser = returnPosition;
-      for (int index = syntaxes.size() - 1; index >= 0; index--) {
-        FieldSyntax.Slot slot =
-            new FieldSyntax.Slot(index, delimiter, index == syntaxes.size() - 1);
-        MethodHandle field = lookup.bind(syntaxes.get(index), "parseWords", type).bindTo(slot);
-        MethodHandle laterFields = MethodHandles.guardWithTest(isMatch, parser, returnPosition);
-        parser = MethodHandles.foldArguments(dropArguments(laterFields, 1, int.class), field);
-      }
-      return parser;
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("the methods of FieldSyntax are inaccessible", e);
-    }
   }
 
   private static void checkDigitCounts(int integerDigits, int scale) {

@@ -12,10 +12,23 @@ record OptionalSyntax(FieldSyntax syntax) implements FieldSyntax {
   }
 
   @Override
-  public int parseWords(Slot slot, int position, byte[] array, int lineEnd, long[] values) {
-    if (slot.isFieldEnd(position, array, lineEnd)) {
-      return slot.finishField(EMPTY, position, array, lineEnd, values);
+  public void parseColumn(ColumnScanner scanner) {
+    syntax.parseColumn(scanner);
+    scanner.loadWords(scanner.fieldStarts);
+    long[] emptyMasks = scanner.words;
+    long delimiter = scanner.delimiter;
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      emptyMasks[line] = AsciiWords.matchFirstCharacter(emptyMasks[line], delimiter);
     }
-    return syntax.parseWords(slot, position, array, lineEnd, values);
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      scanner.values[line] ^= (scanner.values[line] ^ EMPTY) & emptyMasks[line];
+    }
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      scanner.positions[line] ^=
+          (scanner.positions[line] ^ scanner.fieldStarts[line]) & emptyMasks[line];
+    }
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      scanner.mismatches[line] &= ~emptyMasks[line];
+    }
   }
 }

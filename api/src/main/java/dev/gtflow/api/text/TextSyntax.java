@@ -1,11 +1,12 @@
 package dev.gtflow.api.text;
 
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.TextBatch;
 
 /** Any bytes. The value is their range in the array: the offset above the length. */
 record TextSyntax() implements FieldSyntax {
-  static long packRange(int offset, int length) {
-    return ((long) offset << Integer.SIZE) | length;
+  static long packRange(long offset, long length) {
+    return (offset << Integer.SIZE) | length;
   }
 
   static int findFieldEnd(byte[] array, int position, int lineEnd, char delimiter) {
@@ -34,10 +35,15 @@ record TextSyntax() implements FieldSyntax {
   }
 
   @Override
-  public int parseWords(Slot slot, int position, byte[] array, int lineEnd, long[] values) {
-
-    int end = findFieldEnd(array, position, lineEnd, slot.delimiter());
-    return slot.finishField(
-        parseScalar(trimSpaces(array, position, end)), end, array, lineEnd, values);
+  public void parseColumn(ColumnScanner scanner) {
+    TextBatch batch = scanner.getBatch();
+    for (int line = 0; line < batch.getSize(); line++) {
+      int start = (int) scanner.positions[line];
+      if (start <= batch.getEnd(line)) {
+        int end = findFieldEnd(batch.getArray(), start, batch.getEnd(line), scanner.delimiter);
+        scanner.values[line] = parseScalar(trimSpaces(batch.getArray(), start, end));
+        scanner.positions[line] = end;
+      }
+    }
   }
 }

@@ -1,17 +1,9 @@
 package dev.gtflow.api.text;
 
-import static dev.gtflow.api.codec.Words.getWord;
-import static dev.gtflow.api.text.AsciiWords.convertDigits;
-import static dev.gtflow.api.text.AsciiWords.findNonDigit;
-
 import dev.gtflow.api.codec.Text;
-import java.util.stream.LongStream;
 
 /** An integer without a sign. */
 record UnsignedSyntax(int maxDigits) implements FieldSyntax {
-  private static final long[] POWERS_OF_TEN =
-      LongStream.iterate(1, power -> power * 10).limit(8).toArray();
-
   @Override
   public long parseScalar(Text field) {
     int length = field.getLength();
@@ -21,27 +13,37 @@ record UnsignedSyntax(int maxDigits) implements FieldSyntax {
   }
 
   @Override
-  public int parseWords(Slot slot, int position, byte[] array, int lineEnd, long[] values) {
+  public void parseColumn(ColumnScanner scanner) {
+    readRuns(scanner, scanner.values);
+    for (int digitCount = AsciiWords.MAX_RUN_LENGTH;
+        digitCount < maxDigits && scanner.findMismatch(0) >= 0;
+        digitCount += AsciiWords.MAX_RUN_LENGTH) {
+      // A field that has ended gets an empty run, which leaves its value unchanged.
 
-    long head = getWord(array, position);
-    int length = slot.clampLength(findNonDigit(head, 0), position, lineEnd);
-    long value;
-    if (length < Long.BYTES || maxDigits < Long.BYTES) {
-      value = convertDigits(head, length, maxDigits);
-    } else {
-      // A leading zero lets the tail have no digits of its own.
-      long tail = (getWord(array, position + Long.BYTES) << Byte.SIZE) | '0';
-      int tailLength = slot.clampLength(findNonDigit(tail, 0) - 1, position + Long.BYTES, lineEnd);
-      value =
-          convertDigits(head, Long.BYTES, Long.BYTES) * POWERS_OF_TEN[tailLength & 7]
-              + convertDigits(tail, tailLength + 1, maxDigits - Long.BYTES);
-      length = Long.BYTES + tailLength;
+      readRuns(scanner, scanner.words);
+      appendRuns(scanner);
     }
-    if (length < 1 || length > maxDigits) {
-      return NO_MATCH;
+    scanner.checkLengths(scanner.fieldStarts, maxDigits);
+  }
+
+  private static void readRuns(ColumnScanner scanner, long[] results) {
+    scanner.loadWords(scanner.positions);
+    scanner.skipDigits();
+    scanner.checkTerminators(scanner.delimiter);
+    scanner.convertIntegers(results);
+  }
+
+  private static void appendRuns(ColumnScanner scanner) {
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      long root = AsciiWords.getWeightRoot(scanner.endBits[line]);
+      scanner.scratch[line] = root * root * root;
     }
-    return slot.finishField(
-        value, position + (maxDigits == 1 ? 1 : length), array, lineEnd, values);
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      scanner.scratch[line] *= AsciiWords.getWeightRemainder(scanner.endBits[line]);
+    }
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      scanner.values[line] = scanner.values[line] * scanner.scratch[line] + scanner.words[line];
+    }
   }
 
   /** Returns whether a range of {@code field} consists of one or more digits. */

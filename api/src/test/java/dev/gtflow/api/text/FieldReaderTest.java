@@ -4,14 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.TextBatch;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,38 +37,45 @@ class FieldReaderTest {
       UnaryOperator<String> reference,
       Function<FieldReader, Object> getter) {}
 
-  @Property(tries = 300)
+  @Property(tries = 150)
   void agreesWithRegularExpressionsOnRandomFormats(@ForAll long seed) {
     Random random = new Random(seed);
-    LineFormat format = new LineFormat(',');
+    char delimiter = ",;|\t".charAt(random.nextInt(4));
+    LineFormat format = new LineFormat(delimiter);
     List<Column> columns =
-        Stream.generate(() -> addRandomColumn(format, random)).limit(random.nextInt(1, 5)).toList();
+        Stream.generate(() -> addRandomColumn(format, random)).limit(random.nextInt(1, 7)).toList();
     FieldReader reader = format.createReader();
-    for (int lineIndex = 0; lineIndex < 500; lineIndex++) {
-      String line =
-          mutateLine(
-              columns.stream()
-                  .map(column -> column.generator().get())
-                  .collect(Collectors.joining(",")),
-              random);
-      String[] fields =
-          Stream.of(line.split(",", -1))
-              .map(field -> field.replaceAll("^ +| +\\z", ""))
-              .toArray(String[]::new);
-      boolean isValid =
-          fields.length == columns.size()
-              && IntStream.range(0, fields.length)
-                  .allMatch(index -> fields[index].matches(columns.get(index).pattern()));
-
-      assertThat(reader.parseLine(embedLine(line, random)))
-          .as("'%s' of %s", line, columns)
-          .isEqualTo(isValid);
-      for (int index = 0; isValid && index < fields.length; index++) {
-        Column column = columns.get(index);
-        assertThat(column.getter().apply(reader))
-            .as("'%s'", line)
-            .hasToString(column.reference().apply(fields[index]));
+    for (int batchIndex = 0; batchIndex < 2; batchIndex++) {
+      List<String> lines =
+          Stream.generate(() -> generateLine(columns, random))
+              .limit(random.nextInt(1, TextBatch.MAX_SIZE + 1))
+              .toList();
+      TextBatch batch = createBatch(lines, delimiter, random);
+      for (int index = 0; index < lines.size(); index++) {
+        Text line = batch.getRecord(index);
+        assertParsed(reader, line, delimiter, columns);
+        assertParsed(reader, line.copy(), delimiter, columns);
       }
+    }
+  }
+
+  @Test
+  void parsesLinesOfSeveralBatchesInAnyOrder() {
+    Random random = new Random(1);
+    LineFormat format = new LineFormat(',');
+    LineFormat.TextField name = format.addIdentifier(9);
+    LineFormat.NumberField number = format.addUnsigned(9);
+    FieldReader reader = format.createReader();
+    List<TextBatch> batches =
+        Stream.of("a,", "bb,1")
+            .map(prefix -> IntStream.range(0, 50).mapToObj(index -> prefix + index).toList())
+            .map(lines -> createBatch(lines, ',', random))
+            .toList();
+
+    for (int count = 0; count < 1000; count++) {
+      Text line = batches.get(random.nextInt(2)).getRecord(random.nextInt(50));
+      assertThat(reader.parseLine(line)).isTrue();
+      assertThat(line).hasToString(reader.get(name) + "," + reader.get(number));
     }
   }
 
@@ -160,10 +172,40 @@ class FieldReaderTest {
     };
   }
 
-  /** Surrounds the line with bytes that would continue its last field, as a batch may. */
-  private static Text embedLine(String line, Random random) {
-    String suffix =
-        generateString("1112,.", random.nextBoolean() ? 100 : random.nextInt(20), random);
-    return Text.wrap(("1," + line + suffix).getBytes(UTF_8), 2, line.getBytes(UTF_8).length);
+  private static String generateLine(List<Column> columns, Random random) {
+    return mutateLine(
+        columns.stream().map(column -> column.generator().get()).collect(Collectors.joining(",")),
+        random);
+  }
+
+  /** Follows the last line with bytes that would continue it, or with the end of the array. */
+  private static TextBatch createBatch(List<String> lines, char delimiter, Random random) {
+    Encoder encoder = new Encoder();
+    lines.forEach(line -> Codecs.STRING.write(encoder, line.replace(',', delimiter)));
+    int length = encoder.getLength();
+    int suffixLength = random.nextBoolean() ? 500 : random.nextInt(20);
+    byte[] suffix = generateString("1112." + delimiter, suffixLength, random).getBytes(UTF_8);
+    encoder.writeRaw(suffix, 0, suffixLength);
+    return new TextBatch(Arrays.copyOf(encoder.getArray(), encoder.getLength()), 0, length, length);
+  }
+
+  private static void assertParsed(
+      FieldReader reader, Text line, char delimiter, List<Column> columns) {
+    String[] fields =
+        Stream.of(line.toString().split(Pattern.quote(String.valueOf(delimiter)), -1))
+            .map(field -> field.replaceAll("^ +| +\\z", ""))
+            .toArray(String[]::new);
+    boolean isValid =
+        fields.length == columns.size()
+            && IntStream.range(0, fields.length)
+                .allMatch(index -> fields[index].matches(columns.get(index).pattern()));
+
+    assertThat(reader.parseLine(line)).as(() -> "'" + line + "' of " + columns).isEqualTo(isValid);
+    for (int index = 0; isValid && index < fields.length; index++) {
+      Column column = columns.get(index);
+      assertThat(column.getter().apply(reader))
+          .as("'%s'", line)
+          .hasToString(column.reference().apply(fields[index]));
+    }
   }
 }

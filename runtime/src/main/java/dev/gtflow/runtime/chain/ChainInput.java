@@ -3,7 +3,7 @@ package dev.gtflow.runtime.chain;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
-import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.TextBatch;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
@@ -12,7 +12,8 @@ import java.util.function.BooleanSupplier;
 
 /** A source or inbound channel of a chain. It pauses only for the outputs that it can reach. */
 public final class ChainInput {
-  private static final int BYTES_PER_READINESS_CHECK = 32 << 10;
+  private static final int BYTES_PER_READINESS_CHECK = 64 << 10;
+  private static final int CACHE_LINE_BYTES = 64;
 
   /** Above the node's limit, each input may still add this fraction, so none can block another. */
   private static final int STATE_RESERVE_DIVISOR = 128;
@@ -21,13 +22,16 @@ public final class ChainInput {
   private final Invocation invocation;
   private final Codec<Object> codec;
 
-  /** Lines skip the codec, whose call site is megamorphic. */
+  /** Lines skip the codec, and keep their batch for parsers. */
   private final boolean isText;
 
   private final Emitter<Object> target;
   private final BooleanSupplier hasOutputCapacity;
   private final Decoder decoder = new Decoder();
   private long usedReserveBytes;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from removal.
+  private int loadedBits;
 
   ChainInput(
       String stageName,
@@ -67,7 +71,9 @@ public final class ChainInput {
     int end = offset + length;
     while (position < end && isReady()) {
       long previousBytes = store.getUsedBytes();
-      position = processSlice(batch, position, end);
+
+      prefetchBytes(batch, position, Math.min(end - position, BYTES_PER_READINESS_CHECK));
+      position = isText ? processLines(batch, position, end) : processSlice(batch, position, end);
       invocation.flushInputs();
       invocation.throwIfFailed();
       usedReserveBytes =
@@ -76,6 +82,15 @@ public final class ChainInput {
               : 0;
     }
     return position - offset;
+  }
+
+  /** Independent loads overlap their cache misses, unlike a walk from one length to the next. */
+  private void prefetchBytes(byte[] batch, int offset, int length) {
+    int bits = 0;
+    for (int index = 0; index < length; index += CACHE_LINE_BYTES) {
+      bits += batch[offset + index];
+    }
+    loadedBits = bits;
   }
 
   private int processSlice(byte[] batch, int start, int end) {
@@ -88,20 +103,32 @@ public final class ChainInput {
           recordLength = decoder.reset(batch, position - 1, end - position + 1).readLength();
           position = end - decoder.getRemaining();
         }
-        target.emit(
-            isText
-                ? Text.wrap(batch, position, recordLength)
-                : codec.readRecord(decoder.reset(batch, position, recordLength)));
+        target.emit(codec.readRecord(decoder.reset(batch, position, recordLength)));
         position += recordLength;
         recordCount++;
       }
     } catch (RuntimeException e) {
-      throw invocation.recordFailure(
-          stageName,
-          "0x" + HexFormat.of().formatHex(batch, position, Math.min(end, position + 64)),
-          e);
+      throw recordFailure(batch, position, end, e);
     }
     invocation.processedRecordCount += recordCount;
     return position;
+  }
+
+  private int processLines(byte[] batch, int start, int end) {
+    try {
+      TextBatch lines = new TextBatch(batch, start, end - start, BYTES_PER_READINESS_CHECK);
+      for (int index = 0; index < lines.getSize(); index++) {
+        target.emit(lines.getRecord(index));
+      }
+      invocation.processedRecordCount += lines.getSize();
+      return lines.getEnd(lines.getSize() - 1);
+    } catch (RuntimeException e) {
+      throw recordFailure(batch, start, end, e);
+    }
+  }
+
+  private StageFailure recordFailure(byte[] batch, int position, int end, RuntimeException cause) {
+    String bytes = HexFormat.of().formatHex(batch, position, Math.min(end, position + 64));
+    return invocation.recordFailure(stageName, "0x" + bytes, cause);
   }
 }

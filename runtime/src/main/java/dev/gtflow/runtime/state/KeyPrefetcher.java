@@ -6,7 +6,7 @@ package dev.gtflow.runtime.state;
  */
 public final class KeyPrefetcher {
   /** The rows and records of one batch should take a fraction of the second-level cache. */
-  public static final int BATCH_SIZE = 512;
+  public static final int BATCH_SIZE = 1024;
 
   private static final int WORDS_PER_CACHE_LINE = 8;
 
