@@ -29,12 +29,16 @@ final class GroupCommitter {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long SLOW_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long DELAY_NANOS_PER_LOG = TimeUnit.MICROSECONDS.toNanos(600);
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int MAX_DELAYED_BYTES = 1 << 20;
 
   private static final class PendingBatch {
     final Map<LogId, LogMarks> marks = new LinkedHashMap<>();
     final Map<ShardHeader, Bytes> shards = new LinkedHashMap<>();
     final List<Runnable> callbacks = new ArrayList<>();
     long byteCount;
+    long firstShardNanos;
     boolean hasNewShards;
   }
 
@@ -123,6 +127,9 @@ final class GroupCommitter {
   void addShard(ShardHeader header, Bytes data, boolean isNew) {
     boolean isBeingWritten = writing != null && writing.shards.containsKey(header);
     if (!isBeingWritten && collecting.shards.put(header, data) == null) {
+      if (collecting.byteCount == 0) {
+        collecting.firstShardNanos = mainLoop.nowNanos();
+      }
       collecting.byteCount += ShardIndex.estimateStoredBytes(header);
       collecting.hasNewShards |= isNew;
       scheduleWrite();
@@ -143,7 +150,22 @@ final class GroupCommitter {
   void scheduleWrite() {
     if (!isScheduled && writing == null) {
       isScheduled = true;
-      mainLoop.execute(this::startWrite);
+      mainLoop.execute(this::startWriteAfterDelay);
+    }
+  }
+
+  /**
+   * The owners of all logs append at about the same time, so a short wait lets one sync cover most
+   * of them. See journal/main-loop.md.
+   */
+  private void startWriteAfterDelay() {
+    long delayNanos =
+        Math.min(MAX_DELAY_NANOS, (index.getAllMarks().size() - 1) * DELAY_NANOS_PER_LOG);
+    long remainingNanos = collecting.firstShardNanos + delayNanos - mainLoop.nowNanos();
+    if (collecting.hasNewShards && collecting.byteCount < MAX_DELAYED_BYTES && remainingNanos > 0) {
+      mainLoop.schedule(remainingNanos, this::startWrite);
+    } else {
+      startWrite();
     }
   }
 
