@@ -8,6 +8,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -48,6 +49,7 @@ public final class SocketNetwork implements Network {
   private final @Nullable SslContext clientTls;
   private final long instanceId = Handshake.createInstanceId();
   private final Executor resolver = createResolver();
+  private final RecvByteBufAllocator readBuffers;
   private final Map<Peer, Link> links = new HashMap<>();
   private final Set<Link> unflushedLinks = new LinkedHashSet<>();
   private final Set<Peer> recentlyFailedPeers = new HashSet<>();
@@ -69,6 +71,7 @@ public final class SocketNetwork implements Network {
     this.loop = loop;
     this.haltHandler = haltHandler;
     clientTls = settings.tls() == null ? null : settings.tls().createClientContext();
+    readBuffers = Sockets.createReadBuffers(clientTls != null);
   }
 
   /** Accepts connections, if the settings have a bind address. Not for the main loop. */
@@ -260,7 +263,7 @@ public final class SocketNetwork implements Network {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        Sockets.configure(channel);
+        Sockets.configure(channel, readBuffers);
         if (tls != null) {
           SslHandler handler = tls.newHandler(channel.alloc());
           // Connection's timer covers this handshake too, and reports the peer as unreachable.

@@ -12,6 +12,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -87,12 +88,16 @@ public final class Sockets {
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TIMEOUT_MILLIS);
   }
 
-  static void configure(Channel channel) {
-    channel
-        .config()
-        .setAllocator(ALLOCATOR)
-        .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(TRANSFER_BYTES).maxMessagesPerRead(8));
+  /** Returns the source of read buffers for one loop. SslHandler keeps its incomplete input. */
+  static RecvByteBufAllocator createReadBuffers(boolean usesTls) {
+    return (usesTls
+            ? new FixedRecvByteBufAllocator(TRANSFER_BYTES)
+            : new SharedReadBuffer(TRANSFER_BYTES))
+        .maxMessagesPerRead(8);
+  }
+
+  static void configure(Channel channel, RecvByteBufAllocator readBuffers) {
+    channel.config().setAllocator(ALLOCATOR).setRecvByteBufAllocator(readBuffers);
     // Without this, TCP's retransmission back-off would outlast a healed partition by minutes.
     if (channel instanceof EpollSocketChannel socket) {
       socket.config().setTcpUserTimeout(TIMEOUT_MILLIS);
