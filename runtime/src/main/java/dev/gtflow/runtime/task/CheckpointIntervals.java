@@ -45,6 +45,6 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
     return new CheckpointIntervals(
         downstreamNanos * ticksPerSourceTick,
         downstreamNanos,
-        Math.max(downstreamNanos * 2 / 3, Math.min(extensionNanos, MAX_NARROW_EXTENSION_NANOS)));
+        Math.max(downstreamNanos * 9 / 10, Math.min(extensionNanos, MAX_NARROW_EXTENSION_NANOS)));
   }
 }
