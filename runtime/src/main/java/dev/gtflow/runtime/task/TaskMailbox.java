@@ -13,6 +13,11 @@ final class TaskMailbox {
   private static final long MAX_PENDING_BYTES = 64 << 20;
   private static final int ACTION_OVERHEAD_BYTES = 256;
 
+  /** Input is processed after this much is admitted, while admission has left it in the cache. */
+  private static final int BYTES_PER_DELIVERY = 256 << 10;
+
+  private record HeldAction(Runnable action, int byteCount) {}
+
   private final EventLoop mainLoop;
   private final EventLoop taskLoop;
   private final TickSchedule ticks;
@@ -22,7 +27,7 @@ final class TaskMailbox {
   /** Held here or queued on the task's loop, which may be blocked in user code. */
   private final AtomicLong pendingBytes = new AtomicLong();
 
-  private List<Runnable> heldActions = new ArrayList<>();
+  private List<HeldAction> heldActions = new ArrayList<>();
   private long heldBytes;
   private boolean isOpen;
   private long openNanos;
@@ -60,7 +65,7 @@ final class TaskMailbox {
 
   /** Adds an action regardless of the bound. It is for rare events that nobody would repeat. */
   void add(Runnable action, int byteCount, boolean isBatched) {
-    heldActions.add(action);
+    heldActions.add(new HeldAction(action, byteCount + ACTION_OVERHEAD_BYTES));
     heldBytes += byteCount + ACTION_OVERHEAD_BYTES;
     pendingBytes.addAndGet(byteCount + ACTION_OVERHEAD_BYTES);
     if (isBatched) {
@@ -87,7 +92,7 @@ final class TaskMailbox {
   private void deliverTick() {
     isTickScheduled = false;
     if (isOpen) {
-      heldActions.add(onTick);
+      heldActions.add(new HeldAction(onTick, 0));
       deliverHeldActions();
     }
   }
@@ -105,17 +110,26 @@ final class TaskMailbox {
   }
 
   private void deliverHeldActions() {
-    if (heldActions.isEmpty()) {
-      return;
-    }
-    List<Runnable> actions = heldActions;
-    long byteCount = heldBytes;
+    List<HeldAction> actions = heldActions;
     heldActions = new ArrayList<>();
     heldBytes = 0;
+    int firstIndex = 0;
+    long byteCount = 0;
+    for (int index = 0; index < actions.size(); index++) {
+      byteCount += actions.get(index).byteCount();
+      if (byteCount >= BYTES_PER_DELIVERY || index == actions.size() - 1) {
+        deliverActions(actions.subList(firstIndex, index + 1), byteCount);
+        firstIndex = index + 1;
+        byteCount = 0;
+      }
+    }
+  }
+
+  private void deliverActions(List<HeldAction> actions, long byteCount) {
     taskLoop.execute(
         () -> {
           pendingBytes.addAndGet(-byteCount);
-          actions.forEach(Runnable::run);
+          actions.forEach(held -> held.action().run());
         });
   }
 }
