@@ -23,7 +23,10 @@ public final class Compression {
     return new Bytes(target, 0, (int) length);
   }
 
-  /** Compresses a large block with the cheapest method that does well on a sample of it. */
+  /**
+   * Compresses a large block with the cheapest method that does well on a sample of it. The result
+   * retains at most twice its length.
+   */
   public static Bytes compressBlock(Bytes source) {
     Bytes sample = source.slice(0, Math.min(source.length(), SAMPLE_BYTES));
     NibbleCode code = new NibbleCode(sample);
@@ -32,10 +35,10 @@ public final class Compression {
         && encodedSample.length() <= MAX_SIZE_RATIO * compress(sample).length()) {
       Bytes encoded = code.encode(source);
       if (isNearlyHalved(source, encoded)) {
-        return encoded;
+        return encoded.compact();
       }
     }
-    return compress(source);
+    return compress(source).compact();
   }
 
   private static boolean isNearlyHalved(Bytes source, Bytes encoded) {

@@ -66,6 +66,7 @@ class CompressionTest {
   private static Bytes compressAndVerify(Bytes source) {
     Bytes compressed = Compression.compressBlock(source);
     assertThat(Compression.decompress(compressed, source.length())).isEqualTo(source);
+    assertThat(compressed.array().length).isLessThanOrEqualTo(2 * compressed.length() + 1);
     return compressed;
   }
 }
