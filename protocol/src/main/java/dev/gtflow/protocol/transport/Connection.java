@@ -10,7 +10,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import java.net.ConnectException;
 import java.util.List;
@@ -24,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** One socket: runs the handshake, and then passes frames to the network. */
 final class Connection extends ChannelInboundHandlerAdapter {
 
-  private static final IntegerUnixChannelOption SO_RCVLOWAT =
-      new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
-
   private final SocketNetwork network;
   private final Channel channel;
   private final @Nullable Link dialedLink;
@@ -34,7 +30,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Handshake handshake;
   private Cancellable handshakeTimer = Cancellable.NONE;
   private @Nullable Link link;
-  private int lowWaterBytes = 1;
   private boolean isClosed;
 
   /** Creates an outbound connection for {@code dialedLink}, or an inbound one if that is null. */
@@ -80,20 +75,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
       network.halt(e);
     } finally {
       input.release();
-    }
-  }
-
-  /** Lets the loop sleep until a client's frame is complete. */
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    int missingBytes = Math.max(1, decoder.getMissingBytes());
-    if (missingBytes != lowWaterBytes
-        && link != null
-        && link.getPeer().isClient()
-        && !network.usesTls()
-        && channel.isActive()) {
-      lowWaterBytes = missingBytes;
-      channel.config().setOption(SO_RCVLOWAT, missingBytes);
     }
   }
 

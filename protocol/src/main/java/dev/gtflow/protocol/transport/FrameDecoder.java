@@ -46,11 +46,6 @@ final class FrameDecoder {
     return frame;
   }
 
-  /** Returns how many bytes of the present frame are missing, or 0 if its length is unknown. */
-  int getMissingBytes() {
-    return content == null ? 0 : content.length - filledBytes;
-  }
-
   private boolean fillArray(byte[] target, ByteBuf input) {
     int length = Math.min(target.length - filledBytes, input.readableBytes());
     input.readBytes(target, filledBytes, length);
