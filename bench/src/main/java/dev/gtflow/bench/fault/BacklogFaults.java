@@ -26,7 +26,7 @@ import java.util.function.Supplier;
  */
 final class BacklogFaults {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
-  private static final long STATUS_POLL_MILLIS = 100;
+  private static final long STATUS_POLL_MILLIS = 200;
   private static final long BACKLOG_POLL_MILLIS = 1000;
 
   /** How long a resumed process gets to send its backlog before rejections are counted. */

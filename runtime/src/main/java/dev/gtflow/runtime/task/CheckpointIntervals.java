@@ -18,11 +18,14 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
   private static final long MAX_SOURCE_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** With narrow stripes, many shards mean many small tasks, whose latency matters more. */
-  private static final long MAX_NARROW_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_NARROW_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int MAX_NARROW_STRIPE_WIDTH = 16;
   private static final long BURST_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(4);
-  private static final long BURST_NANOS_PER_SHARD = TimeUnit.MICROSECONDS.toNanos(200);
+  private static final long BURST_NANOS_PER_SHARD = TimeUnit.MICROSECONDS.toNanos(180);
+
+  /** The time in which a producer's batches reach hundreds of tasks. */
+  private static final long MAX_FAN_OUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   static CheckpointIntervals scaleToCluster(
       TaskConfig config, int taskCount, int serverCount, int maxStripeWidth) {
@@ -45,6 +48,6 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
     return new CheckpointIntervals(
         downstreamNanos * ticksPerSourceTick,
         downstreamNanos,
-        Math.max(downstreamNanos * 9 / 10, Math.min(extensionNanos, MAX_NARROW_EXTENSION_NANOS)));
+        Math.max(downstreamNanos * 9 / 10, Math.min(2 * extensionNanos, MAX_FAN_OUT_NANOS)));
   }
 }
