@@ -119,7 +119,12 @@ public final class AsyncProducer {
     return options
         .linger()
         .map(Duration::toNanos)
-        .orElseGet(() -> lingerPolicy.computeLingerNanos(countReceivingNodes()));
+        .orElseGet(
+            () ->
+                Math.max(
+                    lingerPolicy.computeLingerNanos(countReceivingNodes()),
+                    LingerPolicy.computeBacklogLingerNanos(
+                        session.backlog.getBacklogNanos(loop.nowNanos()))));
   }
 
   /** Returns whether appends reach so many nodes that there should be one per checkpoint. */
@@ -153,8 +158,7 @@ public final class AsyncProducer {
     runGuarded(
         () -> {
           sequence.appendRecords(records);
-          session.backlog.recordAppend(
-              loop.nowNanos(), records.getByteCount(), sequence.getBufferedBytes());
+          session.backlog.recordAppend(loop.nowNanos(), sequence.getAppendedCount());
           sendAllBatches();
           reportAcknowledgments();
         });
@@ -310,6 +314,7 @@ public final class AsyncProducer {
 
   private void reportAcknowledgments() {
     if (sequence.advancePrefix()) {
+      session.backlog.recordAdvance(loop.nowNanos(), sequence.getAcknowledgedCount());
       options.acknowledgmentListener().accept(sequence.getAcknowledgedCount());
     }
     while (!flushes.isEmpty()

@@ -11,6 +11,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 final class LingerPolicy {
   private static final int MAX_NARROW_NODE_COUNT = 64;
   private static final long MAX_FOLLOWED_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
+  private static final int BACKLOG_TO_LINGER_RATIO = 8;
+  private static final long MAX_BACKLOG_LINGER_NANOS = MILLISECONDS.toNanos(1000);
   private static final long MIN_LINGER_NANOS = MILLISECONDS.toNanos(50);
   private static final long MIN_LIMIT_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_LIMIT_NANOS = MILLISECONDS.toNanos(500);
@@ -27,6 +29,11 @@ final class LingerPolicy {
 
   static boolean isWideFanOut(int nodeCount) {
     return nodeCount > MAX_NARROW_NODE_COUNT;
+  }
+
+  /** Records that will wait for {@code backlogNanos} anyway may as well fill their batches. */
+  static long computeBacklogLingerNanos(long backlogNanos) {
+    return Math.min(backlogNanos / BACKLOG_TO_LINGER_RATIO, MAX_BACKLOG_LINGER_NANOS);
   }
 
   void recordAppend(long nowNanos, int byteCount) {

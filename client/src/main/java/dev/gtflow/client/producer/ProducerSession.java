@@ -24,7 +24,7 @@ final class ProducerSession {
   final String producerId;
   final long instanceId;
   final boolean isCompressed;
-  final BacklogEstimator backlog;
+  final BacklogEstimator backlog = new BacklogEstimator();
 
   /** The size of the unacknowledged batches of all partitions. */
   long batchBytes;
@@ -41,7 +41,6 @@ final class ProducerSession {
     connection = routes.getConnection();
     instanceId = connection.getRandom().nextLong();
     isCompressed = options.isCompressed();
-    backlog = new BacklogEstimator(options.bufferBytes());
     producerId = options.producerId().orElse("~" + Long.toHexString(instanceId));
   }
 

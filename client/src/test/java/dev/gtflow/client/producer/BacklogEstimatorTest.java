@@ -1,45 +1,61 @@
 package dev.gtflow.client.producer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
+/** The producer appends one record per second. */
 class BacklogEstimatorTest {
-  private final BacklogEstimator estimator = new BacklogEstimator(1000);
-  private long nowNanos;
+  private final BacklogEstimator estimator = new BacklogEstimator();
+  private long nowSeconds;
 
   @Test
-  void aProducerWithFreeBufferSpaceHasNoBacklog() {
-    appendBatches(50, 500, 900);
+  void reportsAQueueOnlyWhileItPersists() {
+    runWithQueue(3, 6);
+    assertThat(getBacklogNanos()).isZero();
 
-    assertThat(estimator.getBacklogNanos(nowNanos)).isZero();
+    runWithQueue(10, 6);
+    assertThat(getBacklogNanos()).isEqualTo(SECONDS.toNanos(5));
+
+    runWithQueue(1, 1);
+    assertThat(getBacklogNanos()).isZero();
   }
 
   @Test
-  void followsTheTimeInWhichAFullBufferIsReplaced() {
-    appendBatches(25, 500, 1000);
-    assertThat(estimator.getBacklogNanos(nowNanos)).isEqualTo(SECONDS.toNanos(5));
-
-    appendBatches(25, 10, 1000);
-    assertThat(estimator.getBacklogNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(100));
-  }
-
-  @Test
-  void aBurstInheritsNeitherAnEarlierBacklogNorIdleTime() {
-    appendBatches(25, 500, 1000);
-    appendBatches(1, 500, 300);
-    assertThat(estimator.getBacklogNanos(nowNanos)).isZero();
-
-    appendBatches(3, 10, 1000);
-    assertThat(estimator.getBacklogNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(20));
-  }
-
-  private void appendBatches(int batchCount, long intervalMillis, long bufferedBytes) {
-    for (int index = 0; index < batchCount; index++) {
-      nowNanos += MILLISECONDS.toNanos(intervalMillis);
-      estimator.recordAppend(nowNanos, 100, bufferedBytes);
+  void aLongCheckpointIntervalIsNoBacklog() {
+    for (int checkpoint = 0; checkpoint < 5; checkpoint++) {
+      appendRecords(3);
+      runWithQueue(1, 1);
+      assertThat(getBacklogNanos()).isZero();
     }
+  }
+
+  @Test
+  void aStallAndTheReplayAfterItAreNoBacklog() {
+    runWithQueue(20, 6);
+    appendRecords(10);
+    assertThat(getBacklogNanos()).isZero();
+
+    runWithQueue(2, 10);
+    assertThat(getBacklogNanos()).isZero();
+  }
+
+  private void runWithQueue(int seconds, int unacknowledgedCount) {
+    for (int second = 0; second < seconds; second++) {
+      appendRecords(1);
+      estimator.recordAdvance(SECONDS.toNanos(nowSeconds), nowSeconds - unacknowledgedCount);
+    }
+  }
+
+  private void appendRecords(int recordCount) {
+    for (int index = 0; index < recordCount; index++) {
+      nowSeconds++;
+      estimator.recordAppend(SECONDS.toNanos(nowSeconds), nowSeconds);
+    }
+  }
+
+  private long getBacklogNanos() {
+    return estimator.getBacklogNanos(SECONDS.toNanos(nowSeconds));
   }
 }

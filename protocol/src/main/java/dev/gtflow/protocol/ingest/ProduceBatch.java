@@ -8,7 +8,8 @@ import dev.gtflow.protocol.net.MessageType;
  *
  * @param attempt rises whenever the producer rewinds, so that it rewinds once for each loss
  * @param isFlush whether the producer is waiting, so that the task should checkpoint now
- * @param backlogNanos how long records stay in the producer's buffer if it is throttled, or else 0
+ * @param backlogNanos how long the producer's records wait for its slowest partition, if that has
+ *     been behind for seconds; otherwise 0
  */
 @MessageType(id = 412)
 public record ProduceBatch(

@@ -37,6 +37,9 @@ final class ProducerEntry {
   /** Bytes processed since the last status. */
   long unreportedBytes;
 
+  /** The window in the last status. */
+  int windowBytes = Integer.MAX_VALUE;
+
   /** Where acknowledgments go; null until the instance that holds the grant sends a batch. */
   @Nullable Peer address;
 

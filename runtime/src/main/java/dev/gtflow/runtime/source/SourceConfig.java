@@ -3,11 +3,16 @@ package dev.gtflow.runtime.source;
 /**
  * The bounds of one source of one task.
  *
- * @param queueBytes received but unprocessed input; batches beyond it are refused and sent again
+ * @param queueBytes received but unprocessed input that the producers' windows allow. Each producer
+ *     may exceed its window by one batch, so batches are refused only at twice this size.
  * @param maxProducerCount registered producers; further ids are refused
  */
 public record SourceConfig(int queueBytes, int maxProducerCount) {
   public static final SourceConfig DEFAULT = new SourceConfig(8 << 20, 100_000);
+
+  long getRefusalBytes() {
+    return 2L * queueBytes;
+  }
 
   /**
    * Returns the default bounds with a queue for eight wake-ups of the task. A longer queue gives

@@ -95,7 +95,7 @@ final class SourceReceiver {
       return Optional.of(Code.PROGRESS);
     }
     InputQueue queue = context.getSourceQueue(sourceName);
-    if (queue.getQueuedBytes() >= config.queueBytes()) {
+    if (queue.getQueuedBytes() >= config.getRefusalBytes()) {
       refusalCounter.increment();
       return Optional.of(Code.QUEUE_FULL);
     }
@@ -118,16 +118,18 @@ final class SourceReceiver {
         newRecords,
         (slice, recordCount, isComplete) -> {
           entry.processed = isComplete ? end : entry.processed.advance(slice, recordCount);
-          recordProgress(entry, slice.length(), recordCount);
+          recordProgress(entry, slice.length(), recordCount, isComplete);
         });
     return Optional.empty();
   }
 
-  private void recordProgress(ProducerEntry entry, int byteCount, int recordCount) {
+  private void recordProgress(
+      ProducerEntry entry, int byteCount, int recordCount, boolean isBatchComplete) {
     table.markChanged(entry);
     recordCounter.add(recordCount);
     entry.unreportedBytes += byteCount;
-    if (entry.unreportedBytes >= computeWindowBytes() / 2) {
+    if (isBatchComplete
+        && entry.unreportedBytes >= Math.min(entry.windowBytes, computeWindowBytes()) / 2) {
       sendStatus(entry, Code.PROGRESS, 0);
     }
   }
@@ -141,13 +143,16 @@ final class SourceReceiver {
     }
   }
 
+  /** Divides only the free space, because a refused batch has cost a full transfer. */
   private int computeWindowBytes() {
-    return config.queueBytes()
+    long freeBytes = config.queueBytes() - context.getSourceQueue(sourceName).getQueuedBytes();
+    return (int) Math.max(0, freeBytes)
         / Math.min(Math.max(senders.getCount(), MIN_WINDOW_SHARES), MAX_WINDOW_SHARES);
   }
 
   private void sendStatus(ProducerEntry entry, Code code, int attempt) {
     entry.unreportedBytes = 0;
+    entry.windowBytes = computeWindowBytes();
     if (entry.address != null) {
       context.send(
           entry.address,
@@ -160,7 +165,7 @@ final class SourceReceiver {
               entry.received.recordCount(),
               entry.processed.recordCount(),
               entry.durable.recordCount(),
-              computeWindowBytes(),
+              entry.windowBytes,
               senders.getCount(),
               context.getCheckpointIntervalNanos()));
     }

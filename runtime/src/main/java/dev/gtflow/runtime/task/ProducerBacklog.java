@@ -17,7 +17,7 @@ final class ProducerBacklog {
   /** Covers the output of one source tick, and commits before its senders probe. */
   private static final long MAX_DOWNSTREAM_INTERVAL_NANOS = MILLISECONDS.toNanos(750);
 
-  /** A backlog that only the interval causes is too short to sustain that interval. */
+  /** Bounds the latency that the extension adds, relative to what records have already. */
   private static final int BACKLOG_TO_INTERVAL_RATIO = 3;
 
   private static final long WINDOW_NANOS = SECONDS.toNanos(1);

@@ -8,6 +8,8 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.runtime.route.CopyJobCluster;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ThrottledProducerTest {
@@ -27,6 +29,25 @@ class ThrottledProducerTest {
     assertThat(throttledCount).isBetween(1L, normalCount / 3);
     cluster.await(producer.flush());
     cluster.verifyOutput(createLines(0, lineCount));
+  }
+
+  @Test
+  void batchesThatExceedTheWindowsAreNotRefused() {
+    List<AsyncProducer> producers =
+        Stream.generate(() -> cluster.openProducer(ProducerOptions.DEFAULT)).limit(8).toList();
+    cluster.getOwner(0).pause();
+    // About 3,000 bytes arrive at once, at a queue of 2,000.
+    for (AsyncProducer sender : producers) {
+      appendLines(sender, createLines(lineCount, lineCount + 40));
+      lineCount += 40;
+    }
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    cluster.getOwner(0).resume();
+    producers.forEach(sender -> cluster.await(sender.flush()));
+
+    assertThat(cluster.sumMetric("gtflow_source_refused_batches_total")).isZero();
+    assertThat(cluster.readSink("keyed-out"))
+        .containsExactlyInAnyOrderElementsOf(createLines(0, lineCount));
   }
 
   /** Sends to an owner that runs briefly every 250 ms. Returns the number of its checkpoints. */
