@@ -20,6 +20,12 @@ public final class ArtifactClient {
   private static final int CHUNK_BYTES = 512 << 10;
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * All nodes fetch a new jar from one owner at once. A response after the timeout is discarded, so
+   * too short a timeout would keep the owner busy with repeats.
+   */
+  private static final long TIMEOUT_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(6);
+
   private final NodeServices services;
 
   public ArtifactClient(NodeServices services) {
@@ -70,7 +76,11 @@ public final class ArtifactClient {
                   .findOwnerAddress(task)
                   .orElseThrow(
                       () -> Retries.createUnavailable("the jar " + task + " has no owner"));
-          return services.messenger().call(owner, request, Chunk.class, CALL_TIMEOUT_NANOS);
+          long timeoutNanos =
+              Math.max(
+                  CALL_TIMEOUT_NANOS,
+                  services.cluster().getNodes().size() * TIMEOUT_NANOS_PER_NODE);
+          return services.messenger().call(owner, request, Chunk.class, timeoutNanos);
         });
   }
 }
