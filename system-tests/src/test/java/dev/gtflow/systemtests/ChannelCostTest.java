@@ -44,22 +44,27 @@ class ChannelCostTest {
     ResourceMeter meter = new ResourceMeter(scenario.cluster);
     sendLines();
 
+    String token = scenario.job.getConfig().token();
+    long warmupNetworkBytes = meter.fetchReceivedBytes(token);
     ResourceMeter.Usage before = meter.sampleUsage();
     sendLines();
     ResourceMeter.Usage after = meter.sampleUsage();
+    long networkBytes = meter.fetchReceivedBytes(token) - warmupNetworkBytes;
 
     long recordCount = (long) KEY_COUNT * ROUND_COUNT;
     long checkpointBytes = 0;
     for (LocalNode node : scenario.cluster.getNodes()) {
       checkpointBytes +=
-          NodeMetrics.fetchMetrics(
-                  "http://127.0.0.1:" + node.httpPort(), scenario.job.getConfig().token())
+          NodeMetrics.fetchMetrics("http://127.0.0.1:" + node.httpPort(), token)
               .sumSamples("gtflow_channel_checkpoint_bytes_total");
     }
     long bytesPerRecord = checkpointBytes / (2 * recordCount);
     System.out.printf(
-        "channel cost %s: %d ns of CPU and %d checkpoint bytes per record%n",
-        parameters, (after.cpuNanos() - before.cpuNanos()) / recordCount, bytesPerRecord);
+        "channel cost %s: %d ns of CPU, %d network bytes and %d checkpoint bytes per record%n",
+        parameters,
+        (after.cpuNanos() - before.cpuNanos()) / recordCount,
+        networkBytes / recordCount,
+        bytesPerRecord);
     int markedCount =
         scenario.readSink(JOB, "marked").stream().mapToInt(SinkBatch::recordCount).sum();
     assertThat(markedCount)
