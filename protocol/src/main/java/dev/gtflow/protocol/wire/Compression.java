@@ -28,17 +28,6 @@ public final class Compression {
    * retains at most twice its length.
    */
   public static Bytes compressBlock(Bytes source) {
-    // Experiment; journal/sink-blocks.md has the comparison.
-    String method = System.getProperty("gtflow.blockCode", "");
-    if (method.equals("zstd")) {
-      return compress(source).compact();
-    }
-    if (method.equals("none")) {
-      WireWriter stored = new WireWriter(source.length() + 1);
-      stored.writeByte(0);
-      stored.writeRaw(source);
-      return stored.toBytes();
-    }
     Bytes sample = source.slice(0, Math.min(source.length(), SAMPLE_BYTES));
     NibbleCode code = new NibbleCode(sample);
     Bytes encodedSample = code.encode(sample);
@@ -58,9 +47,6 @@ public final class Compression {
 
   /** Restores exactly {@code length} bytes, or throws {@link MalformedDataException}. */
   public static Bytes decompress(Bytes source, int length) {
-    if (!source.isEmpty() && source.array()[source.offset()] == 0) {
-      return source.slice(1, length);
-    }
     if (NibbleCode.isEncoding(source)) {
       return NibbleCode.decode(source, length);
     }

@@ -1,6 +1,5 @@
 package dev.gtflow.storage.log;
 
-import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.env.Cancellable;
@@ -185,13 +184,6 @@ final class SegmentWriter {
       Member member = segment.members().get(index);
       if ((skippedMask & memberBit) != 0
           || (!isRetransmission && context.failures().isSuspected(member.nodeId()))) {
-        continue;
-      }
-      // Experiment: spare members get an output entry only if the quorum is late.
-      if (segment.id().log().kind() == LogId.Kind.OUTPUT
-          && entry.tickCount < 2
-          && Long.bitCount(entry.sentMask) >= segment.writeQuorum()
-          && Boolean.getBoolean("gtflow.skipSpareMembers")) {
         continue;
       }
       long maxQueuedBytes =
