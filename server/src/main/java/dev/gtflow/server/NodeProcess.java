@@ -7,7 +7,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.TlsSettings;
-import dev.gtflow.runtime.task.TaskConfig;
+import dev.gtflow.runtime.task.TaskSettings;
 import dev.gtflow.server.artifact.JarLoader;
 import dev.gtflow.server.http.DashboardFiles;
 import dev.gtflow.server.http.HttpRoute;
@@ -79,7 +79,7 @@ public final class NodeProcess {
   }
 
   private static NodeSettings createSettings(NodeConfig config) {
-    TaskConfig tasks = TaskConfig.DEFAULT.limitToHeap(Runtime.getRuntime().maxMemory());
+    TaskSettings tasks = TaskSettings.DEFAULT.limitToHeap(Runtime.getRuntime().maxMemory());
     return new NodeSettings(
         new ControlSettings(
             config.nodeId(),

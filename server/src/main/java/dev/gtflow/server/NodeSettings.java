@@ -1,25 +1,25 @@
 package dev.gtflow.server;
 
 import dev.gtflow.control.ControlSettings;
-import dev.gtflow.runtime.sink.SinkConfig;
-import dev.gtflow.runtime.source.SourceConfig;
-import dev.gtflow.runtime.task.TaskConfig;
+import dev.gtflow.runtime.sink.SinkSettings;
+import dev.gtflow.runtime.source.SourceSettings;
+import dev.gtflow.runtime.task.TaskSettings;
 import dev.gtflow.storage.StorageSettings;
 
 /** What a {@link Node} needs besides its environment. */
 public record NodeSettings(
     ControlSettings control,
     StorageSettings storage,
-    TaskConfig tasks,
-    SourceConfig source,
-    SinkConfig sink) {
+    TaskSettings tasks,
+    SourceSettings source,
+    SinkSettings sink) {
   /** Creates settings with the default bounds for sources and sinks. */
-  public NodeSettings(ControlSettings control, StorageSettings storage, TaskConfig tasks) {
+  public NodeSettings(ControlSettings control, StorageSettings storage, TaskSettings tasks) {
     this(
         control,
         storage,
         tasks,
-        SourceConfig.scaleToWakeUps(tasks.wakeUpBytes()),
-        SinkConfig.DEFAULT);
+        SourceSettings.scaleToWakeUps(tasks.wakeUpBytes()),
+        SinkSettings.DEFAULT);
   }
 }

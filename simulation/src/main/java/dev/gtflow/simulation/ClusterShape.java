@@ -3,9 +3,9 @@ package dev.gtflow.simulation;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.runtime.checkpoint.CheckpointLimits;
-import dev.gtflow.runtime.sink.SinkConfig;
-import dev.gtflow.runtime.source.SourceConfig;
-import dev.gtflow.runtime.task.TaskConfig;
+import dev.gtflow.runtime.sink.SinkSettings;
+import dev.gtflow.runtime.source.SourceSettings;
+import dev.gtflow.runtime.task.TaskSettings;
 import dev.gtflow.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Map;
@@ -23,9 +23,9 @@ record ClusterShape(
     boolean isFusionEnabled,
     Duration failureTimeout,
     StorageSettings storage,
-    TaskConfig tasks,
-    SourceConfig source,
-    SinkConfig sink) {
+    TaskSettings tasks,
+    SourceSettings source,
+    SinkSettings sink) {
   /** Returns the default settings, with one partition for each machine up to five. */
   static ClusterShape createDefault(int machineCount, Duration failureTimeout) {
     return new ClusterShape(
@@ -35,9 +35,9 @@ record ClusterShape(
         true,
         failureTimeout,
         StorageSettings.DEFAULT.withJournalFileBytes(128 << 10),
-        TaskConfig.DEFAULT,
-        SourceConfig.DEFAULT,
-        SinkConfig.DEFAULT);
+        TaskSettings.DEFAULT,
+        SourceSettings.DEFAULT,
+        SinkSettings.DEFAULT);
   }
 
   /** Returns the first, smallest choice of every size, without fusion. */
@@ -50,8 +50,8 @@ record ClusterShape(
   }
 
   static ClusterShape drawShape(RandomGenerator random, int machineCount) {
-    TaskConfig tasks =
-        new TaskConfig(
+    TaskSettings tasks =
+        new TaskSettings(
             Duration.ofMillis(choose(random, 50, 200)),
             Duration.ofMillis(20),
             choose(random, 2 << 10, 16 << 10, 64 << 20),
@@ -59,7 +59,7 @@ record ClusterShape(
             choose(random, 256, 2 << 20),
             choose(random, 200, 1 << 20),
             new CheckpointLimits(choose(random, 512, 2 << 20), choose(random, 256, 4096, 1 << 20)),
-            TaskConfig.DEFAULT.stateMemoryBytes());
+            TaskSettings.DEFAULT.stateMemoryBytes());
     StorageSettings storage =
         StorageSettings.DEFAULT
             .withJournalFileBytes(choose(random, 16 << 10, 128 << 10))
@@ -72,8 +72,8 @@ record ClusterShape(
         ControlSettings.DEFAULT_FAILURE_TIMEOUT,
         storage,
         tasks,
-        random.nextBoolean() ? SourceConfig.DEFAULT : new SourceConfig(8 << 10, 100),
-        random.nextInt(4) == 3 ? SinkConfig.DEFAULT : new SinkConfig(1024, 16 << 10, 2048));
+        random.nextBoolean() ? SourceSettings.DEFAULT : new SourceSettings(8 << 10, 100),
+        random.nextInt(4) == 3 ? SinkSettings.DEFAULT : new SinkSettings(1024, 16 << 10, 2048));
   }
 
   DeployOptions createDeployOptions(RandomGenerator random) {

@@ -8,9 +8,9 @@ import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.SegmentList;
-import dev.gtflow.runtime.sink.SinkConfig;
-import dev.gtflow.runtime.source.SourceConfig;
-import dev.gtflow.runtime.task.TaskConfig;
+import dev.gtflow.runtime.sink.SinkSettings;
+import dev.gtflow.runtime.source.SourceSettings;
+import dev.gtflow.runtime.task.TaskSettings;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.storage.StorageSettings;
 import java.time.Duration;
@@ -47,9 +47,9 @@ class LargeClusterTest {
                 true,
                 ControlSettings.DEFAULT_FAILURE_TIMEOUT,
                 StorageSettings.DEFAULT.withJournalFileBytes(128 << 10),
-                TaskConfig.DEFAULT,
-                SourceConfig.DEFAULT,
-                SinkConfig.DEFAULT));
+                TaskSettings.DEFAULT,
+                SourceSettings.DEFAULT,
+                SinkSettings.DEFAULT));
     SimulatedCluster cluster = workload.getCluster();
     reportPhase("start", cluster);
     workload.awaitCommand();

@@ -32,7 +32,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   record Section(
       BlockRanges blocks, long rolledOffset, List<Block> pendingBlocks, List<SinkChunk> chunks) {}
 
-  private final SinkConfig config;
+  private final SinkSettings settings;
   private final BlockLog blocks;
   private final BlockWriter writer;
   private final LongSupplier wallClockMillis;
@@ -59,16 +59,16 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   private boolean isSectionPrepared;
 
   SinkPartition(
-      SinkConfig config,
+      SinkSettings settings,
       BlockLog blocks,
       EventLoop loop,
       LongSupplier wallClockMillis,
       Counter recordCounter) {
-    this.config = config;
+    this.settings = settings;
     this.blocks = blocks;
     this.wallClockMillis = wallClockMillis;
     this.recordCounter = recordCounter;
-    writer = new BlockWriter(blocks, loop, config.bufferBytes(), this::evictUncommittedChunks);
+    writer = new BlockWriter(blocks, loop, settings.bufferBytes(), this::evictUncommittedChunks);
   }
 
   void setCommitListener(Runnable listener) {
@@ -84,7 +84,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     openChunk.writeVarInt(length);
     openChunk.writeRaw(array, offset, length);
     openRecordCount++;
-    if (openChunk.getSize() >= config.blockBytes()) {
+    if (openChunk.getSize() >= settings.blockBytes()) {
       rollOpenChunk();
     }
   }
@@ -99,7 +99,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     // A block can be trimmed only once a checkpoint lists it, also if no more records follow.
     return sealedOffset + openRecordCount > checkpointedOffset
         || writer.getDurableOffset() > checkpointedRolledOffset
-        || unrolledBytes >= config.getMinBlockBytes();
+        || unrolledBytes >= settings.getMinBlockBytes();
   }
 
   @Override
@@ -131,7 +131,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     isSectionPrepared = false;
     checkpointedOffset = sealedOffset;
     checkpointedRolledOffset = rolledOffset;
-    rollSealedChunks(config.getMinBlockBytes());
+    rollSealedChunks(settings.getMinBlockBytes());
     writer.sendBlocks();
     long endOffset = sealedOffset;
     return new CheckpointSection(
@@ -219,7 +219,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   private boolean isBusy() {
     return writer.getEndOffset() > checkpointedOffset
-        || openChunk.getSize() >= config.getMinBlockBytes();
+        || openChunk.getSize() >= settings.getMinBlockBytes();
   }
 
   private void restoreChunk(SinkChunk chunk) {
@@ -266,7 +266,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     Iterator<SinkChunk> unrolled = tail.listChunksAfter(writer.getEndOffset()).iterator();
     while (unrolledBytes >= minBlockBytes) {
       List<SinkChunk> selected = new ArrayList<>();
-      long targetBytes = Math.max(0, unrolledBytes - config.getMinBlockBytes());
+      long targetBytes = Math.max(0, unrolledBytes - settings.getMinBlockBytes());
       while (unrolledBytes > targetBytes) {
         SinkChunk chunk = unrolled.next();
         selected.add(chunk);
@@ -278,7 +278,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   private void commitRecords(long endOffset, long rolledOffset) {
     // This checkpoint's records stay in memory for readers, however many they are.
-    tail.evictChunks(writer.getDurableOffset(), committedOffset, config.cacheBytes());
+    tail.evictChunks(writer.getDurableOffset(), committedOffset, settings.cacheBytes());
     recordCounter.add(endOffset - committedOffset);
     committedOffset = endOffset;
     committedRolledOffset = rolledOffset;
@@ -287,6 +287,6 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   /** Bounds the tail when blocks become durable but checkpoints do not. */
   private void evictUncommittedChunks() {
-    tail.evictChunks(writer.getDurableOffset(), writer.getDurableOffset(), config.bufferBytes());
+    tail.evictChunks(writer.getDurableOffset(), writer.getDurableOffset(), settings.bufferBytes());
   }
 }

@@ -60,14 +60,14 @@ public final class SinkPlugin implements TaskPlugin {
   private final Environment environment;
   private final Messenger messenger;
   private final Metrics metrics;
-  private final SinkConfig config;
+  private final SinkSettings settings;
 
   public SinkPlugin(
-      Environment environment, Messenger messenger, Metrics metrics, SinkConfig config) {
+      Environment environment, Messenger messenger, Metrics metrics, SinkSettings settings) {
     this.environment = environment;
     this.messenger = messenger;
     this.metrics = metrics;
-    this.config = config;
+    this.settings = settings;
   }
 
   @Override
@@ -137,7 +137,7 @@ public final class SinkPlugin implements TaskPlugin {
             sinkName);
     SinkPartition partition =
         new SinkPartition(
-            config, blocks, context.getLoop(), environment::getWallClockMillis, recordCounter);
+            settings, blocks, context.getLoop(), environment::getWallClockMillis, recordCounter);
     context.addParticipant("sink/" + sinkName, partition);
     context.setSinkWriter(sinkName, partition);
     return partition;

@@ -30,12 +30,12 @@ public final class SourcePlugin implements TaskPlugin {
 
   private final Messenger messenger;
   private final Metrics metrics;
-  private final SourceConfig config;
+  private final SourceSettings settings;
 
-  public SourcePlugin(Messenger messenger, Metrics metrics, SourceConfig config) {
+  public SourcePlugin(Messenger messenger, Metrics metrics, SourceSettings settings) {
     this.messenger = messenger;
     this.metrics = metrics;
-    this.config = config;
+    this.settings = settings;
   }
 
   @Override
@@ -72,7 +72,7 @@ public final class SourcePlugin implements TaskPlugin {
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
       if (source.hasGroup(context.getTaskId().groupId())) {
-        receivers.put(source.name(), new SourceReceiver(context, source.name(), config, metrics));
+        receivers.put(source.name(), new SourceReceiver(context, source.name(), settings, metrics));
       }
     }
     context.addComponent(new Sources(receivers));

@@ -30,7 +30,7 @@ final class SourceReceiver {
 
   private final TaskContext context;
   private final String sourceName;
-  private final SourceConfig config;
+  private final SourceSettings settings;
   private final ProducerTable table;
   private final ProducerRegistrar registrar;
   private final SenderCounter senders = new SenderCounter();
@@ -38,10 +38,10 @@ final class SourceReceiver {
   private final Counter recordCounter;
   private final Counter refusalCounter;
 
-  SourceReceiver(TaskContext context, String sourceName, SourceConfig config, Metrics metrics) {
+  SourceReceiver(TaskContext context, String sourceName, SourceSettings settings, Metrics metrics) {
     this.context = context;
     this.sourceName = sourceName;
-    this.config = config;
+    this.settings = settings;
     String[] labels = {"job", context.getJob().name(), "source", sourceName};
     recordCounter =
         metrics.counter("gtflow_source_records_total", "Records processed from producers.", labels);
@@ -51,7 +51,7 @@ final class SourceReceiver {
             "Batches refused by a full source queue.",
             labels);
     staleEpochCounter = metrics.getStaleEpochCounter("source");
-    table = new ProducerTable(config.maxProducerCount(), this::acknowledgeRecords);
+    table = new ProducerTable(settings.maxProducerCount(), this::acknowledgeRecords);
     registrar = new ProducerRegistrar(context, table, staleEpochCounter);
     context.addParticipant("source/" + sourceName, table);
   }
@@ -95,7 +95,7 @@ final class SourceReceiver {
       return Optional.of(Code.PROGRESS);
     }
     InputQueue queue = context.getSourceQueue(sourceName);
-    if (queue.getQueuedBytes() >= config.getRefusalBytes()) {
+    if (queue.getQueuedBytes() >= settings.getRefusalBytes()) {
       refusalCounter.increment();
       return Optional.of(Code.QUEUE_FULL);
     }
@@ -145,7 +145,7 @@ final class SourceReceiver {
 
   /** Divides only the free space, because a refused batch has cost a full transfer. */
   private int computeWindowBytes() {
-    long freeBytes = config.queueBytes() - context.getSourceQueue(sourceName).getQueuedBytes();
+    long freeBytes = settings.queueBytes() - context.getSourceQueue(sourceName).getQueuedBytes();
     return (int) Math.max(0, freeBytes)
         / Math.min(Math.max(senders.getCount(), MIN_WINDOW_SHARES), MAX_WINDOW_SHARES);
   }

@@ -68,7 +68,7 @@ final class ChainDriver implements TaskComponent {
     this.memory = memory;
     environment = services.environment();
 
-    int snapshotSliceBytes = spec.config().checkpointLimits().maxEntryBytes() / 4;
+    int snapshotSliceBytes = spec.settings().checkpointLimits().maxEntryBytes() / 4;
     store =
         new KeyedStore(
             memory, spillFile, environment.createRandom().nextLong(), snapshotSliceBytes);

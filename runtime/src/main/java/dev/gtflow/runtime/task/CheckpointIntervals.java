@@ -28,7 +28,7 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
   private static final long MAX_FAN_OUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   static CheckpointIntervals scaleToCluster(
-      TaskConfig config, int taskCount, int serverCount, int maxStripeWidth) {
+      TaskSettings settings, int taskCount, int serverCount, int maxStripeWidth) {
     long stripeWidth = Math.min(serverCount, maxStripeWidth);
     long shardsPerServer = taskCount * stripeWidth / Math.max(1, serverCount);
     long extensionNanos =
@@ -37,11 +37,12 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
                 ? MAX_NARROW_EXTENSION_NANOS
                 : MAX_SOURCE_EXTENSION_NANOS,
             Math.max(0, shardsPerServer - UNSCALED_SHARD_COUNT) * SOURCE_NANOS_PER_SHARD);
-    long sourceNanos = config.sourceCheckpointInterval().toNanos() + extensionNanos;
+    long sourceNanos = settings.sourceCheckpointInterval().toNanos() + extensionNanos;
     // The output of one source tick arrives as a burst, which one checkpoint should cover.
     long burstNanos =
         Math.max(stripeWidth * BURST_NANOS_PER_MEMBER, shardsPerServer * BURST_NANOS_PER_SHARD);
-    long minDownstreamNanos = Math.max(burstNanos, config.downstreamCheckpointInterval().toNanos());
+    long minDownstreamNanos =
+        Math.max(burstNanos, settings.downstreamCheckpointInterval().toNanos());
     long ticksPerSourceTick = Math.max(2, sourceNanos / minDownstreamNanos);
     long downstreamNanos = sourceNanos / ticksPerSourceTick;
     // An exact multiple keeps the two schedules in phase.

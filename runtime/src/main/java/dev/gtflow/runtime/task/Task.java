@@ -298,7 +298,7 @@ final class Task implements TaskContext, ChannelContext {
                   new Checkpointer(
                       log,
                       participants,
-                      spec.config().checkpointLimits(),
+                      spec.settings().checkpointLimits(),
                       services.metrics(),
                       "job",
                       spec.job().name());

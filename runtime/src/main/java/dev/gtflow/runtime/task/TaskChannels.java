@@ -29,29 +29,29 @@ final class TaskChannels {
       NodeServices services,
       ChannelContext context,
       Function<ChannelPlan, InputQueue> queueByChannel) {
-    TaskConfig config = spec.config();
+    TaskSettings settings = spec.settings();
     Metrics metrics = services.metrics();
     for (ChannelPlan channel : spec.getInboundChannels()) {
       InputQueue queue = queueByChannel.apply(channel);
       inboundChannels.add(
           new InboundChannel(
-              describeChannel(channel, spec.plan(), config),
+              describeChannel(channel, spec.plan(), settings),
               context,
               new ChannelMetrics(metrics, spec.job().name(), channel.channel().name()),
               (batch, onBytesProcessed) ->
                   queue.submit(
                       batch,
                       (records, count, isComplete) -> onBytesProcessed.accept(records.length())),
-              config.creditBudgetBytes() / spec.getInboundChannels().size()));
+              settings.creditBudgetBytes() / spec.getInboundChannels().size()));
     }
     for (ChannelPlan channel : spec.getOutboundChannels()) {
       outboundChannels.add(
           new OutboundChannel(
-              describeChannel(channel, spec.plan(), config),
+              describeChannel(channel, spec.plan(), settings),
               context,
               services.messenger().getLocalPeer(),
               new ChannelMetrics(metrics, spec.job().name(), channel.channel().name()),
-              config.retainedOutputBytes() / spec.getOutboundChannels().size()));
+              settings.retainedOutputBytes() / spec.getOutboundChannels().size()));
     }
   }
 
@@ -148,7 +148,7 @@ final class TaskChannels {
   }
 
   private static ChannelDescriptor describeChannel(
-      ChannelPlan channel, ExecutionPlan plan, TaskConfig config) {
+      ChannelPlan channel, ExecutionPlan plan, TaskSettings settings) {
     return new ChannelDescriptor(
         channel.id(),
         channel.channel().name(),
@@ -157,6 +157,6 @@ final class TaskChannels {
         plan.getChain(channel.toGroupId()).partitionCount(),
         channel.isOrdered(),
         channel.exactlyOnce(),
-        config.reservedCreditBytes());
+        settings.reservedCreditBytes());
   }
 }

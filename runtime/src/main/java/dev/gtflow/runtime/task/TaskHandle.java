@@ -68,7 +68,7 @@ final class TaskHandle {
             task.getLoop(),
             ticks,
             task::requestCheckpoint,
-            spec.config().wakeUpBytes());
+            spec.settings().wakeUpBytes());
   }
 
   TaskSpec getSpec() {

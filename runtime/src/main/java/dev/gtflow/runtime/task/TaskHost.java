@@ -36,7 +36,7 @@ public final class TaskHost {
   private final NodeServices services;
   private final JobCodeLoader codeLoader;
   private final List<TaskPlugin> plugins;
-  private final TaskConfig config;
+  private final TaskSettings settings;
   private final StateMemory stateMemory;
   private final LocalTasks tasks;
   private final FrameDispatcher frameDispatcher;
@@ -50,13 +50,13 @@ public final class TaskHost {
       NodeServices services,
       JobCodeLoader codeLoader,
       List<TaskPlugin> plugins,
-      TaskConfig config) {
+      TaskSettings settings) {
     this.services = services;
     this.codeLoader = codeLoader;
     this.plugins = List.copyOf(plugins);
-    this.config = config;
+    this.settings = settings;
     tasks = new LocalTasks(services.getMainLoop()::nowNanos);
-    stateMemory = new StateMemory(config.stateMemoryBytes());
+    stateMemory = new StateMemory(settings.stateMemoryBytes());
     frameDispatcher = new FrameDispatcher(services, tasks);
     flusher = new JobFlusher(services, tasks);
     wallClockOffsetNanos =
@@ -203,14 +203,14 @@ public final class TaskHost {
     if (group.kind() == TaskGroup.Kind.ARTIFACT || job.state() == JobState.DEPLOYING) {
       return Optional.empty();
     }
-    return Optional.of(new TaskSpec(task, epoch, job, group, decodePlan(job), config));
+    return Optional.of(new TaskSpec(task, epoch, job, group, decodePlan(job), settings));
   }
 
   private TaskHandle startTask(TaskSpec spec, @Nullable LogFollower follower) {
     int taskCount = spec.plan().chains().stream().mapToInt(ChainPlan::partitionCount).sum();
     CheckpointIntervals intervals =
         CheckpointIntervals.scaleToCluster(
-            config,
+            settings,
             taskCount,
             services.cluster().getServers().size(),
             services.logService().getMaxStripeWidth());

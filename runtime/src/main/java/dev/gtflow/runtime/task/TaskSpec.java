@@ -16,7 +16,12 @@ import java.util.Optional;
  * @param plan the job's current plan, which has no chain for a relay or for a retired group
  */
 record TaskSpec(
-    TaskId id, long epoch, JobInfo job, TaskGroup group, ExecutionPlan plan, TaskConfig config) {
+    TaskId id,
+    long epoch,
+    JobInfo job,
+    TaskGroup group,
+    ExecutionPlan plan,
+    TaskSettings settings) {
   static final String SPILL_DIRECTORY = "spill";
 
   /** Returns the chain to run, which a relay or a read-only task does not have. */

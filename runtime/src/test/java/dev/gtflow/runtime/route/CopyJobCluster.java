@@ -37,16 +37,16 @@ import dev.gtflow.protocol.route.UnreachableOwnerReport;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.runtime.checkpoint.CheckpointLimits;
-import dev.gtflow.runtime.sink.SinkConfig;
 import dev.gtflow.runtime.sink.SinkPlugin;
-import dev.gtflow.runtime.source.SourceConfig;
+import dev.gtflow.runtime.sink.SinkSettings;
 import dev.gtflow.runtime.source.SourcePlugin;
+import dev.gtflow.runtime.source.SourceSettings;
 import dev.gtflow.runtime.task.MemoryClusterView;
 import dev.gtflow.runtime.task.MemoryLogStore;
 import dev.gtflow.runtime.task.NodeServices;
-import dev.gtflow.runtime.task.TaskConfig;
 import dev.gtflow.runtime.task.TaskHost;
 import dev.gtflow.runtime.task.TaskPlugin;
+import dev.gtflow.runtime.task.TaskSettings;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -89,12 +89,12 @@ public final class CopyJobCluster {
       List.of(new Peer("a", 1), new Peer("b", 1), new Peer("c", 1));
 
   /** So small that a few hundred lines exercise refusals, blocks, eviction and snapshots. */
-  private static final SourceConfig SOURCE_CONFIG = new SourceConfig(2_000, 300);
+  private static final SourceSettings SOURCE_SETTINGS = new SourceSettings(2_000, 300);
 
-  private static final SinkConfig SINK_CONFIG = new SinkConfig(300, 1_000, 400);
+  private static final SinkSettings SINK_SETTINGS = new SinkSettings(300, 1_000, 400);
 
-  private static final TaskConfig TASK_CONFIG =
-      new TaskConfig(
+  private static final TaskSettings TASK_SETTINGS =
+      new TaskSettings(
           Duration.ofMillis(100),
           Duration.ofMillis(10),
           16_000,
@@ -323,11 +323,12 @@ public final class CopyJobCluster {
             process, messenger, view, view, logs.createService(process.getMainLoop()), metrics);
     List<TaskPlugin> plugins =
         Stream.of(
-                new SourcePlugin(messenger, metrics, SOURCE_CONFIG),
-                new SinkPlugin(process, messenger, metrics, SINK_CONFIG))
+                new SourcePlugin(messenger, metrics, SOURCE_SETTINGS),
+                new SinkPlugin(process, messenger, metrics, SINK_SETTINGS))
             .map(pluginDecorator)
             .toList();
-    new TaskHost(services, unused -> CompletableFuture.completedFuture(CODE), plugins, TASK_CONFIG)
+    new TaskHost(
+            services, unused -> CompletableFuture.completedFuture(CODE), plugins, TASK_SETTINGS)
         .start();
     new RouteService(
             process.getMainLoop(), messenger, view, () -> !isolatedNodeIds.contains(nodeId))

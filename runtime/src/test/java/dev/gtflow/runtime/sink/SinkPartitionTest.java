@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class SinkPartitionTest {
   /** Records take 10 bytes, so a block has 10 to 40 of them. */
-  private static final SinkConfig CONFIG = new SinkConfig(400, 3_200, 200);
+  private static final SinkSettings SETTINGS = new SinkSettings(400, 3_200, 200);
 
   private final Simulator simulator = new Simulator(1);
   private final EventLoop loop =
@@ -133,7 +133,7 @@ class SinkPartitionTest {
   private SinkPartition createPartition() {
     BlockLog blocks = new BlockLog(() -> CompletableFuture.completedFuture(log));
     return new SinkPartition(
-        CONFIG, blocks, loop, () -> 0, new Metrics().counter("records_total", "Records."));
+        SETTINGS, blocks, loop, () -> 0, new Metrics().counter("records_total", "Records."));
   }
 
   private SinkPartition restorePartition(CheckpointSection section) {

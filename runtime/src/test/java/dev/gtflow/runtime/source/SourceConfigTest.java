@@ -2,10 +2,10 @@ package dev.gtflow.runtime.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gtflow.runtime.task.TaskConfig;
+import dev.gtflow.runtime.task.TaskSettings;
 import org.junit.jupiter.api.Test;
 
-class SourceConfigTest {
+class SourceSettingsTest {
   @Test
   void scalesTheQueueWithTheHeapWithinItsBounds() {
     assertThat(computeQueueBytes(192L << 20)).isEqualTo(8 << 20);
@@ -14,7 +14,7 @@ class SourceConfigTest {
   }
 
   private static int computeQueueBytes(long heapBytes) {
-    return SourceConfig.scaleToWakeUps(TaskConfig.DEFAULT.limitToHeap(heapBytes).wakeUpBytes())
+    return SourceSettings.scaleToWakeUps(TaskSettings.DEFAULT.limitToHeap(heapBytes).wakeUpBytes())
         .queueBytes();
   }
 }

@@ -51,7 +51,7 @@ class ChannelFaultTest {
   void paysOnlyForItsGuarantee(boolean isOrdered, boolean isExactlyOnce)
       throws JobRejectedException {
     Job job = TestJobs.createThreeStageJob(isOrdered, isExactlyOnce);
-    TaskCluster cluster = new TaskCluster(1, job, PARTITION_COUNTS, TaskConfig.DEFAULT);
+    TaskCluster cluster = new TaskCluster(1, job, PARTITION_COUNTS, TaskSettings.DEFAULT);
     cluster.simulator.getNetwork().setFaults(new NetworkFaults(0, 0, 0.3, Duration.ofMillis(600)));
     cluster.workload.addInput(800, 100, 10);
     cluster.simulator.runFor(Duration.ofSeconds(9));

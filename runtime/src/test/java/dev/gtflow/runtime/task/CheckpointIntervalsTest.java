@@ -18,7 +18,8 @@ class CheckpointIntervalsTest {
   void scalesWithStripeWidthAndTasksPerMachine(
       int taskCount, int serverCount, int stripeWidth, long sourceMillis, long downstreamMillis) {
     CheckpointIntervals intervals =
-        CheckpointIntervals.scaleToCluster(TaskConfig.DEFAULT, taskCount, serverCount, stripeWidth);
+        CheckpointIntervals.scaleToCluster(
+            TaskSettings.DEFAULT, taskCount, serverCount, stripeWidth);
 
     assertThat(Duration.ofNanos(intervals.sourceNanos())).hasMillis(sourceMillis);
     assertThat(Duration.ofNanos(intervals.downstreamNanos())).hasMillis(downstreamMillis);

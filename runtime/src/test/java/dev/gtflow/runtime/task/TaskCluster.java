@@ -42,8 +42,8 @@ import java.util.stream.Stream;
 /** An unfused job on simulated nodes with one task each. The test acts as the controller. */
 final class TaskCluster {
   /** Buffers so small that a few hundred lines exercise credits, backpressure and snapshots. */
-  static final TaskConfig SMALL_BUFFERS =
-      new TaskConfig(
+  static final TaskSettings SMALL_BUFFERS =
+      new TaskSettings(
           Duration.ofMillis(100),
           Duration.ofMillis(10),
           16_000,
@@ -65,7 +65,7 @@ final class TaskCluster {
 
   private final Metrics metrics = new Metrics();
   private final RandomGenerator random;
-  private final TaskConfig config;
+  private final TaskSettings settings;
   private final LoadedJob code;
   private final ExecutionPlan plan;
   private final JobInfo job;
@@ -74,9 +74,10 @@ final class TaskCluster {
   private final Map<TaskId, Node> owners = new TreeMap<>();
   private long metadataVersion;
 
-  TaskCluster(long seed, Job definition, Map<String, Integer> partitionCounts, TaskConfig config)
+  TaskCluster(
+      long seed, Job definition, Map<String, Integer> partitionCounts, TaskSettings settings)
       throws JobRejectedException {
-    this.config = config;
+    this.settings = settings;
     simulator = new Simulator(seed);
     random = simulator.createRandom();
     code = Jobs.build(definition, Map.of());
@@ -192,7 +193,7 @@ final class TaskCluster {
             services,
             ignored -> CompletableFuture.completedFuture(code),
             List.of(workload),
-            config);
+            settings);
     host.start();
     return new Node(process, view, host, services.messenger());
   }

@@ -16,8 +16,8 @@ class WideMergeTest {
 
   @Test
   void replayStormStaysWithinTheCreditBudget() throws JobRejectedException {
-    TaskConfig config =
-        new TaskConfig(
+    TaskSettings settings =
+        new TaskSettings(
             Duration.ofMillis(200),
             Duration.ofMillis(20),
             8_000,
@@ -26,7 +26,7 @@ class WideMergeTest {
             10_000,
             CheckpointLimits.DEFAULT,
             1 << 24);
-    TaskCluster cluster = createCluster(1, config);
+    TaskCluster cluster = createCluster(1, settings);
     // Processing takes no simulated time, so latency is what spreads the replay over several ticks.
     cluster.simulator.getNetwork().setLatency(Duration.ofMillis(2), Duration.ofMillis(3));
     TaskId receiver = cluster.getTask("receive", 0);
@@ -55,7 +55,7 @@ class WideMergeTest {
     long sentBytes = cluster.sumMetric("gtflow_channel_sent_bytes_total") - initialSentBytes;
     long minProcessedBytes = cluster.getStatus(receiver).processedRecordCount() * 107;
     assertThat(sentBytes - minProcessedBytes)
-        .isBetween(1L, config.creditBudgetBytes() + config.reservedCreditBytes());
+        .isBetween(1L, settings.creditBudgetBytes() + settings.reservedCreditBytes());
     cluster.getOwner(receiver).process().resume();
     cluster.simulator.runFor(Duration.ofSeconds(1));
     cluster.verifyOutput(true, true);
@@ -63,7 +63,7 @@ class WideMergeTest {
 
   @Test
   void pausedSenderDelaysOnlyItsOwnRecords() throws JobRejectedException {
-    TaskCluster cluster = createCluster(1, TaskConfig.DEFAULT);
+    TaskCluster cluster = createCluster(1, TaskSettings.DEFAULT);
     SimulatedProcess paused = cluster.getOwner(cluster.getTask("send", 7)).process();
     paused.pause();
 
@@ -78,7 +78,7 @@ class WideMergeTest {
 
   @Test
   void lightShuffleNeedsNoCreditMessagesAndIsSilentWhenIdle() throws JobRejectedException {
-    TaskCluster cluster = createCluster(100, TaskConfig.DEFAULT);
+    TaskCluster cluster = createCluster(100, TaskSettings.DEFAULT);
     cluster.workload.addInput(1, 20, 0);
 
     cluster.simulator.runFor(Duration.ofSeconds(12));
@@ -89,9 +89,9 @@ class WideMergeTest {
         .isEqualTo(SENDER_COUNT);
   }
 
-  private static TaskCluster createCluster(int receiverCount, TaskConfig config)
+  private static TaskCluster createCluster(int receiverCount, TaskSettings settings)
       throws JobRejectedException {
     Map<String, Integer> partitionCounts = Map.of("send", SENDER_COUNT, "receive", receiverCount);
-    return new TaskCluster(1, TestJobs.createShuffleJob(), partitionCounts, config);
+    return new TaskCluster(1, TestJobs.createShuffleJob(), partitionCounts, settings);
   }
 }

@@ -21,7 +21,7 @@ import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.runtime.task.TaskConfig;
+import dev.gtflow.runtime.task.TaskSettings;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.NodeSettings;
 import dev.gtflow.simulator.SimulatedDisk;
@@ -165,7 +165,7 @@ public final class AdminCluster {
             "");
     NodeSettings settings =
         new NodeSettings(
-            control, StorageSettings.DEFAULT.withJournalFileBytes(1 << 20), TaskConfig.DEFAULT);
+            control, StorageSettings.DEFAULT.withJournalFileBytes(1 << 20), TaskSettings.DEFAULT);
     process.getMainLoop().execute(() -> new Node(process, settings, AdminCluster::loadJob).start());
   }
 

@@ -16,7 +16,7 @@ import java.time.Duration;
  * @param wakeUpBytes batched input is held on the main loop until the tick or until this size
  * @param stateMemoryBytes keyed state of all tasks of the node together
  */
-public record TaskConfig(
+public record TaskSettings(
     Duration sourceCheckpointInterval,
     Duration downstreamCheckpointInterval,
     long retainedOutputBytes,
@@ -26,8 +26,8 @@ public record TaskConfig(
     CheckpointLimits checkpointLimits,
     long stateMemoryBytes) {
 
-  public static final TaskConfig DEFAULT =
-      new TaskConfig(
+  public static final TaskSettings DEFAULT =
+      new TaskSettings(
           Duration.ofMillis(250),
           Duration.ofMillis(50),
           64 << 20,
@@ -40,9 +40,9 @@ public record TaskConfig(
   /** Processing this much input takes about 10 ms, by which it can delay a checkpoint. */
   private static final int MAX_WAKE_UP_BYTES = 4 << 20;
 
-  /** Returns this configuration with 40% of the heap for state, and buffers that fit the rest. */
-  public TaskConfig limitToHeap(long heapBytes) {
-    return new TaskConfig(
+  /** Returns these settings with 40% of the heap for state, and buffers that fit the rest. */
+  public TaskSettings limitToHeap(long heapBytes) {
+    return new TaskSettings(
         sourceCheckpointInterval,
         downstreamCheckpointInterval,
         Math.min(retainedOutputBytes, heapBytes / 16),
@@ -53,9 +53,9 @@ public record TaskConfig(
         heapBytes / 5 * 2);
   }
 
-  /** Returns this configuration with another source interval, and a fifth of it downstream. */
-  public TaskConfig withCheckpointInterval(Duration interval) {
-    return new TaskConfig(
+  /** Returns these settings with another source interval, and a fifth of it downstream. */
+  public TaskSettings withCheckpointInterval(Duration interval) {
+    return new TaskSettings(
         interval,
         interval.dividedBy(5),
         retainedOutputBytes,

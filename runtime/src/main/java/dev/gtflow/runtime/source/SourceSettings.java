@@ -7,8 +7,8 @@ package dev.gtflow.runtime.source;
  *     may exceed its window by one batch, so batches are refused only at twice this size.
  * @param maxProducerCount registered producers; further ids are refused
  */
-public record SourceConfig(int queueBytes, int maxProducerCount) {
-  public static final SourceConfig DEFAULT = new SourceConfig(8 << 20, 100_000);
+public record SourceSettings(int queueBytes, int maxProducerCount) {
+  public static final SourceSettings DEFAULT = new SourceSettings(8 << 20, 100_000);
 
   long getRefusalBytes() {
     return 2L * queueBytes;
@@ -18,8 +18,8 @@ public record SourceConfig(int queueBytes, int maxProducerCount) {
    * Returns the default bounds with a queue for eight wake-ups of the task. A longer queue gives
    * producers larger windows, so that they need no progress report between two checkpoints.
    */
-  public static SourceConfig scaleToWakeUps(int wakeUpBytes) {
-    return new SourceConfig(
+  public static SourceSettings scaleToWakeUps(int wakeUpBytes) {
+    return new SourceSettings(
         Math.max(DEFAULT.queueBytes, 8 * wakeUpBytes), DEFAULT.maxProducerCount);
   }
 }
