@@ -45,10 +45,6 @@
   </dependencySets>
   <files>
     <file>
-      <source>../cli/src/main/resources/dev/gtflow/cli/local/node.options</source>
-      <outputDirectory>lib</outputDirectory>
-    </file>
-    <file>
       <source>../pom.xml</source>
       <destName>maven/repository/dev/gtflow/gtflow-parent/${project.version}/gtflow-parent-${project.version}.pom</destName>
     </file>
@@ -78,6 +74,10 @@
     </file>
   </files>
   <fileSets>
+    <fileSet>
+      <directory>${project.parent.basedir}/cli/src/main/resources/dev/gtflow/cli/local</directory>
+      <outputDirectory>lib</outputDirectory>
+    </fileSet>
     <fileSet>
       <directory>${project.parent.basedir}/bin</directory>
       <outputDirectory>bin</outputDirectory>

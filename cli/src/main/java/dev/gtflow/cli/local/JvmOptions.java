@@ -18,6 +18,9 @@ final class JvmOptions {
   /** Above this node count, workers trade latency for fewer wake-ups. */
   private static final int MAX_UNCOALESCED_NODES = 64;
 
+  /** With fewer cores beyond one per node, early compilation takes its time from the tasks. */
+  private static final int SPARE_CORE_COUNT = 2;
+
   private static final List<String> COMMON =
       List.of(
           "-XX:+UseSerialGC",
@@ -59,7 +62,10 @@ final class JvmOptions {
       options.addAll(role == NodeRole.SERVER ? LEAN_SERVER : LEAN_WORKER);
     } else {
       options.addAll(FULL_SIZE);
-      options.addAll(readNodeOptions());
+      options.addAll(readOptions("node.options"));
+      if (Runtime.getRuntime().availableProcessors() >= nodeCount + SPARE_CORE_COUNT) {
+        options.addAll(readOptions("early-compilation.options"));
+      }
     }
     if (role == NodeRole.WORKER && nodeCount > MAX_UNCOALESCED_NODES) {
       options.add("-Dgtflow.socketPollIntervalMillis=30");
@@ -72,9 +78,9 @@ final class JvmOptions {
     return options;
   }
 
-  /** Returns the options in the argument file that {@code gtflow node} also uses. */
-  private static List<String> readNodeOptions() {
-    try (InputStream file = requireNonNull(JvmOptions.class.getResourceAsStream("node.options"))) {
+  /** Returns the options in an argument file that {@code gtflow node} also uses. */
+  private static List<String> readOptions(String fileName) {
+    try (InputStream file = requireNonNull(JvmOptions.class.getResourceAsStream(fileName))) {
       return new String(file.readAllBytes(), StandardCharsets.UTF_8)
           .lines()
           .filter(line -> line.startsWith("-"))
