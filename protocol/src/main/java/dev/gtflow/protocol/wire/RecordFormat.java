@@ -48,9 +48,7 @@ final class RecordFormat implements ValueFormat {
         } else if (component == null) {
           throw new IllegalArgumentException(fields[index] + " is null but not @Nullable");
         }
-        if (component != null && componentFormats[index] instanceof ScalarFormat scalar) {
-          scalar.write(writer, component);
-        } else if (component != null) {
+        if (component != null) {
           componentFormats[index].write(writer, component);
         }
       }
@@ -68,10 +66,7 @@ final class RecordFormat implements ValueFormat {
     Object[] components = new Object[fields.length];
     for (int index = 0; index < components.length; index++) {
       if (!isNullable[index] || reader.readBoolean()) {
-        components[index] =
-            componentFormats[index] instanceof ScalarFormat scalar
-                ? scalar.read(reader, depth)
-                : componentFormats[index].read(reader, depth + 1);
+        components[index] = componentFormats[index].read(reader, depth + 1);
       }
     }
     try {

@@ -19,7 +19,7 @@ final class ValueFormats {
       new ClassValue<>() {
         @Override
         protected ValueFormat computeValue(Class<?> type) {
-          return ScalarFormat.findFormat(type).orElseGet(() -> createClassFormat(type));
+          return createClassFormat(type);
         }
       };
 
@@ -47,7 +47,27 @@ final class ValueFormats {
   }
 
   private static ValueFormat createClassFormat(Class<?> type) {
-    if (type == byte[].class) {
+    if (type == boolean.class || type == Boolean.class) {
+      return combine(
+          (out, value) -> out.writeBoolean((Boolean) value), (in, depth) -> in.readBoolean());
+    } else if (type == int.class || type == Integer.class) {
+      return combine(
+          (out, value) -> out.writeSignedVarLong((Integer) value),
+          (in, depth) -> (int) in.readSignedVarLong());
+    } else if (type == long.class || type == Long.class) {
+      return combine(
+          (out, value) -> out.writeSignedVarLong((Long) value),
+          (in, depth) -> in.readSignedVarLong());
+    } else if (type == double.class || type == Double.class) {
+      return combine(
+          (out, value) -> out.writeLong(Double.doubleToRawLongBits((Double) value)),
+          (in, depth) -> Double.longBitsToDouble(in.readLong()));
+    } else if (type == String.class) {
+      return combine(
+          (out, value) -> out.writeString((String) value), (in, depth) -> in.readString());
+    } else if (type == Bytes.class) {
+      return combine((out, value) -> out.writeBytes((Bytes) value), (in, depth) -> in.readBytes());
+    } else if (type == byte[].class) {
       return combine(
           (out, value) -> out.writeBytes(Bytes.wrap((byte[]) value)),
           (in, depth) -> in.readBytes().toArray());
