@@ -47,7 +47,6 @@ final class FrameDispatcher {
     messenger.subscribe(DataFrame.class, Permission.NODE, this::onData);
     messenger.subscribe(AckFrame.class, Permission.NODE, this::onAck);
     messenger.subscribe(EpochRejection.class, Permission.NODE, this::onRejection);
-    new FrameRelay(services).start(this::onData, this::onAck);
   }
 
   /** Dispatches again the frames that were ahead of the metadata, which has now changed. */

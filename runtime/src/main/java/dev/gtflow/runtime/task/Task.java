@@ -45,7 +45,6 @@ final class Task implements TaskContext, ChannelContext {
   private final NodeServices services;
   private final StateMemory stateMemory;
   private final TaskHandle handle;
-  private final FrameRelay relay;
   private final TaskLoop loop;
   private final SpillFile spillFile;
   private final TaskMonitor monitor;
@@ -65,7 +64,6 @@ final class Task implements TaskContext, ChannelContext {
     this.services = services;
     this.stateMemory = stateMemory;
     this.handle = handle;
-    relay = new FrameRelay(services);
     EventLoop thread = services.environment().createLoop(spec.getLoopName());
     loop = new TaskLoop(thread, services.getMainLoop(), this::makeProgress);
     spillFile =
@@ -212,7 +210,7 @@ final class Task implements TaskContext, ChannelContext {
 
   @Override
   public void send(Peer peer, Message message) {
-    executeOnMainLoop(() -> relay.send(peer, message));
+    executeOnMainLoop(() -> services.messenger().send(peer, message));
   }
 
   @Override
