@@ -224,7 +224,8 @@ public final class AsyncProducer {
     release.whenComplete((responses, cause) -> closed.complete(null));
   }
 
-  private int countReceivingNodes() {
+  /** Returns the number of nodes that one append can reach. */
+  public int countReceivingNodes() {
     return Math.min(routes.getNodeCount(), sequence.getCurrentStreams().size());
   }
 
