@@ -1,5 +1,7 @@
 # Cluster efficiency: intervals, wake-ups and the JVM
 
+[main-loop.md](main-loop.md) continues this entry, and revises its decisions on thresholds and sync delay.
+
 Once the operator chain was faster (see [keyed-state.md](keyed-state.md)), nearly half of the cluster's CPU time was
 outside it. This entry covers that half. Figures are ns per event at the peak load on 3 servers, from `bench/thread-cpu`.
 Hosts differ by up to 1.5 times from minute to minute, so variants ran side by side, one run each, unless stated.

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -205,6 +206,27 @@ class JournalTest {
     machine.restartProcess();
 
     assertThat(machine.journal.getMarks(KEPT.log())).isEqualTo(seal);
+  }
+
+  @Test
+  void sharesOneSyncAmongShardsThatArriveWithinMilliseconds() {
+    Machine machine = new Machine(1);
+    machine.disk.setMaxSyncLatency(Duration.ofNanos(10_000));
+    List<SegmentId> segments =
+        IntStream.range(0, 10).mapToObj(JournalTest::createSegmentId).toList();
+    segments.forEach(segment -> machine.writeShard(segment, 0, 0));
+    long position = machine.journal.getPosition();
+    List<Boolean> results = new ArrayList<>();
+
+    for (SegmentId segment : segments.subList(0, 4)) {
+      machine.journal.writeShard(
+          segment, 1, createShard(1), new LogMarks(7, 1, 0, 0), results::add);
+      machine.simulator.runFor(Duration.ofMillis(1));
+    }
+    machine.simulator.runFor(Duration.ofMillis(3));
+
+    assertThat(results).containsExactly(true, true, true, true);
+    assertThat(machine.journal.getPosition()).isEqualTo(position + 1);
   }
 
   @Test

@@ -1,0 +1,34 @@
+package dev.gtflow.cli.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.cluster.NodeRole;
+import java.lang.reflect.Method;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JvmOptionsTest {
+  /** The JVM silently ignores a pattern that a renaming has outdated. */
+  @Test
+  void compileCommandsNameExistingCode() throws ClassNotFoundException {
+    List<String> patterns =
+        JvmOptions.selectOptions(NodeRole.SERVER, 0, List.of()).stream()
+            .filter(option -> option.matches("-XX:CompileCommand=\\w+,dev\\.gtflow.*"))
+            .map(option -> option.split(",", -1)[1])
+            .toList();
+
+    assertThat(patterns).isNotEmpty();
+    for (String pattern : patterns) {
+      String[] names = pattern.replace("*", "").split("::", -1);
+      if (names[1].isEmpty()) {
+        assertThat(getClass().getResource("/" + names[0].replace('.', '/')))
+            .as(pattern)
+            .isNotNull();
+      } else {
+        assertThat(Class.forName(names[0]).getDeclaredMethods())
+            .extracting(Method::getName)
+            .contains(names[1]);
+      }
+    }
+  }
+}
