@@ -100,6 +100,10 @@ final class ChainDriver implements TaskComponent {
 
   /** Works until nothing is ready or the time slice ends, and arranges to be called again. */
   void processInput() {
+    if (isContinuationScheduled) {
+      // Otherwise each waiting action, such as a checkpoint's completion, would add a time slice.
+      return;
+    }
     long deadlineNanos = loop.nowNanos() + TIME_SLICE_NANOS;
     for (int round = 1; runRound(); round++) {
       if (round == MAX_ROUNDS_PER_SLICE || loop.nowNanos() >= deadlineNanos) {
