@@ -213,7 +213,7 @@ final class PartitionSender {
   private void adoptEpoch(long epoch) {
     taskEpoch = epoch;
     inheritedCount = acknowledged.recordCount();
-    windowBytes = Math.max(windowBytes, INITIAL_WINDOW_BYTES);
+    windowBytes = INITIAL_WINDOW_BYTES;
     backoffNanos = MIN_BACKOFF_NANOS;
     isProbeUnanswered = false;
     cancelBackoff();

@@ -16,6 +16,7 @@ import dev.gtflow.runtime.task.InputQueue;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The receiving end of the producer protocol for one source of one task. It admits each record once
@@ -28,6 +29,12 @@ final class SourceReceiver {
   private static final int MIN_WINDOW_SHARES = 2;
   private static final int MAX_WINDOW_SHARES = 128;
 
+  /**
+   * Windows stay small for this long after the first batch. A replay fills any window, and a
+   * garbage collection that copies the queue pauses every task of the node.
+   */
+  private static final long REPLAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final TaskContext context;
   private final String sourceName;
   private final SourceSettings settings;
@@ -37,6 +44,7 @@ final class SourceReceiver {
   private final Counter staleEpochCounter;
   private final Counter recordCounter;
   private final Counter refusalCounter;
+  private long replayEndNanos = Long.MAX_VALUE;
 
   SourceReceiver(TaskContext context, String sourceName, SourceSettings settings, Metrics metrics) {
     this.context = context;
@@ -77,6 +85,7 @@ final class SourceReceiver {
       return;
     }
     entry.address = sender;
+    replayEndNanos = Math.min(replayEndNanos, context.getLoop().nowNanos() + REPLAY_NANOS);
     senders.recordBatch(entry, context.getLoop().nowNanos());
     if (message.isFlush()) {
       context.requestCheckpoint();
@@ -145,7 +154,11 @@ final class SourceReceiver {
 
   /** Divides only the free space, because a refused batch has cost a full transfer. */
   private int computeWindowBytes() {
-    long freeBytes = settings.queueBytes() - context.getSourceQueue(sourceName).getQueuedBytes();
+    int queueBytes =
+        context.getLoop().nowNanos() < replayEndNanos
+            ? Math.min(settings.queueBytes(), SourceSettings.DEFAULT.queueBytes())
+            : settings.queueBytes();
+    long freeBytes = queueBytes - context.getSourceQueue(sourceName).getQueuedBytes();
     return (int) Math.max(0, freeBytes)
         / Math.min(Math.max(senders.getCount(), MIN_WINDOW_SHARES), MAX_WINDOW_SHARES);
   }
