@@ -25,6 +25,9 @@ import java.util.function.Supplier;
  * the cluster's failure timeout must exceed that pause.
  */
 final class BacklogFaults {
+  private static final String REJECTIONS =
+      Metrics.STALE_EPOCH_REJECTIONS + "{component=\"channel\"";
+  private static final String DUPLICATE_BYTES = "gtflow_channel_duplicate_bytes_total";
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
   private static final long STATUS_POLL_MILLIS = 200;
   private static final long BACKLOG_POLL_MILLIS = 1000;
@@ -68,12 +71,7 @@ final class BacklogFaults {
         STATUS_POLL_MILLIS,
         () -> fetchSuccessor(receiver).filter(task -> task.processedRecordCount() > 0));
     long secondResumeMillis = awaitOutput(receiver, secondKillNanos);
-    long resumeNanos = run.getClock().getElapsedNanos();
-    pollUntilPresent(
-        "the end of the replay",
-        RECOVERY_TIMEOUT,
-        BACKLOG_POLL_MILLIS,
-        () -> Optional.of(resumeNanos).filter(run.getChecker()::isCompleteUntil));
+    waitUntilReplayed();
     return List.of(
         "backlog before the pause of " + receiver.name() + ": " + normalBacklog,
         "backlog at the first kill: " + firstBacklog,
@@ -107,16 +105,20 @@ final class BacklogFaults {
         RECOVERY_TIMEOUT,
         BACKLOG_POLL_MILLIS,
         () -> fetchSuccessor(sender).filter(task -> task.processedRecordCount() > 0));
-    long previousRejectionCount = fetchChannelRejectionCount(receiver);
+    // From here on, any data of the zombie that passed the epoch check would count as a duplicate.
+    waitUntilReplayed();
+    NodeMetrics before = fetchMetrics(receiver);
     injector.resumeNodes(listOwner(sender));
     Thread.sleep(ZOMBIE_SEND_MILLIS);
+    NodeMetrics after = fetchMetrics(receiver);
     return List.of(
-        "zombie: %s resumed with a full buffer of %d bytes; %s rejected %d of its frames"
+        "zombie: %s resumed with a full buffer of %d bytes; %s rejected %d frames, and saw %d duplicate bytes"
             .formatted(
                 sender.name(),
                 sender.retainedOutputBytes(),
                 receiver.name(),
-                fetchChannelRejectionCount(receiver) - previousRejectionCount));
+                after.sumSamples(REJECTIONS) - before.sumSamples(REJECTIONS),
+                after.sumSamples(DUPLICATE_BYTES) - before.sumSamples(DUPLICATE_BYTES)));
   }
 
   /** Kills the task's owner, waits until the task is reassigned, and returns the kill's time. */
@@ -182,8 +184,13 @@ final class BacklogFaults {
     return Optional.of(findCurrentTask(task)).filter(current -> current.epoch() > task.epoch());
   }
 
-  private long fetchChannelRejectionCount(TaskSummary task) throws IOException {
-    return fetchMetrics(task).sumSamples(Metrics.STALE_EPOCH_REJECTIONS + "{component=\"channel\"");
+  private void waitUntilReplayed() throws InterruptedException {
+    long nowNanos = run.getClock().getElapsedNanos();
+    pollUntilPresent(
+        "the end of the replay",
+        RECOVERY_TIMEOUT,
+        BACKLOG_POLL_MILLIS,
+        () -> Optional.of(nowNanos).filter(run.getChecker()::isCompleteUntil));
   }
 
   private NodeMetrics fetchMetrics(TaskSummary task) throws IOException {

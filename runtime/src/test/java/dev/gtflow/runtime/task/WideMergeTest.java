@@ -59,6 +59,10 @@ class WideMergeTest {
     cluster.getOwner(receiver).process().resume();
     cluster.simulator.runFor(Duration.ofSeconds(1));
     cluster.verifyOutput(true, true);
+    assertThat(cluster.sumMetric("gtflow_channel_in_flight_limit_bytes")).isEqualTo(160_000);
+    assertThat(cluster.sumMetric("gtflow_channel_peak_in_flight_bytes"))
+        .isBetween(100_000L, 160_000L);
+    assertThat(cluster.sumMetric("gtflow_channel_peak_sender_positions")).isEqualTo(SENDER_COUNT);
   }
 
   @Test

@@ -1,0 +1,36 @@
+package dev.gtflow.cli.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalClusterTest {
+  @Test
+  void startsAllSelectedWorkersWithTheirOwnOptions(@TempDir Path directory) throws Exception {
+    Map<String, String> properties =
+        Map.of(
+            LocalCluster.JVM_OPTIONS, "-XX:TieredStopAtLevel=1",
+            LocalCluster.WORKER_JVM_OPTIONS, "-Dworker=true");
+    try (LocalCluster cluster =
+        LocalCluster.create(directory, ClusterLayout.withFreePorts(4, 1), properties)) {
+      LocalNode server = cluster.getNodes().get(0);
+      List<LocalNode> workers = cluster.getNodes().subList(1, 4);
+      cluster.startNodes(List.of(server));
+      LocalCluster.open(directory).startNodes(workers);
+
+      assertThat(getCommandLine(cluster, server)).doesNotContain("-Dworker");
+      for (LocalNode worker : workers) {
+        assertThat(getCommandLine(cluster, worker))
+            .contains("-XX:TieredStopAtLevel=1 -Dworker=true");
+      }
+    }
+  }
+
+  private static String getCommandLine(LocalCluster cluster, LocalNode node) {
+    return cluster.findProcess(node).orElseThrow().info().commandLine().orElseThrow();
+  }
+}
