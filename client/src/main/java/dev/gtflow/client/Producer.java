@@ -23,12 +23,8 @@ import org.jspecify.annotations.Nullable;
  * after a permanent failure.
  */
 public final class Producer implements AutoCloseable {
-  private static final int MIN_HANDOVER_BYTES = 4 << 20;
-  private static final int MAX_HANDOVER_BYTES = 32 << 20;
-
-  /** A saturated task answers every batch, so a full handover should give each a large one. */
-  private static final long HANDOVER_BYTES_PER_NODE = 320 << 10;
-
+  private static final int MAX_HANDOVER_BYTES = 4 << 20;
+  private static final int MAX_WIDE_HANDOVER_BYTES = 16 << 20;
   private static final long HANDOVER_GRID_NANOS = MILLISECONDS.toNanos(50);
   private static final long HANDOVER_LEAD_MILLIS = 20;
 
@@ -60,8 +56,7 @@ public final class Producer implements AutoCloseable {
     source = producer.getSource();
     previouslyStoredCount = producer.getOverlapCount();
     isWide = producer.hasWideFanOut();
-    long scaledBytes = producer.countReceivingNodes() * HANDOVER_BYTES_PER_NODE;
-    long maxHandoverBytes = Math.max(MIN_HANDOVER_BYTES, Math.min(scaledBytes, MAX_HANDOVER_BYTES));
+    int maxHandoverBytes = isWide ? MAX_WIDE_HANDOVER_BYTES : MAX_HANDOVER_BYTES;
     handoverBytes = (int) Math.max(1, Math.min(maxHandoverBytes, options.bufferBytes() / 4));
     lingerNanos = producer.computeLingerNanos();
     producer.setCapacityListener(this::handOverIfDue);

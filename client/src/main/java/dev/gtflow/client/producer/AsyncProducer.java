@@ -224,8 +224,7 @@ public final class AsyncProducer {
     release.whenComplete((responses, cause) -> closed.complete(null));
   }
 
-  /** Returns the number of nodes that one append can reach. */
-  public int countReceivingNodes() {
+  private int countReceivingNodes() {
     return Math.min(routes.getNodeCount(), sequence.getCurrentStreams().size());
   }
 
