@@ -35,6 +35,10 @@ final class PartitionSender {
   private static final int INITIAL_WINDOW_BYTES = 2 << 20;
   private static final long MAX_SOCKET_QUEUE_BYTES = 8 << 20;
   private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** Exceeds the longest extended checkpoint interval, during which silence is normal. */
+  private static final long BACKLOG_PROBE_INTERVAL_NANOS = SECONDS.toNanos(4);
+
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(5);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
 
@@ -130,8 +134,12 @@ final class PartitionSender {
     if (isProbeUnanswered && address != null) {
       session.routes.suspectOwner(address);
     }
+    long intervalNanos =
+        session.backlog.getBacklogNanos(loop.nowNanos()) > 0
+            ? BACKLOG_PROBE_INTERVAL_NANOS
+            : PROBE_INTERVAL_NANOS;
     if (loop.nowNanos() - lastContactNanos
-        >= Math.max(PROBE_INTERVAL_NANOS, session.routes.getRetryNanos())) {
+        >= Math.max(intervalNanos, session.routes.getRetryNanos())) {
       lastContactNanos = loop.nowNanos();
       isProbeUnanswered = true;
       sendProbe();
