@@ -15,8 +15,11 @@ import java.util.Arrays;
  * journal/field-parsing.md.
  */
 final class ColumnScanner {
-  /** With its header, such an array fills whole cache lines, so neighbours are equally aligned. */
-  private static final int COLUMN_LENGTH = MAX_SIZE + 6;
+  /**
+   * With its header, such an array fills whole cache lines, so neighbours are equally aligned. The
+   * padding maps them to different cache sets.
+   */
+  static final int COLUMN_LENGTH = MAX_SIZE + 70;
 
   private static final long[] ZEROS = new long[COLUMN_LENGTH];
 

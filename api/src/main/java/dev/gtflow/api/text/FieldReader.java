@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class FieldReader {
   private static final int MIN_BATCH_SIZE = 8;
 
-  /** The row for a line that is parsed alone. Its extra cache line also staggers the columns. */
+  /** The row for a line that is parsed alone. */
   private static final int SINGLE_ROW = TextBatch.MAX_SIZE;
 
-  private static final int ROW_COUNT = SINGLE_ROW + 8;
+  private static final int ROW_COUNT = ColumnScanner.COLUMN_LENGTH;
 
   private final List<FieldSyntax> syntaxes;
   private final ColumnScanner scanner;
@@ -66,7 +66,9 @@ public final class FieldReader {
 
   public long getOrDefault(LineFormat.OptionalField field, long defaultValue) {
     long value = getValue(field.index());
-    return value == OptionalSyntax.EMPTY ? defaultValue : value;
+    // Empty fields are unpredictable, so the choice has no branch.
+    long difference = value ^ OptionalSyntax.EMPTY;
+    return defaultValue ^ ((value ^ defaultValue) & ((difference | -difference) >> 63));
   }
 
   private long getValue(int fieldIndex) {

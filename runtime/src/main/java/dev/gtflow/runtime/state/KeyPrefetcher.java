@@ -45,19 +45,26 @@ public final class KeyPrefetcher {
     long[] rows = table.rows;
     int rowLength = table.getRowOffset(1);
     for (int index = 0; index < keyCount; index++) {
-      bits += loadWords(rows, table.getRowOffset(slots[index]), rowLength);
+      bits += loadWords(rows, slots[index] * rowLength, rowLength);
     }
-    for (int index = 0; index < keyCount; index++) {
-      bits += table.loadLongKey(slots[index], secondWords[index]);
+    if (table.hasLongKeys()) {
+      for (int index = 0; index < keyCount; index++) {
+        bits += table.loadLongKey(slots[index], secondWords[index]);
+      }
     }
     loadedBits = bits;
   }
 
-  /** Loads four words, which reach every cache line of up to 25, and returns their sum. */
+  /**
+   * Loads a word in every cache line of up to 25 words, and returns their sum. Constant offsets
+   * share a bounds check, so that more rows fit in the processor's instruction window.
+   */
   static long loadWords(long[] words, int start, int length) {
-    int last = start + length - 1;
-    int stride = Math.min(length - 1, WORDS_PER_CACHE_LINE);
-    return words[start] + words[start + stride] + words[last - stride] + words[last];
+    long sum = words[start] + words[start + length - 1];
+    if (length > 2 * WORDS_PER_CACHE_LINE) {
+      return sum + words[start + WORDS_PER_CACHE_LINE] + words[start + 2 * WORDS_PER_CACHE_LINE];
+    }
+    return length > WORDS_PER_CACHE_LINE ? sum + words[start + WORDS_PER_CACHE_LINE] : sum;
   }
 
   /** Selects a key of the batch, or returns false if it needs {@link KeyedStore#selectKey}. */

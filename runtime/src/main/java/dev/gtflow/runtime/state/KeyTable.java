@@ -39,6 +39,7 @@ final class KeyTable {
 
   private int slotLimit;
   private int keyCount;
+  private int longKeyCount;
   private int firstFreeSlot = -1;
 
   KeyTable(int rowLength, MemoryAccount memory, SplittableRandom random) {
@@ -51,6 +52,10 @@ final class KeyTable {
 
   int getKeyCount() {
     return keyCount;
+  }
+
+  boolean hasLongKeys() {
+    return longKeyCount > 0;
   }
 
   /** Returns a bound on the slots in use. */
@@ -153,6 +158,7 @@ final class KeyTable {
     }
     index[gap] = 0;
     memory.addBytes(-estimateBytes(longKeys.get(slot)));
+    longKeyCount -= longKeys.get(slot) == null ? 0 : 1;
     longKeys.set(slot, null);
     int row = getRowOffset(slot);
     Arrays.fill(rows, row, row + rowLength, 0);
@@ -192,6 +198,7 @@ final class KeyTable {
     longKeys.set(slot, longKey);
     addToIndex(slot);
     keyCount++;
+    longKeyCount += longKey == null ? 0 : 1;
     memory.addBytes(estimateBytes(longKey));
     return slot;
   }
