@@ -2,11 +2,13 @@ package dev.gtflow.bench.check;
 
 import dev.gtflow.bench.check.OutputRecord.BillingLine;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +21,12 @@ final class SinkChecker {
 
   private final Sink sink;
   private final Violations violations;
-  private final Map<Object, Queue<ExpectedRecord>> queues = new HashMap<>();
+
+  /** A queue is used only inside the map's atomic operations, so inputs rarely wait for a lock. */
+  private final Map<Object, Queue<ExpectedRecord>> queues = new ConcurrentHashMap<>();
+
   private final Set<OutputRecord> repeatableRecords = new LinkedHashSet<>();
-  private long expectedCount;
+  private final LongAdder expectedCount = new LongAdder();
   private long matchedCount;
 
   SinkChecker(Sink sink, Violations violations) {
@@ -29,26 +34,26 @@ final class SinkChecker {
     this.violations = violations;
   }
 
-  synchronized void expectRecord(ExpectedRecord expected) {
-    queues
-        .computeIfAbsent(getQueueKey(expected.record()), key -> new ArrayDeque<>(1))
-        .add(expected);
-    expectedCount++;
+  void expectRecord(ExpectedRecord expected) {
+    queues.compute(
+        getQueueKey(expected.record()),
+        (key, previous) -> {
+          Queue<ExpectedRecord> queue = previous == null ? new ArrayDeque<>(1) : previous;
+          queue.add(expected);
+          return queue;
+        });
+    expectedCount.increment();
   }
 
   /** Returns the expectation that {@code actual} meets, or null for a duplicate or a violation. */
   synchronized @Nullable ExpectedRecord matchRecord(OutputRecord actual) {
-    Object key = getQueueKey(actual);
-    Queue<ExpectedRecord> queue = queues.get(key);
-    if (queue == null || !queue.element().record().equals(actual)) {
+    ExpectedRecord oldest = findOldest(getQueueKey(actual), actual);
+    if (oldest == null || !oldest.record().equals(actual)) {
       if (!repeatableRecords.contains(actual)) {
-        Object expected = queue == null ? "no record" : queue.element().record();
+        Object expected = oldest == null ? "no record" : oldest.record();
         violations.add(sink.getName() + ": read " + actual + ", expected " + expected);
       }
       return null;
-    }
-    if (queue.size() == 1) {
-      queues.remove(key);
     }
     if (sink == Sink.ALERTS
         && repeatableRecords.add(actual)
@@ -56,16 +61,18 @@ final class SinkChecker {
       repeatableRecords.remove(repeatableRecords.iterator().next());
     }
     matchedCount++;
-    return queue.remove();
+    return oldest;
   }
 
   synchronized long getMatchedCount() {
     return matchedCount;
   }
 
-  synchronized long findOldestTriggerNanos() {
-    return queues.values().stream()
-        .mapToLong(queue -> queue.element().triggerNanos())
+  long findOldestTriggerNanos() {
+    return queues.keySet().stream()
+        .map(key -> findOldest(key, null))
+        .filter(Objects::nonNull)
+        .mapToLong(ExpectedRecord::triggerNanos)
         .min()
         .orElse(Long.MAX_VALUE);
   }
@@ -76,9 +83,21 @@ final class SinkChecker {
           "%s: %d records are missing, such as %s"
               .formatted(
                   sink.getName(),
-                  expectedCount - matchedCount,
+                  expectedCount.sum() - matchedCount,
                   queues.values().iterator().next().element()));
     }
+  }
+
+  /** Returns the head of a queue, and removes it if it expects {@code actual}. */
+  private @Nullable ExpectedRecord findOldest(Object queueKey, @Nullable OutputRecord actual) {
+    ExpectedRecord[] oldest = new ExpectedRecord[1];
+    queues.computeIfPresent(
+        queueKey,
+        (key, queue) -> {
+          oldest[0] = queue.element().record().equals(actual) ? queue.remove() : queue.element();
+          return queue.isEmpty() ? null : queue;
+        });
+    return oldest[0];
   }
 
   private Object getQueueKey(OutputRecord record) {
