@@ -53,3 +53,4 @@ repeated commands never reach the log.
 | In `LargeClusterTest` with 1,000 whole nodes, about 90 tasks were rebalanced during the recovery from losing the leader and 45% | Rebalancing waits 30 ms per server after a failover | Output for every key: 25.9 s to 22.1 s (two more seeds: 21.1 and 22.4 s) |
 | That shorter delay was wrong for 400 processes: a cold worker dialled by 300 senders looked cut off, and so did each next owner of its task (7 moves, stalls of 30-39 s) | Four timeouts, except between the servers of a small cluster | Not measured by itself |
 | On 1,000 real machines one owner was unreachable from most clients but not from its peers, and their producers stalled indefinitely | Clients report it, and a capped number of such nodes is kept free of tasks | Exact within 30 s in `UnreachableOwnerTest`; not repeated on real machines |
+| After the silent loss of 4 of 9 servers, output resumed after 6.2-6.5 s, although all tasks were restored after 3.1 s. A reader may have polled routes only at lost servers | A reader that recently had data asks a third server after 1 s of their silence. Doing so for idle readers too doubled their frames | Reproduced and fixed in simulation |

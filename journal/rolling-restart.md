@@ -30,3 +30,5 @@ first restore on that JVM took 0.6 to 0.7 s, and the second, of a small task, 0.
 With both kept changes, on an idle 8-core VM, the busy task restored in 0.14 to 0.37 s. The longest billing latencies of
 three runs were 0.85, 0.82 and 1.03 s. The worst intervals follow a move onto a new JVM, probably because it runs the job
 uncompiled at first; that was not profiled.
+
+[Copying the state before a move](takeover-time.md#planned-moves) later removed most of that stall.
