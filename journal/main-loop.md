@@ -30,11 +30,12 @@ Expecting C1's compact code to do as well with cold caches was a wrong guess: it
 |---|---|---|---|
 | **0.03 for Netty and the packages that run for each batch or checkpoint** | 35 | 14 | Kept. Job code keeps full profiles |
 | 0.03 for everything except control, witness and file code | 35 | 14 | No: 75% more C2 compilations |
-| The first, and `dontinline` for futures, executors and lambdas | 37 | 11 | No: 20% less C2 time for 21 more options |
+| The first, and `dontinline` for futures, executors and lambdas (a later pair; the first had 35 and 12) | 37 | 11 | No: 20% less C2 time for 21 more options |
 
 This moves compilation, it does not remove it: a node reaches its final speed in one minute, and spends about 6 more
-CPU-seconds in that minute. The compilers take 4 ns at 180 s. Nine nodes and the generator on five cores needed 50 s
-instead of 35 to reach the peak rate, and on saturated one-core machines C2 took 15-24% instead of 8-10%. The options
+CPU-seconds in that minute. The compilers take 4 ns at 180 s. Nine nodes and the generator on five cores needed 55 s
+instead of 35 to reach the peak rate, and on saturated one-core machines C2 took 15-24% instead of 8-10%. With three nodes
+and the generator on six cores, the first failover in a node's life stalled about 0.25 s longer. The options
 therefore apply only with two cores beyond one for each node. `Tier3DelayOn=100000` lets hot job code be profiled while
 C2's queue is long; with one core for each node, the largest backlog after a cold start fell from 6.5 to 4.6 s.
 

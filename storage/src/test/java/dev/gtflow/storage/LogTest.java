@@ -90,6 +90,24 @@ class LogTest {
   }
 
   @Test
+  void keepsASupersededOwnerFromCommittingOnAMemberThatLostItsSeal() {
+    Log superseded = openLog(0);
+    appendEntries(superseded, 3);
+    cluster.controller.removeReplica(getServer(0).getId());
+    cluster.simulator.getNetwork().isolate(getServer(0).getPeer());
+    openLog(2);
+    cluster.simulator.getNetwork().heal();
+    cluster.simulator.getNetwork().isolate(getServer(2).getPeer());
+    getServer(1).wipeDisk();
+    cluster.startServers(List.of(getServer(1)));
+
+    CompletableFuture<Void> append = superseded.append(Bytes.EMPTY);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(append).isNotDone();
+  }
+
+  @Test
   void trimsWithoutMetadataWrites() {
     Log log = openLog(0);
     for (int round = 0; round < 50; round++) {

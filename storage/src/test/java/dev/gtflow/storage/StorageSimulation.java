@@ -241,6 +241,8 @@ public final class StorageSimulation {
       minority.add(wipedServer);
       partitionNetwork(minority);
       wipeDisk(wipedServer);
+      // Lets the owner retransmit to that server before another action heals the partition.
+      simulator.runFor(Duration.ofNanos(drawDurationNanos()));
     }
   }
 
