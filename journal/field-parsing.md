@@ -1,9 +1,11 @@
 # Parsing delimited lines
 
 Validating and converting 11 fields of an 80-byte line is the largest single cost of the fleet job. The aim was about 40 ns
-in plain Java 17; the result is about 70. Figures are ns per line for the `parse` stage alone: 8,000 lines in L2, all
+in plain Java 17; a line at a time reached about 70, and [a column at a time](#a-column-at-a-time) 36. Figures are ns per line for the `parse` stage alone: 8,000 lines in L2, all
 variants interleaved in one JVM in separate class loaders, median of 700 rounds, JDK 17, a 3 GHz EPYC. JDK 25 was within 5%
 on a quiet machine. A busy sibling hyperthread multiplies every figure by about 1.5.
+
+## A line at a time
 
 | Option | ns | Why |
 |---|---|---|
@@ -24,6 +26,32 @@ instructions per field, of which the conversion is 12. The rest is bounds checks
 use, and spills. Substantially fewer would take the Vector API, which was not tried here: it is an incubator module that
 every node and every user's test would have to enable.
 
-A field in an unusual form (spaces around it, another number of fraction digits) makes the reader go through that line
-field by field, with byte loops only for the unusual fields. A property test compares both paths with regular
-expressions and `BigDecimal` on 150,000 lines of random formats, half of them mutated.
+## A column at a time
+
+The JIT compiler vectorizes plain loops over `long[]`. The reader therefore parses one field of up to 1,024 lines before the
+next: a scalar loop loads a word from each line, and classification, validation and conversion are vector loops. Each line
+refers to its batch, so `parseLine` and the jobs did not change. The figures are tenth percentiles, to exclude busy siblings.
+
+| Option | AVX-512 | `-XX:UseAVX=2` | No vectorization | C1 only |
+|---|---|---|---|---|
+| The method handle above | 63 | 62 | 63 | 348 |
+| A scalar loop for each field (prototype) | 63 | 69 | 72 | 152 |
+| Vector loops, first version | 65 | | | |
+| Scalar search and alignment, vector conversion | 43 | 63 | 85 | 254 |
+| **Vector loops of at most three multiplications, equally aligned arrays, 512 lines** | 36 | 82 | 103 | 223 |
+
+- The first version gained nothing because two loops were not vectorized. They had five and six multiplications; loops with
+  three are. Arrays that are aligned alike made a small loop 1.3 to 1.7 times faster.
+- The choice is a trade-off. Without AVX-512 a 64-bit vector multiplication is emulated, and parsing is slower than before:
+  the whole operator chain took 221 ns instead of 188. Current x86 server processors have AVX-512; ARM was not measured.
+- Lines whose last field needs the scalar parser take 55 ns instead of 188, since only that field is parsed again. Any number of
+  fraction digits up to seven now stays on the fast path.
+- Text that has no batch takes the byte loops. Keeping the method handle for it would have been a third parser.
+- A special case for one-digit fields gained nothing.
+
+**Wrong guess:** that 27 ns here would be 27 ns in the chain. It was 4 at first. The old parser read its input slowly enough for
+the hardware prefetcher to hide the cache misses; now they are a phase of their own. [keyed-state.md](keyed-state.md#second-pass)
+has the steps that recovered the gain.
+
+A property test compares both paths with regular expressions and `BigDecimal` on random formats, half of the lines mutated. It
+was also run with 6,000 formats on JDK 17 and 25, long enough for the loops to be compiled.

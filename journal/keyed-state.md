@@ -52,3 +52,49 @@ the page cache already is a write-behind queue; a second, bounded one would bloc
 | The bit set of present cells saves the 30 ns that a profile charged to `SlotArray.get` | 1 ns here. That profile was taken with the shared cache under far more pressure |
 | Letting the compiler inline larger methods (`-XX:InlineSmallCode=8000`) removes the records' allocation | 219 against 224 ns. Events escape into the buffer and the waiting list anyway |
 | `-XX:UseAVX=2`, `-XX:AllocatePrefetchStyle=0` | 219 and 218 against 228 ns in one run of separate processes, which does not justify a processor-specific flag |
+
+## Second pass
+
+The same comparison, but for one partition, with input in main memory and pauses between wake-ups as in a node. Each gain is
+against the variant that ran beside it; the level varied from 160 to 200 ns with the host's load.
+
+| Change | Gain, ns | Kept |
+|---|---|---|
+| [Column parsing](field-parsing.md#a-column-at-a-time) | 0-4 | Yes |
+| No inlining of map and value state, record writers and batch steps. The first events all activate a plan, so that path was compiled as hot and used up the budget; even `new JoinedEvent` stayed a call | About 8 | Yes |
+| Independent loads over a slice before its lengths are walked | 0-5 | Yes |
+| Batches of about 770 records instead of 385 | 0-8 | Yes |
+| No branch for an empty field, no pass for long keys if there are none, constant offsets in the row prefetch | 4 | Yes |
+| Parser columns padded to different cache sets | 2 | Yes |
+| **All of these** | **26-34** | |
+| Loading the next slice during the present one | 0 | No |
+| Prefetching 24, 64 or 160 rows at a time, to stay in the first-level cache | -4 to -9 | No |
+| Hashing a key when its record is buffered | -7 | No |
+| Predicting slots from the raw lines, so that stages call each other without a buffer | -5 to 4 | No |
+| The same without the failing record in error messages, so that fewer records escape | 3 more | No |
+| Row differences and varints without branches | -5 | No |
+| Allocation prefetch options, `InlineSmallCode`, `LoopMaxUnroll`, trusted final fields | 0 | No |
+
+A row's first use after a pause is expensive. In an isolated loop, loading random rows of a 3.5 MB table took 7 ns each without
+pauses, 24 ns after a pause of 1 ms and 30 ns after 5 ms. Fewer and longer wake-ups help; sorting a tick's records by key would
+gain only 6 to 12 ns more.
+
+## The limit
+
+Removing the steps one after another, from the last:
+
+| Step | ns |
+|---|---|
+| Loading, framing and parsing the lines | 56 |
+| A `Text` for each line, and the job's checks | 12 |
+| Creating and buffering events | 17 |
+| Hashing keys and loading rows | 42 |
+| Selecting the key | 10 |
+| Join | 12 |
+| Window and output | 22 |
+| All | 171 |
+
+No step dominates, so we prototyped the redesign: the join and the window written by hand as one loop over the parser's columns
+and the raw rows, with no objects, no output and no waiting events. It took 90 ns where the chain took 158. That is the room that
+remains, and it takes a columnar operator API in which a job's stages are merged by hand, records have no types and each stage
+cannot be split off. We kept the readable job.
