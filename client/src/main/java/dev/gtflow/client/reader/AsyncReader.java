@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 public final class AsyncReader {
   private static final int POLL_MILLIS = 5_000;
   private static final int PREFETCH_BYTES = 8 << 20;
+
+  /** Each response doubles it, so a reader of one page does not fetch much more than that. */
+  private static final int INITIAL_FETCH_BYTES = 256 << 10;
+
   private static final int MAX_BULK_FETCH_COUNT = 8;
   private static final long POLL_PERIOD_NANOS_PER_NODE = 250_000;
   private static final long MAX_POLL_PERIOD_NANOS = MILLISECONDS.toNanos(150);
@@ -47,6 +51,7 @@ public final class AsyncReader {
     final Deque<EncodedChunk> chunks = new ArrayDeque<>();
     long endOffset = UNKNOWN_END;
     long committedOffset;
+    int fetchBytes = INITIAL_FETCH_BYTES;
     CompletableFuture<?> call = CompletableFuture.completedFuture(null);
 
     Partition(TaskId task) {
@@ -241,13 +246,13 @@ public final class AsyncReader {
             && getGeneration().equals(requireNonNull(sink).getCurrentGeneration());
     int partitionCount = getGeneration().partitionCount();
     boolean isBulk = partitionCount <= MAX_BULK_FETCH_COUNT || bulkPartitions.contains(partition);
+    int shareCount = isBulk ? Math.min(partitionCount, MAX_BULK_FETCH_COUNT) : partitionCount;
     ReadRequest request =
         new ReadRequest(
             partition.task,
             sinkName,
             getOffset(partition),
-            PREFETCH_BYTES
-                / (isBulk ? Math.min(partitionCount, MAX_BULK_FETCH_COUNT) : partitionCount),
+            Math.min(partition.fetchBytes, PREFETCH_BYTES / shareCount),
             !isBulk,
             isFollowing && getOffset(partition) != ReadRequest.EARLIEST ? POLL_MILLIS : 0,
             !isFollowing && partition.endOffset == UNKNOWN_END);
@@ -278,6 +283,7 @@ public final class AsyncReader {
     }
     partition.chunks.addAll(response.chunks());
     if (!partition.chunks.isEmpty()) {
+      partition.fetchBytes = Math.min(2 * partition.fetchBytes, PREFETCH_BYTES);
       offsets.replace(
           partition.task, ReadRequest.EARLIEST, partition.chunks.element().firstOffset());
     } else if (!request.isSizeStrict() || response.endOffset() == 0) {
