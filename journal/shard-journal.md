@@ -21,6 +21,16 @@ Recycling saves a third. `O_DIRECT` saves at most another 15%, which is under 1%
 would make every restore read from the device, so it was left out. Files are not filled with zeros in
 advance: that costs as much as the first use, and output files are never reused.
 
+Large batches in a growing file, which a busy sink writes, are different. Three runs, in us:
+
+| Batch | Buffered | `O_DIRECT`, in writes of 256 KiB | **`O_DIRECT`, in one write** |
+|---|---|---|---|
+| 128 KiB | 310-410 | 293-344 | 306-359 |
+| 512 KiB | 507-572 | 458-533 | 392-432 |
+| 2 MiB | 1,185-1,374 | 814-942 | 471-600 |
+
+A batch that grows its file by 512 KiB or more therefore bypasses the page cache.
+
 ## Waiting for a larger batch
 
 A sync has a fixed cost of about 300 us, and nine servers each receive every log's appends. Delaying
