@@ -17,8 +17,11 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
   private static final long SOURCE_NANOS_PER_SHARD = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_SOURCE_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** With narrow stripes, many shards mean many small tasks, whose latency matters more. */
-  private static final long MAX_NARROW_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /**
+   * With narrow stripes, many shards mean many small tasks, whose latency matters more. A smaller
+   * extension would add the same latency, by leaving the producers' 50 ms grid.
+   */
+  private static final long NARROW_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int MAX_NARROW_STRIPE_WIDTH = 16;
   private static final long BURST_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(4);
@@ -33,10 +36,11 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
     long shardsPerServer = taskCount * stripeWidth / Math.max(1, serverCount);
     long extensionNanos =
         Math.min(
-            stripeWidth <= MAX_NARROW_STRIPE_WIDTH
-                ? MAX_NARROW_EXTENSION_NANOS
-                : MAX_SOURCE_EXTENSION_NANOS,
+            MAX_SOURCE_EXTENSION_NANOS,
             Math.max(0, shardsPerServer - UNSCALED_SHARD_COUNT) * SOURCE_NANOS_PER_SHARD);
+    if (extensionNanos > 0 && stripeWidth <= MAX_NARROW_STRIPE_WIDTH) {
+      extensionNanos = NARROW_EXTENSION_NANOS;
+    }
     long sourceNanos = settings.sourceCheckpointInterval().toNanos() + extensionNanos;
     // The output of one source tick arrives as a burst, which one checkpoint should cover.
     long burstNanos =

@@ -10,6 +10,7 @@ class CheckpointIntervalsTest {
   @ParameterizedTest
   @CsvSource({
     "12,3,3,250,50",
+    "18,9,9,300,50",
     "25,25,25,268,134",
     "400,9,9,300,75",
     "1000,1000,64,346,173",
