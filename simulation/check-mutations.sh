@@ -24,8 +24,6 @@ check_mutation channel_does_not_deduplicate LinkReceiver \
   'int newBytes =' 'if (duplicateBytes > 0) shared.consumer().submit(records.slice(0, duplicateBytes), count -> {}); int newBytes ='
 check_mutation channel_skips_gaps LinkReceiver \
   'if (frame.sequence() > received) {' 'received = Math.max(received, frame.sequence()); if (false) {'
-check_mutation channel_checkpoints_queued_input LinkReceiver \
-  'return received - queuedBytes;' 'return received;'
 check_mutation sender_discards_on_receipt LinkSender \
   'buffer.discardBelow(ack.committed());' 'buffer.discardBelow(ack.received());'
 check_mutation receiver_epoch_is_ignored LinkSender \
@@ -56,5 +54,12 @@ check_mutation sink_trusts_unwritten_block SinkPartition \
   'long rolledOffset = writer.getDurableOffset();' 'long rolledOffset = sealedOffset;'
 check_mutation snapshot_omits_sink_tail SinkPartition \
   'isSnapshotDue ? rolledOffset :' ''
+
+# A cluster's seeds seldom fail a task while its input is queued; the channel simulation's do.
+run_seeds() {
+  mvn -B -q -Dquick -pl runtime -am test -Dtest=ChannelFaultTest
+}
+check_mutation channel_checkpoints_queued_input LinkReceiver \
+  'return received - queuedBytes;' 'return received;'
 
 exit $((undetected_count > 0))

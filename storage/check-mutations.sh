@@ -32,8 +32,6 @@ check_mutation w_too_small SegmentWriter \
   '>= segment.writeQuorum()' '>= segment.writeQuorum() - 1'
 check_mutation k_too_large StripeShape \
   'writeQuorum - tolerance, writeQuorum' 'writeQuorum - tolerance + 1, writeQuorum'
-check_mutation new_incarnation_accepts_appends ShardServer \
-  'append.incarnation() != Objects.requireNonNull(identity).incarnation()' 'false'
 check_mutation delete_seal_with_segment Journal \
   'index.deleteMarks(catalog::isDeleted);' \
   'index.deleteMarks(log -> index.getSegmentIds().stream().noneMatch(id -> id.log().equals(log)));'
@@ -53,5 +51,12 @@ check_mutation journal_is_not_synced JournalWriter \
   'file.sync();' ''
 check_mutation confirmation_quorum_too_small OwnershipConfirmer \
   '< delay.segment().writeQuorum()' '< 1'
+
+# Random faults seldom wipe a sealed member while the superseded owner still appends to it.
+run_seeds() {
+  mvn -B -q -Dquick -pl storage -am test -Dtest=LogTest
+}
+check_mutation new_incarnation_accepts_appends ShardServer \
+  'append.incarnation() != Objects.requireNonNull(identity).incarnation()' 'false'
 
 exit $((undetected_count > 0))

@@ -112,8 +112,8 @@ final class ElectionTimer {
   void afterMessage(RaftEnvelope envelope) {
     RaftEnvelope.Body body = envelope.body();
     // MicroRaft 0.9 ignores the term in a refused pre-vote. If the voter with the longest log is
-    // two
-    // terms behind, it is refused for its term and all others for their logs, and nobody ever wins.
+    // two terms behind, it is refused for its term and all others for their logs, and nobody ever
+    // wins.
     if (body instanceof RaftEnvelope.PreVote && envelope.term() > node.state().term() + 1) {
       node.toFollower(envelope.term());
     }

@@ -201,8 +201,7 @@ public final class Journal {
   }
 
   // Segments are published in the order of their identifiers, so one that is not in the segment
-  // list may
-  // still be published unless the segment list has a higher one.
+  // list may still be published unless the segment list has a higher one.
   private static long findFirstNeededIndex(LogCatalog catalog, SegmentId id) {
     boolean isExcluded = catalog.isDeleted(id.log());
     for (Segment segment : catalog.getSegmentList(id.log()).segments()) {
