@@ -47,6 +47,10 @@ showed gaps:
 `simulation/check-mutations.sh` holds the 21 that the simulation detects. Read its output: twice a "detection" was really one
 of the defects above, hit by a high seed.
 
+Detection by a rare seed does not survive changes of timing. After the efficiency work, the queued-input bug passed 1,260
+seeds, and storage's `new_incarnation_accepts_appends` passed 20,000. The scripts now check those two with `ChannelFaultTest`
+and `LogTest`. Storage's `rollback_is_ignored` needed seed 14,400 of 20,000, and may be next.
+
 ## The stored-format fixture
 
 Its first run on a JDK 25 build failed. Sealed types were numbered in the order of `getPermittedSubclasses`, which javac 17
