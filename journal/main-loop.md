@@ -3,7 +3,7 @@
 ## Problem
 
 At the peak load on 3 servers, 160 of 452 ns per event were outside the tasks: main loop 106, JIT compiler 33, journals 18,
-collector 3. The aim was 80. The result is about 100; [Performance](../docs/performance.md) has the present figures.
+collector 3. The aim was 80. The result is about 110; [Performance](../docs/performance.md) has the present figures.
 
 Unless stated, variants ran side by side on five cores of a busy machine, one run each, with the peak's bytes and messages
 but a cheaper generator (`--rate 300000 --padding 370`). Figures are CPU time divided by 1.5 million events/s. Differences
@@ -58,6 +58,13 @@ recycling, with its risk of overwriting records that are in use, was not built.
 
 A trace of system calls showed that producers' last batches left 3 ms before the tick, not 20 as intended. Those that missed
 it set the p99. Moving the tick 12 ms later took `billing` p99 from 350 to 325 ms.
+
+Nine servers had an interval of 254 ms, off the producers' 50 ms grid. It is now 300 ms. The expectation was equal latency for
+a sixth fewer checkpoints. Consecutive single runs on five shared cores gave 1.59 and 1.68 million events per CPU-second, but
+a p99 of 393 and 436 ms.
+
+The sync delay changed the storage simulation's schedules, and 20,000 seeds no longer caught the deliberate bug
+`new_incarnation_accepts_appends`. The scenario now keeps its partition longer, and `LogTest` has the case too.
 
 ## Saturation
 
