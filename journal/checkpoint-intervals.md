@@ -34,6 +34,23 @@ Load still changes the schedule at both extremes, with no estimator to tune:
 - A task checkpoints early when a quarter of a channel's retention is waiting for release, or when a producer flushes.
 - At most four checkpoints are in flight. When the log is slow, ticks are skipped and checkpoints become larger.
 
+## Extension under overload
+
+At saturation, latency is already many seconds, and checkpoints compete with tasks for the core. Doubling an interval keeps the
+remaining ticks aligned. The question was the signal.
+
+| Signal | Result |
+|---|---|
+| The task's or the machine's own load | Not built. The slowest machine sets the rate, and pays for the checkpoints of 63 others that are not overloaded |
+| A producer's buffer is full (1cdf20a) | Replaced. 120 producers hold 30 GB, which one slow partition takes minutes to fill |
+| **A producer's acknowledged prefix advances, but stays old** | Chosen. All tasks hear it within seconds. A pause, a short replay and the interval itself do not cause it |
+
+At 100 machines, source tasks wrote about 80 checkpoints with output in 155 s instead of about 450. Its gain in throughput was not
+isolated from that of other changes; [the runs](thousand-machines.md) give 26 million events/s before and 36 after. At 5 machines
+the first version's gain was within the spread between sets of machines: 3.0 to 4.4 against 2.7 and 4.5. With the longest
+extension forced on five local servers, `billing` p99 was 3.7 s. Producers' probes then caused over half of the statuses, so a
+producer with a backlog probes every 4 s.
+
 ## Phase
 
 Ticks are aligned on the wall clock, so that they coincide across processes. They first fell on round times, which is
