@@ -11,6 +11,7 @@ import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.ProducerRequest.Action;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.route.JobRoutes;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,9 @@ final class ProducerSession {
   /** The size of the unacknowledged batches of all partitions. */
   long batchBytes;
 
-  /** Zero until chosen. It never changes afterwards, so a fenced instance cannot come back. */
+  /**
+   * Zero until chosen. It never changes once the producer is open, so a fenced one stays fenced.
+   */
   private long epoch;
 
   private CompletableFuture<?> pendingCalls = CompletableFuture.completedFuture(null);
@@ -58,6 +61,7 @@ final class ProducerSession {
     return callAll(allTasks, Action.PROBE)
         .thenCompose(
             probes -> {
+              boolean isFirstChoice = epoch == 0;
               selectEpoch(probes.values());
               return callAll(
                       routes.listTasks(source.getCurrentGeneration().groupId()), Action.CLAIM)
@@ -65,6 +69,15 @@ final class ProducerSession {
                       claims -> {
                         probes.putAll(claims);
                         return probes;
+                      })
+                  .exceptionallyCompose(
+                      cause -> {
+                        if (!isFirstChoice || !isFencedAfterFailover(cause, probes)) {
+                          return CompletableFuture.failedFuture(cause);
+                        }
+                        // This instance has sent no record, so it may start again like a new one.
+                        epoch = 0;
+                        return claimPartitions(source);
                       });
             });
   }
@@ -100,6 +113,18 @@ final class ProducerSession {
         ProducerErrors.POSITION_AHEAD,
         "task %s has %s records of producer \"%s\", but %s were acknowledged"
             .formatted(task, storedCount, producerId, acknowledgedCount));
+  }
+
+  /** A superseded owner's answer to a probe may lack the epoch of this instance's predecessor. */
+  private boolean isFencedAfterFailover(
+      Throwable cause, Map<TaskId, ProducerRequest.Response> probes) {
+    return RequestException.from(cause).getCode().equals(ProducerErrors.FENCED)
+        && probes.entrySet().stream()
+            .anyMatch(
+                probe -> {
+                  JobRoutes.Owner owner = routes.findOwner(probe.getKey());
+                  return owner != null && owner.epoch() > probe.getValue().taskEpoch();
+                });
   }
 
   private void selectEpoch(Collection<ProducerRequest.Response> probes) {

@@ -7,8 +7,11 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.simulator.SimulatedNetwork;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A replaced owner wakes up, and answers the requests that it got before its replacement. */
@@ -45,6 +48,27 @@ class StaleEpochTest {
 
     cluster.sendLines(cluster.openProducer(ProducerOptions.DEFAULT), createLines(0, 1));
     assertThat(cluster.await(firstBatch)).isPresent();
+  }
+
+  @Test
+  void aRestartedProducerOpensAfterItsProbeReachedASupersededOwner() {
+    ProducerOptions options = ProducerOptions.DEFAULT.withProducerId("gateway");
+    SimulatedNetwork network = cluster.simulator.getNetwork();
+    cluster.isolateNode(oldOwner);
+    network.isolate(oldOwner.getAddress());
+    cluster.moveTasks(oldOwner);
+    cluster.sendLines(cluster.openProducer(options), createLines(0, 10));
+    network.heal();
+    network.partition(
+        List.of(client.process().getAddress()), List.of(new Peer("b", 1), new Peer("c", 1)));
+
+    AsyncProducer restarted = client.createProducer("keyed", options);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    network.heal();
+
+    cluster.await(restarted.whenOpen());
+    cluster.sendLines(restarted, createLines(0, 20));
+    cluster.verifyOutput(createLines(0, 20));
   }
 
   private void assertRejectionAfterWakeUp() {
