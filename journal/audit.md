@@ -161,3 +161,25 @@ These assumptions held:
 
 PostgreSQL and `fsync` were not compared with their sources. The statements and the order of syncs were read against their
 known semantics, and both were tested by power loss.
+
+## Third audit
+
+[Fault tests](../docs/fault-tests.md) has the results for `b087c01`. On that commit the 75 tests of `-Pfaults` also passed, on
+six cores; the longest wait was 17.0 s, while 12 of 25 JVMs started at once. A rehearsal on `f38c106` was exact too, and
+changed two things:
+
+| Observation | Cause | Outcome |
+|---|---|---|
+| The silent loss of four of nine machines again cost 6.5 s, although every task was restored after about 3 s | A reader's two route polls wait at adjacent servers. If both are lost, it notices nothing until its own long poll times out | `ce95b81`; 3.5 s afterwards |
+| Output again continued on full disks | A journal deletes its spare files, which frees space | The fault now keeps filling the disk. Output stopped, and resumed within 4 s of the space being freed |
+
+- After each broker's power loss, the Kafka topic's reader waited about 30 s, while the other paths were at most 13.5 s behind. The
+  sink logged no retry. Probably the audit's own consumer waited for its default request timeout on a connection that was never
+  closed; that was not verified.
+- Reading the speed work as it landed found one more hole: retention could search a sink's blocks during a restore, which
+  renumbers them (`437d2cd`).
+- The column parser agreed with regular expressions and `BigDecimal` on 24 million lines of random formats and delimiters.
+- A cluster written by `45ba306` continued under `b087c01` with the same producer and cursor, exactly.
+- The first trial of the soak test fell 35 s behind: it shared four cores with simulations, and got 0.6 million events/s.
+- The simulation's check of node removal was replaced. It is as strict: the simulator itself decides whether a refusal is right,
+  and the repeated request must succeed. `UserCodeFailureTest` became stricter: it reads without stopping the job.
