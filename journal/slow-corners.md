@@ -18,7 +18,7 @@ With one segment per event, a reader had fallen 27 s behind. The cluster used 0.
 printed, parsed and matched each sink's records on one thread, at 3.6 us each, between collections of a second's worth of
 expected records and under a lock that the generators also took. It now parses large batches in parallel, generates less
 far ahead, and has no shared lock; the last change took the generators from 6.1 to 3.9 us per event. It still needs 2.6
-cores for this load, five times as much as the cluster, and falls behind for a while if it does not get them.
+cores for this load, five times as much as the cluster, and in two of three runs on five busy cores its reader still fell behind.
 
 ## Channel types
 
@@ -28,7 +28,9 @@ up to 32 times a remote one's share. The weight rises by one in each 250 ms in w
 previous period's records, and is halved otherwise, so costly operators are still spread over all receivers. Always choosing
 the local receiver until it runs out of credit was not built: small records for a slow operator would never exhaust it.
 
-Between such tasks order is nearly free, so this removes a penalty and cannot yield a saving.
+Between such tasks order is nearly free, so this cannot yield a saving. It reduced the penalty to 30 extra network bytes
+per record with exactly-once delivery and 70 with at-least-once, where round-robin adds 108 by calculation. The change in
+CPU time was within the noise, and unordered channels still cost slightly more.
 
 A channel's output is still copied twice on its way into a checkpoint entry. Neither copy reached 4 ns per event in a profile
 of the unfused job, whose time goes to encoding, decoding and replicating each event twice.
