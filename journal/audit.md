@@ -100,7 +100,8 @@ same range. It passed unchanged on a machine with the default range: output wait
 
 ## Stall trials
 
-[Failover times](../docs/failover.md) has the result. An earlier set of 20 kills and 20 pauses ran side by side on a
+On an 8-core machine, the failed node's keys stalled for a median of 1.44 s after a kill and 2.44 s after a pause;
+[later work](takeover-time.md) shortened the first. An earlier set of 20 kills and 20 pauses ran side by side on a
 32-core machine whose load average was 55 to 125. Their medians were 1.8 s and 3.7 s for the failed node's keys,
 and their worst trials 11.7 s and 11.4 s. Both clusters fell behind at the same instants, so those trials measured
 the machine; the last three kills took 0.6 to 0.9 s.

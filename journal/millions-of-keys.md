@@ -31,8 +31,8 @@ fell from 16 s to between 10 and 15 s, and resident memory from 3.3 to 2.8 GiB.
 | Above 64 MiB of deltas, a snapshot after half a pass's cost instead of twice; the table is sized in one step | 1.3, 1.3 and 2.3 s |
 
 Deltas were 70% of the replay's profile, because with so many keys nearly every event writes one. The last two changes were not
-measured apart. The extra snapshots were calculated to cost up to a quarter more writes; runs with faults wrote 53 bytes for each event
-after the change and 54 to 56 before, but those figures include repair traffic.
+measured apart. The extra snapshots were calculated to cost up to a quarter more writes; runs without faults wrote 45 bytes for each
+event before, while catching up, and 54 to 59 after.
 
 A planned move no longer waits for the restore ([takeover time](takeover-time.md)), but still stalls for 1.1 to 2.2 s in a new JVM.
 The likely causes are uncompiled code, and that each key's first change in an epoch logs its whole row.

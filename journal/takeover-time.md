@@ -55,4 +55,5 @@ showed two causes.
 Faults came at whole multiples of 20 s, so all met the 250 ms checkpoint interval in the same phase. They are now spread over
 a second. The figures of the first two sections predate that.
 
-Not tried: replaying durable entries while the new segment is published, which would save 60 to 190 ms of a first restore.
+Not tried: keeping a failover's tasks off a restarted node that is still empty because of its back-off. Placement prefers such a
+node, which caused the worst kills (1.9 and 2.1 s). Nor replaying durable entries while the new segment is published, which would save 60 to 190 ms of a first restore.
