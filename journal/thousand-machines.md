@@ -49,6 +49,8 @@ were ended before their final check, and are no results; their live check found 
 | The same with handovers of 32 MiB (90b3b53, removed) | 20.7 | No fewer packets, since batches are split at 256 KiB |
 | Final code with a tolerance of 2 | 39.2 | Five machines saturated; the median was 72% busy |
 
+The final code's run with the default tolerance was lost: its load processes started before the deploy.
+
 - **Congestion collapse.** The producers' windows added up to the bound of the source queue, and each may exceed its window by
   a batch. The slowest machines therefore refused batches: one received 34 MB/s and processed about 11. Those machines set the
   rate of all. Windows now divide the free space, and refusal starts at twice the bound.
@@ -82,6 +84,9 @@ purpose. At 1,000 they failed again, and the relay was not run there.
 The hosting service listed machines that hundreds of peers could not reach, while the controller still could.
 
 - After 436 servers were killed, one task went to such a machine. It moved again 35 s later, which explains the 42 s.
+- A broken link was reported after four failure timeouts, and the timeout grows with the servers: 23 s at this size, and 58 s more
+  if over eight nodes had to be emptied. Both delays now count the configured timeout, which gives 8 and 20 s. A test with 600 simulated
+  servers fails without the first change. The second has no test of its own, and neither was run on real machines.
 - One ledger task moved three times in 31 s, the first two times to such machines.
 - The same faulty machine was chosen three times in four minutes. Probably its isolation ends when nobody reports its links any
   more, and it is then among the emptiest. Remembering such nodes as the last choice, as is done for 10 minutes for those that

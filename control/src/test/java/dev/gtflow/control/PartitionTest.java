@@ -77,6 +77,24 @@ class PartitionTest {
   }
 
   @Test
+  void brokenLinkDelayDoesNotGrowWithTheServers() {
+    TestCluster large = TestCluster.startCluster(1, 600, 0);
+    JobInfo largeJob = large.createJob("job", 2);
+    List<TestNode> owners =
+        large.nodes.stream()
+            .filter(node -> !node.getView().getLocalAssignments().isEmpty())
+            .toList();
+    large.simulator.getNetwork().blockLink(owners.get(0).address, owners.get(1).address);
+    owners.get(0).getControl().getFailureReporter().reportUnresponsive(owners.get(1).id);
+
+    large.simulator.runFor(Duration.ofSeconds(7));
+    assertThat(large.listEpochs(largeJob)).containsOnly(1L);
+    // Four failure timeouts are 14.4 s at this size.
+    large.simulator.runFor(Duration.ofSeconds(7));
+    assertThat(large.listEpochs(largeJob)).containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  @Test
   void briefCongestionOfManyLinksMovesFewTasks() {
     TestCluster large = TestCluster.startCluster(1, 3, 60);
     JobInfo largeJob = large.createJob("job", 63);

@@ -194,7 +194,9 @@ public final class ReachabilityTracker implements FailureReporter {
                 doubt ->
                     doubt.isUnreachable
                         && now - doubt.sinceNanos
-                            > failureNanos * countTimeoutsUntilBroken(doubt.node)
+                            > context
+                                .timeouts()
+                                .getLinkDelayNanos(countTimeoutsUntilBroken(doubt.node))
                         && isRunning(doubt.node))
             .map(doubt -> doubt.node.id())
             .toList();

@@ -102,7 +102,7 @@ final class Scheduler {
                     .filter(isUp.and(node -> !arbiter.isUnderInvestigation(node)))
                     .isPresent(),
             now,
-            TIMEOUTS_BEFORE_MASS_ISOLATION * context.timeouts().getFailureNanos());
+            context.timeouts().getLinkDelayNanos(TIMEOUTS_BEFORE_MASS_ISOLATION));
     Predicate<NodeInfo> isUsable = isUp.and(node -> !isolatedIds.contains(node.id()));
     Predicate<NodeInfo> isHealthy = isUsable.and(node -> !arbiter.isInDoubt(node));
 

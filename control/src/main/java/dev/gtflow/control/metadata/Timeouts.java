@@ -39,6 +39,14 @@ public final class Timeouts {
     return Math.max(configuredFailureNanos, HEARTBEATS_PER_TIMEOUT * getHeartbeatNanos());
   }
 
+  /**
+   * Returns {@code timeoutCount} configured failure timeouts, but at least one timeout of this
+   * cluster's size. Multiples of the latter would exceed the 30 s bound on a stall.
+   */
+  public long getLinkDelayNanos(int timeoutCount) {
+    return Math.max(getFailureNanos(), timeoutCount * configuredFailureNanos);
+  }
+
   /** Returns the head start of the first candidate in an election over the second. */
   public long getElectionSlotNanos() {
     return MIN_ELECTION_SLOT_NANOS + getBroadcastNanos();
