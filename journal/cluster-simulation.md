@@ -32,6 +32,10 @@ After 6,000 seeds passed, a run of 102,500 had 21 failures, and the next, of 110
 | A bare majority never started | 1 | Restarted peers still listed a removed server, and raised a starting server's quorum. The first fix only changed the first of the check's two rounds, and the seed still failed |
 | A removal was refused | 2 | An error of the check: half of the remaining servers had just been killed. Tolerating every refusal once hid a real defect, so `ServerRemoval` derives from the simulator's processes whether it is right, and then requires the repeat to succeed |
 
+One of 11,000 later seeds ended a restarted producer with `producer_fenced`. A replaced task owner had answered its probe, so it
+chose a lower epoch than its dead predecessor's. Confirming ownership for each probe would cost a quorum round for every
+producer and partition. Instead, a first handshake that is fenced starts again if a probed task has a newer epoch.
+
 ## Deliberate bugs
 
 Of 23 bugs in checkpoints, channels, producers and sinks, 19 were detected at once, all within 116 seeds. The other four
@@ -49,7 +53,7 @@ of the defects above, hit by a high seed.
 
 Detection by a rare seed does not survive changes of timing. After the efficiency work, the queued-input bug passed 1,260
 seeds, and storage's `new_incarnation_accepts_appends` passed 20,000. The scripts now check those two with `ChannelFaultTest`
-and `LogTest`. Storage's `rollback_is_ignored` needed seed 14,400 of 20,000, and may be next.
+and `LogTest`. Storage's `rollback_is_ignored` needed up to 14,400 of its 20,000 seeds, and may be next.
 
 ## The stored-format fixture
 
