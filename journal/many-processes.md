@@ -74,10 +74,66 @@ So the coalescing had caused most of what was blamed on cold JVMs. The loop now 
 sleeps. The stall after killing 100 workers fell from 13.3 s to 6.6 s. The steady run afterwards took 7.5 cores at a p99
 of 947 ms; the extra poll and the machine's other load were not separated.
 
-**Not fixed.** While a cold cluster saturates the machine, a few workers miss their heartbeats and are replaced: between
-0 and 8 of 391 with polling, and up to 29 without it. That costs time only.
-
 ## The 10-minute restart run
 
 One attempt did not complete: after 195 s latency rose to 65 s while builds ran on all cores, and a status request timed out.
 The same command passed with other work confined to 8 cores. That supports CPU starvation as the cause, but does not prove it.
+
+## From 500 ms to 300 ms
+
+At 500 ms the steady p99 was 947 ms, and other keys' p99 across a pause 1.1 s. No interval between 250 and 500 ms worked, because
+producers sent on a fixed 250 ms grid. Tasks now report their interval, and a producer with more than 64 receiving nodes sends once
+per tick. That also halves its messages. One run each on 400 processes:
+
+| Source tick / ledger tick / phase, ms | Cores | `billing` p99 | Other keys' p99 in the second after a ledger's kill (`storm-shuffle`) |
+|---|---|---|---|
+| 500 / 125 / 125\* | 10.0 | 1,326 ms | |
+| 360 / 120 / 120\* | 9.9 | 810 ms | |
+| 300 / 75 / 75\* | 11.2 | 617 ms | |
+| 350 / 87 / 100 | 8.8 | 707 ms | 1,080 ms |
+| **300 / 75 / 100** | 7.8 | 611 ms | 969 ms |
+
+\* With 8 to 15% of CPU time withheld by the hypervisor. The last two rows also contain unrelated savings in the transport and the sinks.
+
+350 ms was the first choice, and was wrong. The longest latency was always three intervals, so a few batches seem to miss their
+tick even without a fault, and during a failover more than 1% do. The interval must leave room for one missed tick. An extra tick for
+late batches was not built: it would double the checkpoints exactly when the machine is overloaded.
+
+## Cold start
+
+Under the peak load a cold cluster lags 7 s. On 40 processes, a worker used 2.4 CPU-seconds until 10 s into the load, 1.1 of them in
+the C1 compiler. Nothing below shortened the lag enough to keep. One run each.
+
+| Attempt | Result |
+|---|---|
+| A class-data archive from a training run | Start and deploy 27% shorter, but the lag only fell from 8.8 to 6.9 s. Not worth a training run for each build and JDK |
+| Workers at `nice 10`, so that servers get more CPU (c390cfe, removed by c0ddaf8) | The servers' compilers starved the workers: 45 s of lag and 43 false failovers instead of 3 |
+| All 400 nodes at `nice 8`, below the load generator | 7.2 s; no change |
+| Compile thresholds at 0.4 instead of 0.1, on 400 | 6.4 s, and 4% more CPU afterwards |
+| Less C1 inlining | 30% less compiler time and 6.8 s instead of 8.7, but 18% more worker CPU afterwards |
+
+Two related problems were reduced:
+
+- **False failovers.** Four cold starts of the peak load replaced 14, 0, 0 and 39 healthy workers. A starved worker looks like a paused
+  one, but it has neighbours that miss heartbeats and then answer probes. While there are three of those, the controller gives a
+  silent worker up to three more timeouts. No later cold start of 400 processes had a false failover. One of 20 processes with 120 tasks on 3 shared cores still had 9.
+- **100 JVMs starting at once** stalled all keys for 13 s. The launcher now starts one worker per six cores at a time into a running
+  cluster. The longest latency fell to 2.3 s, and to 1.2 s with 300 ms ticks and prepared moves. The start takes 35 s.
+
+## Full backlogs on real processes
+
+The charges of the peak load would take days to fill a sender's buffer. Unfused, stages with the same key are connected almost
+one to one, because partitions are hash ranges. So the only form of the fleet job in which 300 senders fill up is 300 parsers
+feeding one `join` task, with 64 MiB heaps for 2 MiB buffers. It passed at the first attempt.
+
+## Measuring on a virtual machine
+
+The first run on a new machine saw 40% steal time and lagged 25 s, probably because its memory was touched for the first time; later
+runs touched all memory first. Steal time also came and went by itself. The same steady case gave a p99 of 4.0 s with 22% of it,
+and 611 ms with none.
+
+## Unexplained: 5.3 cores when idle
+
+One 10-minute run used 5.3 cores in the 20 s after its load, and took 100 s longer than expected. Its logs were not kept. In its last
+minute, CPU use and steal time had both risen. A repeat on another machine gave 0.24 cores and no delay, and two runs on 14 and 20
+processes gave 0.03 to 0.04. A stalling disk, with logs replacing their slow members again and again, would fit; that is a guess.
