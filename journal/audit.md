@@ -184,3 +184,11 @@ changed two things:
 - The first trial of the soak test fell 35 s behind: it shared four cores with simulations, and got 0.6 million events/s.
 - The simulation's check of node removal was replaced. It is as strict: the simulator itself decides whether a refusal is right,
   and the repeated request must succeed. `UserCodeFailureTest` became stricter: it reads without stopping the job.
+- Two fixes followed `b087c01`: `7791265` and `95c3f8c`. On the latter, the 24 process tests of partitions, pauses, operations
+  and producers passed again. The separate machines and the soak were not repeated.
+
+## One hour with a node that is never killed
+
+`SoakTest` saves a class histogram of that node every 30 s. Between minutes 10 and 52, the only counts that kept growing were
+those of the journal's index, from 1,433 to 6,141 shards, because the sinks had no retention. Segment metadata and the failover
+history levelled off at their bounds. Resident memory rose by 26 MiB while the live heap stayed level; that was not attributed.
