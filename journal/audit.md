@@ -160,8 +160,47 @@ These assumptions held:
 | MicroRaft | A vote or an append is stored in the task that answers it; a snapshot is stored before the log is truncated; exceptions in its tasks are only logged, so the state machine must halt by itself |
 | Kafka | A send that fails before it is queued still fails its transaction |
 
-PostgreSQL and `fsync` were not compared with their sources. The statements and the order of syncs were read against their
-known semantics, and both were tested by power loss.
+### PostgreSQL, Kafka and the file system
+
+Another model compared the connectors and the disk code with the PostgreSQL 15 manual, Linux man-pages, and the sources of
+pgjdbc 42.7.15, kafka-clients 4.4.0 and OpenJDK 17. It did not read the sources of the kernel, the Kafka broker or the PostgreSQL
+server. PostgreSQL and the order of syncs were also tested by power loss. These assumptions did not hold at the time of the review:
+
+| Assumption | Actual behaviour, and source | Proposed fix |
+|---|---|---|
+| A paused connector holds no row lock, because it uses one statement | An extended query commits at the separate Sync message (manual, "Message Flow"; pgjdbc's `QueryExecutorImpl`). Reproduced with a protocol client that withheld Sync: the row stayed locked, despite `idle_in_transaction_session_timeout`. A successor would wait until that connection ends | `preferQueryMode=simple` |
+| `CREATE TABLE IF NOT EXISTS` is safe for two connectors with one target table | Reproduced in SQL: the second fails with 23505, which ends a connector | Take an advisory lock, as for `gtflow_cursors` |
+| SQLSTATE 08006 is transient | pgjdbc also uses it for a failed TLS handshake, a wrong host name and a missing root certificate (`MakeSSL`, `LibPQFactory`), so these are retried | Document it |
+| Rows and cursor are equally durable | A crash truncates an existing `UNLOGGED` target table (manual, "CREATE TABLE"), but keeps the cursor | Reject such a table |
+| The state topic is as durable as the data topic | `unclean.leader.election.enable` can lose data (`TopicConfig`) and is not copied. This matters if the brokers enable it and the data topic disables it | Copy it |
+| A directory that exists is durable | Its parent needs a sync (fsync(2)). If that fails in `FileDisk.createDirectories`, the retry skips it | Delete the new directory on failure |
+| A failed rename changed nothing | Not on NFS (rename(2), "Bugs") | Require a local file system |
+
+These held:
+
+| Software | Assumption | Source |
+|---|---|---|
+| PostgreSQL | An `INSERT` in `WITH` runs exactly once, even if nothing reads it | "WITH Queries" |
+| | An `UPDATE` that waited for a row lock evaluates `epoch = ?` again; a serialization failure is 40001 | "Transaction Isolation" |
+| | `ON CONFLICT DO UPDATE` is atomic, and returns no row if its `WHERE` is false | "INSERT" |
+| | Asynchronous commit loses only the last whole transactions, so rows and cursor agree | "Asynchronous Commit" |
+| | Classes 08, 40, 53 and 57 are connection, rollback, resource and operator errors; 25006 is a read-only transaction | "Error Codes" |
+| | `json_to_recordset` uses each column type's input function; `text` cannot hold U+0000 | "JSON Functions and Operators", "JSON Types" |
+| | `to_regclass` returns null for a missing table; `pg_advisory_xact_lock` is exclusive and lasts for the transaction | "Functions and Operators" |
+| pgjdbc | Auto-commit is the default; `setObject` accepts a `UUID`; `socketTimeout` is in seconds, and covers reads only | `PgConnection`, `PgPreparedStatement`, `PGProperty` |
+| | A refused connection is 08001, an I/O error 08006, and a missing password 08004 | `ConnectionFactoryImpl`, `QueryExecutorImpl` |
+| Kafka | `initTransactions` completes or aborts the predecessor's transaction; `commitTransaction` throws if a send failed; a commit that timed out may have succeeded | `KafkaProducer` |
+| | A user's properties cannot weaken `acks=all` or idempotence of a transactional producer | `ProducerConfig` |
+| | `endOffsets` is the high watermark under `read_uncommitted`, and otherwise the last stable offset; markers and aborted records leave offset gaps | `KafkaConsumer` |
+| | Detected log truncation is an `OffsetOutOfRangeException`; compaction keeps each key's latest value | `LogTruncationException`, `TopicConfig` |
+| OpenJDK | On Linux `force(false)` is `fdatasync` and `force(true)` is `fsync`; failures throw | `FileDispatcherImpl.c` |
+| | `ATOMIC_MOVE` is one `rename`; `DIRECT` is `O_DIRECT`, and needs aligned buffers | `UnixCopyFile`, `UnixChannelFactory`, `IOUtil` |
+| Linux | `fdatasync` covers the file's size and the device's cache, but not its directory entry | fsync(2) |
+| | `rename` replaces its target atomically | rename(2) |
+| | An `O_DIRECT` write still needs a sync; `open` fails where the flag is unsupported | open(2) |
+| | A failed sync must not be retried without writing the data again | PostgreSQL's manual, `data_sync_retry` |
+
+The journal mixes `O_DIRECT` and buffered I/O on one file. open(2) advises against that, and leaves coherence to the file system.
 
 ## Third audit
 
