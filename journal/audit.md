@@ -166,15 +166,17 @@ Another model compared the connectors and the disk code with the PostgreSQL 15 m
 pgjdbc 42.7.15, kafka-clients 4.4.0 and OpenJDK 17. It did not read the sources of the kernel, the Kafka broker or the PostgreSQL
 server. PostgreSQL and the order of syncs were also tested by power loss. These assumptions did not hold at the time of the review:
 
-| Assumption | Actual behaviour, and source | Proposed fix |
+| Assumption | Actual behaviour, and source | Fix |
 |---|---|---|
 | A paused connector holds no row lock, because it uses one statement | An extended query commits at the separate Sync message (manual, "Message Flow"; pgjdbc's `QueryExecutorImpl`). Reproduced with a protocol client that withheld Sync: the row stayed locked, despite `idle_in_transaction_session_timeout`. A successor would wait until that connection ends | `preferQueryMode=simple` |
-| `CREATE TABLE IF NOT EXISTS` is safe for two connectors with one target table | Reproduced in SQL: the second fails with 23505, which ends a connector | Take an advisory lock, as for `gtflow_cursors` |
+| `CREATE TABLE IF NOT EXISTS` is safe for two connectors with one target table | Reproduced in SQL: the second fails with 23505, which ends a connector | Continue if the table then exists |
 | SQLSTATE 08006 is transient | pgjdbc also uses it for a failed TLS handshake, a wrong host name and a missing root certificate (`MakeSSL`, `LibPQFactory`), so these are retried | Document it |
 | Rows and cursor are equally durable | A crash truncates an existing `UNLOGGED` target table (manual, "CREATE TABLE"), but keeps the cursor | Reject such a table |
 | The state topic is as durable as the data topic | `unclean.leader.election.enable` can lose data (`TopicConfig`) and is not copied. This matters if the brokers enable it and the data topic disables it | Copy it |
 | A directory that exists is durable | Its parent needs a sync (fsync(2)). If that fails in `FileDisk.createDirectories`, the retry skips it | Delete the new directory on failure |
 | A failed rename changed nothing | Not on NFS (rename(2), "Bugs") | Require a local file system |
+
+Of these fixes, only the unlogged table has a test of its own.
 
 These held:
 

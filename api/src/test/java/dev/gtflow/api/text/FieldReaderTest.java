@@ -55,6 +55,7 @@ class FieldReaderTest {
         Text line = batch.getRecord(index);
         assertParsed(reader, line, delimiter, columns);
         assertParsed(reader, line.copy(), delimiter, columns);
+        assertParsed(reader, embedLine(line.toString(), random), delimiter, columns);
       }
     }
   }
@@ -176,6 +177,13 @@ class FieldReaderTest {
     return mutateLine(
         columns.stream().map(column -> column.generator().get()).collect(Collectors.joining(",")),
         random);
+  }
+
+  /** Surrounds a line that has no batch with bytes that would continue its last field. */
+  private static Text embedLine(String line, Random random) {
+    String suffix =
+        generateString("1112,.", random.nextBoolean() ? 100 : random.nextInt(20), random);
+    return Text.wrap(("1," + line + suffix).getBytes(UTF_8), 2, line.getBytes(UTF_8).length);
   }
 
   /** Follows the last line with bytes that would continue it, or with the end of the array. */

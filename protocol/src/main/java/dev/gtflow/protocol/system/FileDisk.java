@@ -47,7 +47,12 @@ public final class FileDisk implements Disk, AutoCloseable {
         FileChannel.open(
             file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     if (isNew) {
-      syncParent(file);
+      try {
+        syncParent(file);
+      } catch (IOException e) {
+        channel.close();
+        throw e;
+      }
     }
     return new OpenFile(file, channel);
   }
@@ -109,7 +114,14 @@ public final class FileDisk implements Disk, AutoCloseable {
   private static void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       createDirectories(getParent(directory));
-      syncParent(Files.createDirectories(directory));
+      Files.createDirectories(directory);
+      try {
+        syncParent(directory);
+      } catch (IOException e) {
+        // Otherwise a retry would find the directory and skip the sync.
+        Files.deleteIfExists(directory);
+        throw e;
+      }
     }
   }
 

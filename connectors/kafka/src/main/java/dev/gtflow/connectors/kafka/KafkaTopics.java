@@ -26,7 +26,10 @@ import org.apache.kafka.common.errors.InterruptException;
  */
 final class KafkaTopics {
   private static final List<String> DURABILITY_KEYS =
-      List.of(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG);
+      List.of(
+          TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+          TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG,
+          TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG);
 
   private final Admin admin;
 

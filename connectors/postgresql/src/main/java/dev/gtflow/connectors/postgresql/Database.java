@@ -1,11 +1,13 @@
 package dev.gtflow.connectors.postgresql;
 
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 
 /** Runs statements, each as a transaction of its own. */
 record Database(Connection connection) {
@@ -30,5 +32,11 @@ record Database(Connection connection) {
       }
       return rows;
     }
+  }
+
+  static Connection openConnection(String url, Properties properties) throws SQLException {
+    // An extended query commits at a later message, so a paused client could keep its row locks.
+    properties.put("preferQueryMode", "simple");
+    return DriverManager.getConnection(url, properties);
   }
 }

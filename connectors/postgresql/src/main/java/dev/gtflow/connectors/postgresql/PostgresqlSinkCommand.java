@@ -6,7 +6,6 @@ import dev.gtflow.connectors.common.SinkCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Properties;
@@ -65,7 +64,7 @@ public final class PostgresqlSinkCommand extends SinkCommand {
     }
     Properties properties = loadProperties(propertiesFile);
     properties.putIfAbsent("socketTimeout", "120");
-    try (Connection connection = DriverManager.getConnection(url, properties)) {
+    try (Connection connection = Database.openConnection(url, properties)) {
       Database database = new Database(connection);
       CursorRow row = CursorRow.claimRow(database, connectorName, instanceId, !hasClaimedOwnership);
       hasClaimedOwnership = true;

@@ -26,10 +26,9 @@ final class TableMapping {
             .map(row -> Database.quoteIdentifier(row.get(0)))
             .collect(Collectors.joining("."));
     if (listColumns(database, table).isEmpty()) {
-      String definitions =
-          fields.stream().map(TableMapping::defineColumn).collect(Collectors.joining(", "));
-      database.executeStatement("CREATE TABLE IF NOT EXISTS " + table + " (" + definitions + ")");
+      createTable(database, table, fields);
     }
+    requireLoggedTable(database, table);
     Map<String, String> columnTypes = listColumns(database, table);
     List<String> targets = new ArrayList<>();
     List<String> values = new ArrayList<>();
@@ -48,6 +47,30 @@ final class TableMapping {
             String.join(", ", targets),
             String.join(", ", values),
             String.join(", ", inputs));
+  }
+
+  private static void createTable(Database database, String table, List<Schema.Field> fields)
+      throws SQLException {
+    String definitions =
+        fields.stream().map(TableMapping::defineColumn).collect(Collectors.joining(", "));
+    try {
+      database.executeStatement("CREATE TABLE IF NOT EXISTS " + table + " (" + definitions + ")");
+    } catch (SQLException e) {
+      // IF NOT EXISTS does not cover a connector that creates the table concurrently.
+      if (listColumns(database, table).isEmpty()) {
+        throw e;
+      }
+    }
+  }
+
+  private static void requireLoggedTable(Database database, String table) throws SQLException {
+    String query = "SELECT 1 FROM pg_class WHERE oid = to_regclass(?) AND relpersistence <> 'p'";
+    if (!database.executeStatement(query, table).isEmpty()) {
+      throw new ConnectorException(
+          "table "
+              + table
+              + " is unlogged, so a crash would lose its rows; use ALTER TABLE SET LOGGED");
+    }
   }
 
   private static Map<String, String> listColumns(Database database, String table)

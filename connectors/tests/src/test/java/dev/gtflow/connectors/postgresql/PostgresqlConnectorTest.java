@@ -17,13 +17,13 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -151,8 +151,16 @@ class PostgresqlConnectorTest {
   }
 
   @Test
+  void refusesAnUnloggedTable() throws SQLException {
+    server.executeStatement("CREATE UNLOGGED TABLE volatile_rows (value text)");
+
+    assertThatThrownBy(() -> writeRecord("volatile_rows", false, Codecs.STRING, "abc"))
+        .hasMessageContaining("is unlogged");
+  }
+
+  @Test
   void doesNotLetASupersededInstanceReconnect() throws SQLException {
-    try (Connection connection = DriverManager.getConnection(server.getUrl())) {
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
       Database database = new Database(connection);
       UUID superseded = UUID.randomUUID();
       CursorRow.claimRow(database, "shared", superseded, true);
@@ -172,7 +180,7 @@ class PostgresqlConnectorTest {
       throws SQLException {
     WireWriter records = new WireWriter();
     records.writeBytes(Bytes.wrap(codec.encode(value)));
-    try (Connection connection = DriverManager.getConnection(server.getUrl())) {
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
       Database database = new Database(connection);
       new TableWriter(
               database,
