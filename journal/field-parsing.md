@@ -43,7 +43,8 @@ refers to its batch, so `parseLine` and the jobs did not change. The figures are
 - The first version gained nothing because two loops were not vectorized. They had five and six multiplications; loops with
   three are. Arrays that are aligned alike made a small loop 1.3 to 1.7 times faster.
 - The choice is a trade-off. Without AVX-512 a 64-bit vector multiplication is emulated, and parsing is slower than before:
-  the whole operator chain took 221 ns instead of 188. Current x86 server processors have AVX-512; ARM was not measured.
+  the whole operator chain took 221 ns instead of 188. We assumed that this is rare, but some of our own benchmark
+  machines lack AVX-512. Choosing between this parser and the previous one by processor is open. ARM was not measured.
 - Lines whose last field needs the scalar parser take 55 ns instead of 188, since only that field is parsed again. Any number of
   fraction digits up to seven now stays on the fast path.
 - Text that has no batch takes the byte loops. Keeping the method handle for it would have been a third parser.
