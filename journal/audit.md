@@ -233,3 +233,10 @@ changed two things:
 `SoakTest` saves a class histogram of that node every 30 s. Between minutes 10 and 52, the only counts that kept growing were
 those of the journal's index, from 1,433 to 6,141 shards, because the sinks had no retention. Segment metadata and the failover
 history levelled off at their bounds. Resident memory rose by 26 MiB while the live heap stayed level; that was not attributed.
+
+## Repeat on real machines
+
+The fleet part of the audit was repeated on `bef38ea` with 3, 5 (TLS) and 9 (TLS, unfused) servers: power loss of all, also
+during a repartitioning and an upgrade, partitions, and full and wiped disks. All output was exact, and the longest wait was
+19.9 s, with disks full for 20 s. After 10 s without a majority, 3 servers needed 5 to 6 s more than the election; the cause is
+not known. HTTP and the connectors were not repeated.
