@@ -37,7 +37,7 @@ public final class RouteWatcher {
   private static final long RETRY_NANOS_PER_CLIENT = 500_000;
   private static final long MAX_RETRY_NANOS = SECONDS.toNanos(5);
   private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(1);
-  private static final int MAX_WITNESS_COUNT = 16;
+  private static final int MAX_REFUSAL_QUORUM = 16;
   private static final long UNKNOWN_JOB_GRACE_NANOS = MILLISECONDS.toNanos(500);
 
   private final ClusterConnection connection;
@@ -298,7 +298,7 @@ public final class RouteWatcher {
     notifyListeners();
   }
 
-  /** A minority's metadata may lag without bound, so a refusal needs a majority of witnesses. */
+  /** A minority's metadata may lag without bound, so a refusal needs a majority of servers. */
   private void handleFailure(Peer server, RequestException cause) {
     if (isStopped || cause.isTransient()) {
       return;
@@ -307,7 +307,7 @@ public final class RouteWatcher {
       firstRefusalNanos = loop.nowNanos();
     }
     refusingServers.add(server);
-    if (refusingServers.size() >= Math.min(servers.size() / 2 + 1, MAX_WITNESS_COUNT)
+    if (refusingServers.size() >= Math.min(servers.size() / 2 + 1, MAX_REFUSAL_QUORUM)
         && loop.nowNanos() - firstRefusalNanos >= UNKNOWN_JOB_GRACE_NANOS) {
       fail(cause);
     }

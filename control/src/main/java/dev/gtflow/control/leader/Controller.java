@@ -169,13 +169,13 @@ public final class Controller {
       return;
     }
     // Batches and voter changes alternate, so that neither can starve the other.
-    Optional<Voter> voter = membership.findVoterToToggle();
-    List<Command> batch = voter.isPresent() && !hasJustChangedVoters ? List.of() : buildBatch();
+    Optional<RaftGroup.VoterChange> change = membership.findVoterChange();
+    List<Command> batch = change.isPresent() && !hasJustChangedVoters ? List.of() : buildBatch();
     hasJustChangedVoters = batch.isEmpty();
     if (!batch.isEmpty()) {
       awaitCommit(raft.replicateBatch(MetadataCodec.encodeBatch(batch)));
-    } else if (voter.isPresent()) {
-      awaitCommit(raft.toggleVoter(voter.get()));
+    } else if (change.isPresent()) {
+      awaitCommit(raft.changeVoters(change.get()));
     } else {
       // A successor would choose its own targets, and prepare the moves again.
       Optional<Voter> successor =

@@ -33,19 +33,21 @@ final class MembershipManager {
    * Returns the next voter to add or remove. A lost incarnation is removed before its successor is
    * added, so that no machine is counted twice; otherwise additions come first.
    */
-  Optional<Voter> findVoterToToggle() {
+  Optional<RaftGroup.VoterChange> findVoterChange() {
     Map<String, Voter> votersById = new LinkedHashMap<>();
     raft.getVoters().forEach(voter -> votersById.put(voter.nodeId(), voter));
     for (NodeInfo server : context.replica().getServers()) {
       if (server.isRunning() && !votersById.containsKey(server.id())) {
-        return Optional.of(Voter.of(server));
+        return Optional.of(new RaftGroup.VoterChange(Voter.of(server), /* isAddition= */ true));
       }
       votersById.remove(server.id(), Voter.of(server));
     }
     // A leader that is being removed hands over first.
     votersById.remove(context.replica().getLocalNodeId());
     // Dead voters go first: without a live one, those that remain might lack a majority.
-    return votersById.values().stream().min(Comparator.comparing(this::isRunning));
+    return votersById.values().stream()
+        .min(Comparator.comparing(this::isRunning))
+        .map(voter -> new RaftGroup.VoterChange(voter, /* isAddition= */ false));
   }
 
   private boolean isRunning(Voter voter) {

@@ -99,7 +99,7 @@ public final class DiskRaftStore implements RaftStore {
     if (base == null || base.local().incarnation() != local.incarnation()) {
       StoreRecord.Base empty = new StoreRecord.Base(local, founders, Optional.empty());
       // A restored file of an earlier incarnation must look like a rollback.
-      long firstPosition = local.toMember().getGeneration() << WRITE_COUNT_BITS;
+      long firstPosition = local.toMember().getDataLossCount() << WRITE_COUNT_BITS;
       replayRecord(
           new StoreRecord(
               firstPosition,

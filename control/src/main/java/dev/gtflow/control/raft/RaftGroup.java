@@ -162,13 +162,15 @@ public final class RaftGroup {
     return node.replicate(batch);
   }
 
-  /** Removes {@code voter} if it is a member, and otherwise adds it. */
-  public CompletableFuture<?> toggleVoter(Voter voter) {
+  /** The addition or removal of one voter. */
+  public record VoterChange(Voter voter, boolean isAddition) {}
+
+  public CompletableFuture<?> changeVoters(VoterChange change) {
     MembershipChangeMode mode =
-        node.getCommittedMembers().isVotingMember(voter)
-            ? MembershipChangeMode.REMOVE_MEMBER
-            : MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
-    return node.changeMembership(voter, mode, node.getCommittedMembers().getLogIndex());
+        change.isAddition()
+            ? MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER
+            : MembershipChangeMode.REMOVE_MEMBER;
+    return node.changeMembership(change.voter(), mode, node.getCommittedMembers().getLogIndex());
   }
 
   /** Asks {@code successor} to take over. It does so only if it has the whole log. */

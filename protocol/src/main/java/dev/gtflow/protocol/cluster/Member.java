@@ -6,7 +6,7 @@ public record Member(String nodeId, long incarnation) {
   public static final long FIRST_INCARNATION = 1;
 
   /** Returns the high half of the incarnation, which rises each time the server loses data. */
-  public long getGeneration() {
+  public long getDataLossCount() {
     return incarnation >>> Integer.SIZE;
   }
 }

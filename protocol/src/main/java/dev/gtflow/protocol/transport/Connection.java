@@ -25,18 +25,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final SocketNetwork network;
   private final Channel channel;
-  private final @Nullable Link dialedLink;
+  private final @Nullable PeerSession dialedSession;
   private final FrameDecoder decoder = new FrameDecoder();
   private @Nullable Handshake handshake;
   private Cancellable handshakeTimer = Cancellable.NONE;
-  private @Nullable Link link;
+  private @Nullable PeerSession session;
   private boolean isClosed;
 
-  /** Creates an outbound connection for {@code dialedLink}, or an inbound one if that is null. */
-  Connection(SocketNetwork network, Channel channel, @Nullable Link dialedLink) {
+  /**
+   * Creates an outbound connection for {@code dialedSession}, or an inbound one if that is null.
+   */
+  Connection(SocketNetwork network, Channel channel, @Nullable PeerSession dialedSession) {
     this.network = network;
     this.channel = channel;
-    this.dialedLink = dialedLink;
+    this.dialedSession = dialedSession;
   }
 
   @Override
@@ -52,7 +54,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                         "no handshake within " + Sockets.TIMEOUT_MILLIS + " ms"));
     handshake =
         network.createHandshake(
-            dialedLink == null ? null : dialedLink.getPeer(), this::writeHandshakeStep);
+            dialedSession == null ? null : dialedSession.getPeer(), this::writeHandshakeStep);
     handshake.start();
   }
 
@@ -61,13 +63,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ByteBuf input = (ByteBuf) message;
     network.countReceivedBytes(input.readableBytes());
     try {
-      while (input.isReadable() && !isClosed && (link == null || !link.isClosed())) {
-        Link receivingLink = link;
+      while (input.isReadable() && !isClosed && (session == null || !session.isClosed())) {
+        PeerSession receivingSession = session;
         Bytes frame = readFrame(input);
-        if (receivingLink != null) {
-          receivingLink.recordReceive(network.getLoop().nowNanos());
+        if (receivingSession != null) {
+          receivingSession.recordReceive(network.getLoop().nowNanos());
           if (frame != null) {
-            network.deliverFrame(receivingLink, frame);
+            network.deliverFrame(receivingSession, frame);
           }
         }
       }
@@ -80,8 +82,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (link != null && channel.isWritable()) {
-      network.scheduleFlush(link);
+    if (session != null && channel.isWritable()) {
+      network.scheduleFlush(session);
     }
   }
 
@@ -89,7 +91,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     close(
         DisconnectCause.CLOSED,
-        link == null
+        session == null
             ? "closed during the handshake; check that both sides agree on TLS"
             : "closed by the peer");
   }
@@ -121,13 +123,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     try {
       Bytes frame =
           decoder.decodeFrame(
-              input, link == null ? Handshake.MAX_STEP_BYTES : Network.MAX_FRAME_BYTES);
+              input, session == null ? Handshake.MAX_STEP_BYTES : Network.MAX_FRAME_BYTES);
       Handshake.Identity identity =
           frame == null || handshake == null ? null : handshake.handleFrame(frame, mayBeNode());
       if (identity != null) {
         handshakeTimer.cancel();
         handshake = null;
-        link = network.attachChannel(channel, identity);
+        session = network.attachChannel(channel, identity);
       }
       return frame;
     } catch (MalformedDataException e) {
@@ -140,7 +142,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** After the handshake, invalid input is corruption, which a new connection can avoid. */
   private DisconnectCause classifyInvalidInput() {
-    return link == null ? DisconnectCause.REJECTED : DisconnectCause.MALFORMED;
+    return session == null ? DisconnectCause.REJECTED : DisconnectCause.MALFORMED;
   }
 
   private boolean mayBeNode() {
@@ -172,10 +174,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     isClosed = true;
     handshakeTimer.cancel();
-    if (link != null) {
-      network.closeLink(link, cause, detail);
-    } else if (dialedLink != null) {
-      network.handleDialFailure(dialedLink, cause, detail);
+    if (session != null) {
+      network.closeSession(session, cause, detail);
+    } else if (dialedSession != null) {
+      network.handleDialFailure(dialedSession, cause, detail);
     } else if (cause == DisconnectCause.REJECTED) {
       network.reportRefusal(channel.remoteAddress() + ": " + detail);
     }

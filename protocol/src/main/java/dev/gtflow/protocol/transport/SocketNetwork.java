@@ -50,8 +50,8 @@ public final class SocketNetwork implements Network {
   private final long instanceId = Handshake.createInstanceId();
   private final Executor resolver = createResolver();
   private final RecvByteBufAllocator readBuffers;
-  private final Map<Peer, Link> links = new HashMap<>();
-  private final Set<Link> unflushedLinks = new LinkedHashSet<>();
+  private final Map<Peer, PeerSession> sessions = new HashMap<>();
+  private final Set<PeerSession> unflushedSessions = new LinkedHashSet<>();
   private final Set<Peer> recentlyFailedPeers = new HashSet<>();
   private @Nullable Receiver receiver;
   private long nextRefusalLogNanos;
@@ -98,21 +98,21 @@ public final class SocketNetwork implements Network {
 
   @Override
   public void send(Peer peer, List<Bytes> parts, boolean isUrgent) {
-    Link link = links.computeIfAbsent(peer, this::createDialedLink);
-    queuedBytes += link.getQueue().add(parts, isUrgent);
-    scheduleFlush(link);
+    PeerSession session = sessions.computeIfAbsent(peer, this::createDialedSession);
+    queuedBytes += session.getQueue().add(parts, isUrgent);
+    scheduleFlush(session);
   }
 
   @Override
   public long getLastReceiveNanos(Peer peer) {
-    Link link = links.get(peer);
-    return link == null ? NEVER : link.getLastReceiveNanos();
+    PeerSession session = sessions.get(peer);
+    return session == null ? NEVER : session.getLastReceiveNanos();
   }
 
   @Override
   public long getQueuedBytes(Peer peer) {
-    Link link = links.get(peer);
-    return link == null ? 0 : link.getQueue().getByteCount();
+    PeerSession session = sessions.get(peer);
+    return session == null ? 0 : session.getQueue().getByteCount();
   }
 
   @Override
@@ -145,112 +145,113 @@ public final class SocketNetwork implements Network {
     return new Handshake(settings, instanceId, target, output);
   }
 
-  /** Adds an authenticated socket to its peer's link. */
-  Link attachChannel(Channel channel, Handshake.Identity identity) {
-    Link previous = links.get(identity.address());
+  /** Adds an authenticated socket to its peer's session. */
+  PeerSession attachChannel(Channel channel, Handshake.Identity identity) {
+    PeerSession previous = sessions.get(identity.address());
     if (previous != null && !previous.matchesIdentity(identity)) {
-      closeLink(previous, DisconnectCause.CLOSED, "the peer restarted");
+      closeSession(previous, DisconnectCause.CLOSED, "the peer restarted");
     }
     if (identity.address().isClient()) {
       Sockets.enableKeepAlive(channel);
     }
-    Link link = links.computeIfAbsent(identity.address(), Link::new);
-    link.addChannel(channel, identity);
-    link.recordReceive(loop.nowNanos());
-    scheduleFlush(link);
-    return link;
+    PeerSession session = sessions.computeIfAbsent(identity.address(), PeerSession::new);
+    session.addChannel(channel, identity);
+    session.recordReceive(loop.nowNanos());
+    scheduleFlush(session);
+    return session;
   }
 
-  void deliverFrame(Link link, Bytes frame) {
-    if (receiver != null && !receiver.onFrame(link.getPeer(), link.getPermission(), frame)) {
-      closeLink(link, DisconnectCause.MALFORMED, "the peer sent a malformed message");
+  void deliverFrame(PeerSession session, Bytes frame) {
+    if (receiver != null && !receiver.onFrame(session.getPeer(), session.getPermission(), frame)) {
+      closeSession(session, DisconnectCause.MALFORMED, "the peer sent a malformed message");
     }
   }
 
-  void scheduleFlush(Link link) {
-    if (link.getQueue().getByteCount() > 0
-        && unflushedLinks.add(link)
-        && unflushedLinks.size() == 1) {
-      loop.execute(this::flushLinks);
+  void scheduleFlush(PeerSession session) {
+    if (session.getQueue().getByteCount() > 0
+        && unflushedSessions.add(session)
+        && unflushedSessions.size() == 1) {
+      loop.execute(this::flushSessions);
     }
   }
 
-  void handleDialFailure(Link link, DisconnectCause cause, String detail) {
-    if (link.isEstablished()) {
+  void handleDialFailure(PeerSession session, DisconnectCause cause, String detail) {
+    if (session.isEstablished()) {
       return;
     }
-    if (recentlyFailedPeers.add(link.getPeer())) {
-      loop.schedule(REDIAL_DELAY_NANOS, () -> recentlyFailedPeers.remove(link.getPeer()));
+    if (recentlyFailedPeers.add(session.getPeer())) {
+      loop.schedule(REDIAL_DELAY_NANOS, () -> recentlyFailedPeers.remove(session.getPeer()));
     }
-    closeLink(link, cause, detail);
+    closeSession(session, cause, detail);
   }
 
-  void closeLink(Link link, DisconnectCause cause, String detail) {
-    if (!links.remove(link.getPeer(), link)) {
+  void closeSession(PeerSession session, DisconnectCause cause, String detail) {
+    if (!sessions.remove(session.getPeer(), session)) {
       return;
     }
-    LOG.debug("link to {} ended, {}: {}", link.getPeer(), cause, detail);
-    queuedBytes -= link.close();
+    LOG.debug("session to {} ended, {}: {}", session.getPeer(), cause, detail);
+    queuedBytes -= session.close();
     try {
       if (receiver != null && !socketLoop.isShuttingDown()) {
-        receiver.onDisconnect(link.getPeer(), cause, detail);
+        receiver.onDisconnect(session.getPeer(), cause, detail);
       }
     } catch (RuntimeException | Error e) {
       halt(e);
     }
   }
 
-  private void flushLinks() {
-    List<Link> pendingLinks = List.copyOf(unflushedLinks);
-    unflushedLinks.clear();
-    for (Link link : pendingLinks) {
-      long writtenBytes = link.flush();
+  private void flushSessions() {
+    List<PeerSession> pendingSessions = List.copyOf(unflushedSessions);
+    unflushedSessions.clear();
+    for (PeerSession session : pendingSessions) {
+      long writtenBytes = session.flush();
       queuedBytes -= writtenBytes;
       sentByteCount += writtenBytes;
     }
     while (queuedBytes > MAX_QUEUED_BYTES) {
-      Link longest =
+      PeerSession longest =
           Collections.max(
-              links.values(), Comparator.comparingLong(link -> link.getQueue().getByteCount()));
+              sessions.values(),
+              Comparator.comparingLong(session -> session.getQueue().getByteCount()));
       LOG.warn(
           "dropping {} bytes queued for {}", longest.getQueue().getByteCount(), longest.getPeer());
-      closeLink(
+      closeSession(
           longest, DisconnectCause.OVERFLOW, "send queues exceed " + MAX_QUEUED_BYTES + " bytes");
     }
   }
 
-  private Link createDialedLink(Peer peer) {
-    Link link = new Link(peer);
+  private PeerSession createDialedSession(Peer peer) {
+    PeerSession session = new PeerSession(peer);
     if (peer.isClient()) {
       loop.execute(
-          () -> handleDialFailure(link, DisconnectCause.CLOSED, "the client is not connected"));
+          () -> handleDialFailure(session, DisconnectCause.CLOSED, "the client is not connected"));
     } else {
       // A name lookup can block for seconds, which the main loop must not.
       Runnable resolve =
           () -> {
             InetSocketAddress address = new InetSocketAddress(peer.host(), peer.port());
-            loop.execute(() -> dial(link, address));
+            loop.execute(() -> dial(session, address));
           };
       loop.schedule(
           recentlyFailedPeers.contains(peer) ? REDIAL_DELAY_NANOS : 0,
           () -> resolver.execute(resolve));
     }
-    return link;
+    return session;
   }
 
-  private void dial(Link link, InetSocketAddress address) {
+  private void dial(PeerSession session, InetSocketAddress address) {
     if (address.isUnresolved()) {
       handleDialFailure(
-          link, DisconnectCause.UNREACHABLE, "unknown host " + address.getHostString());
-    } else if (!link.isEstablished() && !link.isClosed()) {
+          session, DisconnectCause.UNREACHABLE, "unknown host " + address.getHostString());
+    } else if (!session.isEstablished() && !session.isClosed()) {
       Sockets.createBootstrap(socketLoop)
-          .handler(createInitializer(clientTls, link))
+          .handler(createInitializer(clientTls, session))
           .connect(address)
           .addListener(
               result -> {
                 if (!result.isSuccess()) {
                   handleDialFailure(
-                      link,
+                      session,
                       Connection.classifyFailure(result.cause()),
                       String.valueOf(result.cause().getMessage()));
                 }
@@ -259,7 +260,7 @@ public final class SocketNetwork implements Network {
   }
 
   private ChannelInitializer<Channel> createInitializer(
-      @Nullable SslContext tls, @Nullable Link dialedLink) {
+      @Nullable SslContext tls, @Nullable PeerSession dialedSession) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -270,7 +271,7 @@ public final class SocketNetwork implements Network {
           handler.setHandshakeTimeoutMillis(0);
           channel.pipeline().addLast(handler);
         }
-        channel.pipeline().addLast(new Connection(SocketNetwork.this, channel, dialedLink));
+        channel.pipeline().addLast(new Connection(SocketNetwork.this, channel, dialedSession));
       }
     };
   }

@@ -25,10 +25,10 @@ final class LinkOutput {
   }
 
   /** Returns the number of bytes that the record adds to the stream. */
-  int writeRecord(byte[] array, int offset, int length, OutputGeneration generation) {
+  int writeRecord(byte[] array, int offset, int length, OutputBatch batch) {
     if (openChunk != null
         && openChunk.getSize() + MAX_PREFIX_BYTES + length > ChannelDescriptor.FRAME_BYTES) {
-      sealChunk(generation);
+      sealChunk(batch);
       // The margin is what WireWriter reserves for a varint; without it the array would double.
       chunkCapacity = ChannelDescriptor.FRAME_BYTES + 2 * MAX_PREFIX_BYTES;
     }
@@ -43,10 +43,10 @@ final class LinkOutput {
     return chunk.getSize() - previousSize;
   }
 
-  void sealChunk(OutputGeneration generation) {
+  void sealChunk(OutputBatch batch) {
     if (openChunk != null) {
       Bytes records = openChunk.toBytes();
-      buffer.append(records.compact(), generation);
+      buffer.append(records.compact(), batch);
       chunkCapacity = Math.max(MIN_CHUNK_CAPACITY, records.length() + records.length() / 4);
       openChunk = null;
     }
@@ -95,12 +95,12 @@ final class LinkOutput {
     return remainingBudget;
   }
 
-  void restoreCheckpoint(WireReader reader, OutputGeneration generation) {
+  void restoreCheckpoint(WireReader reader, OutputBatch batch) {
     long start = reader.readVarLong();
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       long sequence = reader.readVarLong();
       Bytes records = Bytes.wrap(reader.readBytes().toArray());
-      buffer.insert(new ReplayBuffer.Chunk(sequence, records, generation));
+      buffer.insert(new ReplayBuffer.Chunk(sequence, records, batch));
     }
     buffer.discardBelow(start);
     markCheckpointed();

@@ -44,11 +44,11 @@ public final class OutboundChannel implements CheckpointParticipant {
   private final DeadlineTimer probeTimer;
   private final @Nullable Link[] linksByPartition;
   private final List<Link> links = new ArrayList<>();
-  private final Deque<OutputGeneration> sealedGenerations = new ArrayDeque<>();
+  private final Deque<OutputBatch> sealedBatches = new ArrayDeque<>();
 
   private List<TaskLocation> receivers = List.of();
-  private OutputGeneration openGeneration = new OutputGeneration();
-  private long openGenerationBytes;
+  private OutputBatch openBatch = new OutputBatch();
+  private long openBatchBytes;
   private long retainedBytes;
   private long uncountedRecords;
   private boolean isSnapshotComplete = true;
@@ -79,8 +79,8 @@ public final class OutboundChannel implements CheckpointParticipant {
 
   /** Copies one encoded record for the receiver {@code partition}. It never refuses. */
   public void write(int partition, byte[] array, int offset, int length) {
-    int size = getLink(partition).output().writeRecord(array, offset, length, openGeneration);
-    openGenerationBytes += size;
+    int size = getLink(partition).output().writeRecord(array, offset, length, openBatch);
+    openBatchBytes += size;
     retainedBytes += size;
     uncountedRecords++;
   }
@@ -104,7 +104,7 @@ public final class OutboundChannel implements CheckpointParticipant {
 
   /** Returns whether waiting for the checkpoint interval would risk exhausting the capacity. */
   public boolean isCheckpointNeeded() {
-    return openGenerationBytes >= retentionLimitBytes / 4;
+    return openBatchBytes >= retentionLimitBytes / 4;
   }
 
   public long getRetainedBytes() {
@@ -138,7 +138,7 @@ public final class OutboundChannel implements CheckpointParticipant {
     long previousStart = link.getBuffer().getStart();
     link.sender().onAck(ack);
     retainedBytes -= link.getBuffer().getStart() - previousStart;
-    completeGenerations();
+    completeBatches();
   }
 
   public void onDisconnect(Peer peer) {
@@ -159,20 +159,20 @@ public final class OutboundChannel implements CheckpointParticipant {
    */
   public CompletableFuture<Void> releaseWithoutCheckpoint() {
     // The upstream task retains its output until these records are acknowledged.
-    sealGeneration(/* isAckUrgent= */ true).run();
+    sealBatch(/* isAckUrgent= */ true).run();
     return awaitAcknowledgment();
   }
 
   @Override
   public boolean hasChanges() {
     // Acknowledged positions only shorten a replay, so they wait for a section with records.
-    return openGenerationBytes > 0;
+    return openBatchBytes > 0;
   }
 
   @Override
   public CheckpointSection writeSection() {
-    WireWriter writer = new WireWriter(Math.toIntExact(openGenerationBytes * 65 / 64 + 256));
-    Runnable release = sealGeneration(retainedBytes > retentionLimitBytes / 2);
+    WireWriter writer = new WireWriter(Math.toIntExact(openBatchBytes * 65 / 64 + 256));
+    Runnable release = sealBatch(retainedBytes > retentionLimitBytes / 2);
     long snapshotBudget = SNAPSHOT_BYTES_PER_SECTION;
     isSnapshotComplete = true;
     for (Link link : links) {
@@ -190,7 +190,7 @@ public final class OutboundChannel implements CheckpointParticipant {
   public void restoreSection(Bytes section) {
     WireReader reader = new WireReader(section);
     while (reader.hasRemaining()) {
-      getLink(reader.readVarInt()).output().restoreCheckpoint(reader, openGeneration);
+      getLink(reader.readVarInt()).output().restoreCheckpoint(reader, openBatch);
     }
   }
 
@@ -207,8 +207,8 @@ public final class OutboundChannel implements CheckpointParticipant {
       link.sender().finishRestore();
       retainedBytes += link.getRetainedBytes();
     }
-    startGeneration();
-    completeGenerations();
+    startBatch();
+    completeBatches();
   }
 
   @Override
@@ -222,17 +222,17 @@ public final class OutboundChannel implements CheckpointParticipant {
     return isSnapshotComplete;
   }
 
-  /** Ends the open generation, and returns the action that releases it. */
-  private Runnable sealGeneration(boolean isAckUrgent) {
-    if (openGenerationBytes == 0) {
+  /** Ends the open batch, and returns the action that releases it. */
+  private Runnable sealBatch(boolean isAckUrgent) {
+    if (openBatchBytes == 0) {
       return () -> {};
     }
     long[] ends = new long[links.size()];
     for (int index = 0; index < ends.length; index++) {
-      links.get(index).output().sealChunk(openGeneration);
+      links.get(index).output().sealChunk(openBatch);
       ends[index] = links.get(index).getBuffer().getEnd();
     }
-    startGeneration();
+    startBatch();
     return () -> {
       for (int index = 0; index < ends.length; index++) {
         LinkSender sender = links.get(index).sender();
@@ -243,23 +243,23 @@ public final class OutboundChannel implements CheckpointParticipant {
     };
   }
 
-  private void startGeneration() {
-    sealedGenerations.add(openGeneration);
-    openGeneration = new OutputGeneration();
-    openGenerationBytes = 0;
+  private void startBatch() {
+    sealedBatches.add(openBatch);
+    openBatch = new OutputBatch();
+    openBatchBytes = 0;
     unkeyedRunRemainder = 0;
     metrics.records.add(uncountedRecords);
     uncountedRecords = 0;
   }
 
   private CompletableFuture<Void> awaitAcknowledgment() {
-    OutputGeneration last = openGenerationBytes > 0 ? openGeneration : sealedGenerations.peekLast();
+    OutputBatch last = openBatchBytes > 0 ? openBatch : sealedBatches.peekLast();
     return last == null ? CompletableFuture.completedFuture(null) : last.acknowledged;
   }
 
-  private void completeGenerations() {
-    while (!sealedGenerations.isEmpty() && sealedGenerations.getFirst().retainedChunkCount == 0) {
-      sealedGenerations.removeFirst().acknowledged.complete(null);
+  private void completeBatches() {
+    while (!sealedBatches.isEmpty() && sealedBatches.getFirst().retainedChunkCount == 0) {
+      sealedBatches.removeFirst().acknowledged.complete(null);
     }
   }
 
@@ -284,9 +284,9 @@ public final class OutboundChannel implements CheckpointParticipant {
     }
     for (ReplayBuffer.Chunk chunk : silent.getBuffer().getChunksFrom(0)) {
       if (chunk.getEnd() <= released) {
-        // The chunk keeps its generation, which therefore stays unacknowledged.
-        target.getBuffer().append(chunk.records(), chunk.generation());
-        openGenerationBytes += chunk.records().length();
+        // The chunk keeps its batch, which therefore stays unacknowledged.
+        target.getBuffer().append(chunk.records(), chunk.batch());
+        openBatchBytes += chunk.records().length();
         retainedBytes += chunk.records().length();
       }
     }

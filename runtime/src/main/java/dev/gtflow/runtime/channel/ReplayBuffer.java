@@ -11,7 +11,7 @@ import java.util.TreeMap;
 /** The unacknowledged part of one link's stream, as immutable chunks of whole records. */
 final class ReplayBuffer {
   /** Chunks keep their boundaries in checkpoints, so restoring one twice is harmless. */
-  record Chunk(long sequence, Bytes records, OutputGeneration generation) {
+  record Chunk(long sequence, Bytes records, OutputBatch batch) {
     long getEnd() {
       return sequence + records.length();
     }
@@ -29,13 +29,13 @@ final class ReplayBuffer {
     return end;
   }
 
-  void append(Bytes records, OutputGeneration generation) {
-    insert(new Chunk(end, records, generation));
+  void append(Bytes records, OutputBatch batch) {
+    insert(new Chunk(end, records, batch));
   }
 
   void insert(Chunk chunk) {
     if (chunks.putIfAbsent(chunk.sequence(), chunk) == null) {
-      chunk.generation().retainedChunkCount++;
+      chunk.batch().retainedChunkCount++;
     }
     end = Math.max(end, chunk.getEnd());
   }
@@ -44,7 +44,7 @@ final class ReplayBuffer {
     start = Math.max(start, sequence);
     end = Math.max(end, start);
     while (!chunks.isEmpty() && chunks.firstEntry().getValue().getEnd() <= start) {
-      chunks.pollFirstEntry().getValue().generation().retainedChunkCount--;
+      chunks.pollFirstEntry().getValue().batch().retainedChunkCount--;
     }
   }
 

@@ -97,10 +97,10 @@ public final class StartupCheck {
   // The random bits keep incarnations distinct even if no witness of the previous one answered.
   private Member createIncarnation() {
     long previous = seen == null ? 0 : seen.server().incarnation();
-    long generation = (previous >> RANDOM_BIT_COUNT) + 1;
+    long dataLossCount = (previous >> RANDOM_BIT_COUNT) + 1;
     return new Member(
         nodeId,
-        (generation << RANDOM_BIT_COUNT)
+        (dataLossCount << RANDOM_BIT_COUNT)
             + environment.createRandom().nextLong(1L << RANDOM_BIT_COUNT));
   }
 

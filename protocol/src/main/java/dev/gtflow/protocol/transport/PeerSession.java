@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The state for one peer, from the first frame until a disconnection. It has two sockets only if
  * both sides connected at once; it then writes to the first, so that frames stay in order.
  */
-final class Link {
+final class PeerSession {
   private final Peer peer;
   private final List<Channel> channels = new ArrayList<>(1);
   private FrameQueue queue = new FrameQueue();
@@ -22,7 +22,7 @@ final class Link {
   private long lastReceiveNanos = Network.NEVER;
   private boolean isClosed;
 
-  Link(Peer peer) {
+  PeerSession(Peer peer) {
     this.peer = peer;
   }
 

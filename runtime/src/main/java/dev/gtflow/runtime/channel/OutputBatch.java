@@ -3,8 +3,8 @@ package dev.gtflow.runtime.channel;
 import java.util.concurrent.CompletableFuture;
 
 /** The output that one checkpoint adds to a channel, tracked until all of it is acknowledged. */
-final class OutputGeneration {
-  /** Completes when this generation and all earlier ones are acknowledged. */
+final class OutputBatch {
+  /** Completes when this batch and all earlier ones are acknowledged. */
   final CompletableFuture<Void> acknowledged = new CompletableFuture<>();
 
   int retainedChunkCount;
