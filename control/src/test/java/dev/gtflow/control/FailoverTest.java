@@ -129,6 +129,54 @@ class FailoverTest {
   }
 
   @Test
+  void isolatedFalseSuspicionDoesNotDelayFailoverOfAnotherNode() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 0);
+    JobInfo job = cluster.createJob("job", 6);
+    List<TestNode> followers = cluster.listFollowers();
+    pauseNode(cluster, followers.get(0), Duration.ofMillis(2500));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getLeader().getControl().getRecentFailovers()).hasSize(1);
+
+    followers.get(1).getProcess().pause();
+    assertThat(cluster.waitUntilOwned(job, cluster.listActiveNodes()))
+        .isBetween(Duration.ofSeconds(1), Duration.ofMillis(2300));
+  }
+
+  @Test
+  void isolatedFalseSuspicionsDoubleTheTimeoutOnlyOnce() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 0);
+    JobInfo job = cluster.createJob("job", 6);
+    TestNode follower = cluster.listFollowers().get(0);
+    for (int pauseSeconds : new int[] {3, 6}) {
+      pauseNode(cluster, follower, Duration.ofSeconds(pauseSeconds));
+      cluster.simulator.runFor(Duration.ofSeconds(20));
+    }
+    assertThat(cluster.getLeader().getControl().getRecentFailovers()).hasSize(2);
+
+    follower.getProcess().pause();
+    assertThat(cluster.waitUntilOwned(job, cluster.listActiveNodes()))
+        .isBetween(Duration.ofSeconds(3), Duration.ofMillis(4300));
+  }
+
+  @Test
+  void successiveFalseSuspicionsLengthenEveryTimeout() {
+    TestCluster cluster = TestCluster.startCluster(1, 7, 0);
+    cluster.createJob("job", 14);
+    for (TestNode follower : cluster.listFollowers()) {
+      pauseNode(cluster, follower, Duration.ofMillis(2500));
+      cluster.simulator.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(cluster.getLeader().getControl().getRecentFailovers()).hasSize(2);
+  }
+
+  private static void pauseNode(TestCluster cluster, TestNode node, Duration duration) {
+    node.getProcess().pause();
+    cluster.simulator.runFor(duration);
+    node.getProcess().resume();
+  }
+
+  @Test
   void silentWorkerGetsMoreTimeWhileOtherWorkersAreLate() {
     TestCluster cluster = TestCluster.startCluster(1, 3, 9);
     cluster.createJob("job", 12);

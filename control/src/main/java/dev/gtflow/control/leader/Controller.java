@@ -130,7 +130,8 @@ public final class Controller {
       return;
     }
     long minDurationNanos = context.timeouts().getHeartbeatNanos() / 5;
-    long durationNanos = Math.max(minDurationNanos, backoff.getFailureNanos(now) - silenceNanos);
+    long durationNanos =
+        Math.max(minDurationNanos, backoff.getFailureNanos(node.id(), now) - silenceNanos);
     if (arbiter.investigateNode(node, durationNanos) && node.role() == NodeRole.SERVER) {
       // The whole machine may be gone, and then nobody is watching its workers.
       replica.getNodes().stream()

@@ -10,8 +10,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Keeps overload and flapping nodes from causing a loop of failovers: false suspicions lengthen the
- * failure timeout, and a node that keeps failing waits ever longer before tasks move back to it.
+ * Keeps overload and flapping nodes from causing a loop of failovers. A false suspicion doubles
+ * that node's failure timeout once; only a quick succession of them lengthens every node's, because
+ * a longer timeout prolongs the stall of the next real failure. A node that keeps failing waits
+ * ever longer before tasks move back to it.
  */
 final class FailoverBackoff {
   private static final long MEMORY_NANOS = SECONDS.toNanos(60);
@@ -19,10 +21,14 @@ final class FailoverBackoff {
   private static final long SETTLE_NANOS = SECONDS.toNanos(3);
   private static final int MAX_SETTLE_DOUBLINGS = 4;
 
+  /** A failover within this time of a falsely suspected node's return may be part of a loop. */
+  private static final long SUCCESSION_NANOS = SECONDS.toNanos(15);
+
   private static final class NodeHistory {
     long startId;
     boolean isRunning;
     long failedNanos = Network.NEVER;
+    long falseSuspicionNanos = Network.NEVER;
     int repeatedFailureCount;
     long settledNanos;
   }
@@ -31,6 +37,7 @@ final class FailoverBackoff {
   private final Map<String, NodeHistory> histories = new HashMap<>();
   private long extensionNanos;
   private long extendedNanos = Network.NEVER;
+  private long lastFalseSuspicionNanos = Network.NEVER;
 
   FailoverBackoff(Timeouts timeouts) {
     this.timeouts = timeouts;
@@ -45,8 +52,8 @@ final class FailoverBackoff {
         recordFailure(node.id(), nowNanos);
       } else if (!history.isRunning && node.isRunning()) {
         history.settledNanos = nowNanos + (SETTLE_NANOS << history.repeatedFailureCount);
-        if (isSameRun && nowNanos - history.failedNanos < getFailureNanos(nowNanos)) {
-          extendTimeout(nowNanos);
+        if (isSameRun && nowNanos - history.failedNanos < getFailureNanos(node.id(), nowNanos)) {
+          recordFalseSuspicion(node.id(), nowNanos);
         }
       }
       history.startId = node.startId();
@@ -64,10 +71,14 @@ final class FailoverBackoff {
     history.settledNanos = nowNanos + (SETTLE_NANOS << history.repeatedFailureCount);
   }
 
-  /** Returns the failure timeout, with its extension after recent false suspicions. */
-  long getFailureNanos(long nowNanos) {
-    return timeouts.getFailureNanos()
-        + (nowNanos - extendedNanos < MEMORY_NANOS ? extensionNanos : 0);
+  /** Returns the node's failure timeout, with its extension after recent false suspicions. */
+  long getFailureNanos(String nodeId, long nowNanos) {
+    long baseNanos = timeouts.getFailureNanos();
+    boolean wasFalselySuspected = nowNanos - getHistory(nodeId).falseSuspicionNanos < MEMORY_NANOS;
+    return baseNanos
+        + Math.max(
+            wasFalselySuspected ? Math.min(MAX_EXTENSION_NANOS, baseNanos) : 0,
+            nowNanos - extendedNanos < MEMORY_NANOS ? extensionNanos : 0);
   }
 
   /** Returns whether the node has run long enough to be given tasks for the sake of balance. */
@@ -76,10 +87,14 @@ final class FailoverBackoff {
     return history.isRunning && nowNanos >= history.settledNanos;
   }
 
-  private void extendTimeout(long nowNanos) {
-    long failureNanos = getFailureNanos(nowNanos);
+  private void recordFalseSuspicion(String nodeId, long nowNanos) {
+    NodeHistory history = getHistory(nodeId);
+    long failureNanos = getFailureNanos(nodeId, nowNanos);
+    boolean isSuccession = history.failedNanos - lastFalseSuspicionNanos < SUCCESSION_NANOS;
+    history.falseSuspicionNanos = nowNanos;
+    lastFalseSuspicionNanos = nowNanos;
     // Nodes that return together are one incident.
-    if (nowNanos - extendedNanos > failureNanos) {
+    if (isSuccession && nowNanos - extendedNanos > failureNanos) {
       extensionNanos = Math.min(MAX_EXTENSION_NANOS, 2 * failureNanos - timeouts.getFailureNanos());
       extendedNanos = nowNanos;
     }
