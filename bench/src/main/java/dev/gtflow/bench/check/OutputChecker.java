@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.gtflow.bench.check.OutputRecord.BillingLine;
 import dev.gtflow.bench.workload.LineConsumer;
 import dev.gtflow.bench.workload.Source;
+import dev.gtflow.client.SinkBatch;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * input and each sink. Memory grows with keys and outstanding records, not with the run's length.
  */
 public final class OutputChecker {
-  private static final int MIN_PARALLEL_RECORD_COUNT = 4096;
-
   private final long windowMillis;
   private final boolean hasArchive;
   private final boolean hasAllInput;
@@ -61,7 +60,7 @@ public final class OutputChecker {
             windowMillis,
             (sink, expected) -> {
               expectRecord(sink, expected);
-              inputTime.set(expected.triggerNanos());
+              inputTime.setRelease(expected.triggerNanos());
             });
     ArchiveDigest digest = new ArchiveDigest();
     inputDigests.add(digest);
@@ -79,18 +78,14 @@ public final class OutputChecker {
     return record == null ? null : matchRecord(sink, record);
   }
 
-  /** Checks consecutive records of a sink, and returns the expectations that they meet. */
-  public List<ExpectedRecord> checkRecords(Sink sink, List<String> jsonRecords) {
-    Stream<String> stream =
-        jsonRecords.size() < MIN_PARALLEL_RECORD_COUNT
-            ? jsonRecords.stream()
-            : jsonRecords.parallelStream();
-    List<OutputRecord> records =
-        stream.map(json -> parseRecord(sink, json)).filter(Objects::nonNull).toList();
-    return records.stream()
-        .map(record -> matchRecord(sink, record))
-        .filter(Objects::nonNull)
-        .toList();
+  /** Checks the next batch of a sink, and returns the expectations that its records meet. */
+  public List<ExpectedRecord> checkBatch(Sink sink, SinkBatch batch) {
+    // JSON costs several times more, but does not depend on the job's field order or type names.
+    Stream<@Nullable ExpectedRecord> matches =
+        batch.schema().equals(sink.getCodec().getSchema())
+            ? batch.decode(sink.getCodec()).stream().map(record -> matchRecord(sink, record))
+            : batch.toJson().stream().map(json -> checkRecord(sink, json));
+    return matches.filter(Objects::nonNull).toList();
   }
 
   private @Nullable OutputRecord parseRecord(Sink sink, String json) {

@@ -5,6 +5,16 @@ public sealed interface OutputRecord {
   /** Returns the key of the input lines from which the record derives. */
   String truckId();
 
+  /** Returns a value that is equal for records whose relative order is specified. */
+  default Object computeOrderKey() {
+    return this;
+  }
+
+  /** Returns all fields that are not part of the order key. */
+  default long[] listValueFields() {
+    return new long[0];
+  }
+
   /** A closed segment. */
   record Segment(
       String truckId,
@@ -20,7 +30,30 @@ public sealed interface OutputRecord {
       long offRouteM,
       long fuelMl,
       long orderHash)
-      implements OutputRecord {}
+      implements OutputRecord {
+    @Override
+    public Object computeOrderKey() {
+      return truckId;
+    }
+
+    @Override
+    public long[] listValueFields() {
+      return new long[] {
+        segmentNo,
+        firstSeq,
+        lastSeq,
+        eventCount,
+        startMs,
+        endMs,
+        jurisdiction,
+        planId,
+        distanceM,
+        offRouteM,
+        fuelMl,
+        orderHash
+      };
+    }
+  }
 
   /** A record of {@code fuel-tax}. */
   record FuelTax(
@@ -30,7 +63,17 @@ public sealed interface OutputRecord {
       long distanceM,
       long fuelMl,
       long taxMillicents)
-      implements OutputRecord {}
+      implements OutputRecord {
+    @Override
+    public Object computeOrderKey() {
+      return truckId;
+    }
+
+    @Override
+    public long[] listValueFields() {
+      return new long[] {segmentNo, jurisdiction, distanceM, fuelMl, taxMillicents};
+    }
+  }
 
   /** A record of {@code billing}. */
   record BillingLine(
@@ -41,6 +84,16 @@ public sealed interface OutputRecord {
       long amountMillicents,
       long balanceMillicents)
       implements OutputRecord {
+
+    @Override
+    public Object computeOrderKey() {
+      return customerId + "," + truckId;
+    }
+
+    @Override
+    public long[] listValueFields() {
+      return new long[] {lineNo, segmentNo, amountMillicents, balanceMillicents};
+    }
 
     /** Sets to zero the fields that depend on how trucks interleave. */
     BillingLine withoutLedgerFields() {

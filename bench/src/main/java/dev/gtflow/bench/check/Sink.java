@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
 import java.util.Locale;
 
 /** A sink of the fleet job. */
@@ -25,13 +27,21 @@ public enum Sink {
 
   private final Class<? extends OutputRecord> recordType;
 
-  Sink(Class<? extends OutputRecord> recordType) {
+  @SuppressWarnings("ImmutableEnumChecker") // Codecs are stateless.
+  private final Codec<? extends OutputRecord> codec;
+
+  <T extends Record & OutputRecord> Sink(Class<T> recordType) {
     this.recordType = recordType;
+    codec = Codecs.ofRecord(recordType);
   }
 
   /** Returns the sink's name in the job. */
   public String getName() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  Codec<? extends OutputRecord> getCodec() {
+    return codec;
   }
 
   OutputRecord parseRecord(String json) throws JsonProcessingException {

@@ -1,14 +1,13 @@
 package dev.gtflow.bench.check;
 
-import dev.gtflow.bench.check.OutputRecord.BillingLine;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,7 @@ final class SinkChecker {
   private final Violations violations;
 
   /** A queue is used only inside the map's atomic operations, so inputs rarely wait for a lock. */
-  private final Map<Object, Queue<ExpectedRecord>> queues = new ConcurrentHashMap<>();
+  private final Map<Object, ExpectationQueue> queues = new ConcurrentHashMap<>();
 
   private final Set<OutputRecord> repeatableRecords = new LinkedHashSet<>();
   private final LongAdder expectedCount = new LongAdder();
@@ -35,11 +34,13 @@ final class SinkChecker {
   }
 
   void expectRecord(ExpectedRecord expected) {
+    long[] fields = expected.record().listValueFields();
     queues.compute(
-        getQueueKey(expected.record()),
+        expected.record().computeOrderKey(),
         (key, previous) -> {
-          Queue<ExpectedRecord> queue = previous == null ? new ArrayDeque<>(1) : previous;
-          queue.add(expected);
+          ExpectationQueue queue =
+              previous == null ? new ExpectationQueue(fields.length) : previous;
+          queue.addEntry(expected.triggerNanos(), fields);
           return queue;
         });
     expectedCount.increment();
@@ -47,10 +48,13 @@ final class SinkChecker {
 
   /** Returns the expectation that {@code actual} meets, or null for a duplicate or a violation. */
   synchronized @Nullable ExpectedRecord matchRecord(OutputRecord actual) {
-    ExpectedRecord oldest = findOldest(getQueueKey(actual), actual);
-    if (oldest == null || !oldest.record().equals(actual)) {
+    Object key = actual.computeOrderKey();
+    ExpectedRecord match = applyToQueue(key, queue -> pollMatch(queue, actual));
+    if (match == null) {
       if (!repeatableRecords.contains(actual)) {
-        Object expected = oldest == null ? "no record" : oldest.record();
+        String expected =
+            Objects.requireNonNullElse(
+                applyToQueue(key, ExpectationQueue::describeHead), "no record");
         violations.add(sink.getName() + ": read " + actual + ", expected " + expected);
       }
       return null;
@@ -61,7 +65,7 @@ final class SinkChecker {
       repeatableRecords.remove(repeatableRecords.iterator().next());
     }
     matchedCount++;
-    return oldest;
+    return match;
   }
 
   synchronized long getMatchedCount() {
@@ -70,40 +74,42 @@ final class SinkChecker {
 
   long findOldestTriggerNanos() {
     return queues.keySet().stream()
-        .map(key -> findOldest(key, null))
+        .map(key -> applyToQueue(key, ExpectationQueue::getHeadTriggerNanos))
         .filter(Objects::nonNull)
-        .mapToLong(ExpectedRecord::triggerNanos)
+        .mapToLong(Long::longValue)
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
   synchronized void reportMissingRecords() {
     if (!queues.isEmpty()) {
+      Map.Entry<Object, ExpectationQueue> example = queues.entrySet().iterator().next();
       violations.add(
-          "%s: %d records are missing, such as %s"
+          "%s: %d records are missing, such as that of %s with %s"
               .formatted(
                   sink.getName(),
                   expectedCount.sum() - matchedCount,
-                  queues.values().iterator().next().element()));
+                  example.getKey(),
+                  example.getValue().describeHead()));
     }
   }
 
-  /** Returns the head of a queue, and removes it if it expects {@code actual}. */
-  private @Nullable ExpectedRecord findOldest(Object queueKey, @Nullable OutputRecord actual) {
-    ExpectedRecord[] oldest = new ExpectedRecord[1];
+  private static @Nullable ExpectedRecord pollMatch(ExpectationQueue queue, OutputRecord actual) {
+    long triggerNanos = queue.getHeadTriggerNanos();
+    return queue.tryRemoveHead(actual.listValueFields())
+        ? new ExpectedRecord(actual, triggerNanos)
+        : null;
+  }
+
+  /** Runs {@code action} atomically on the queue of {@code key}, or returns null without one. */
+  private <T> @Nullable T applyToQueue(Object key, Function<ExpectationQueue, @Nullable T> action) {
+    AtomicReference<@Nullable T> result = new AtomicReference<>();
     queues.computeIfPresent(
-        queueKey,
-        (key, queue) -> {
-          oldest[0] = queue.element().record().equals(actual) ? queue.remove() : queue.element();
+        key,
+        (unused, queue) -> {
+          result.setPlain(action.apply(queue));
           return queue.isEmpty() ? null : queue;
         });
-    return oldest[0];
-  }
-
-  private Object getQueueKey(OutputRecord record) {
-    if (record instanceof BillingLine line) {
-      return line.customerId() + "," + line.truckId();
-    }
-    return sink == Sink.ALERTS || sink == Sink.REJECTS ? record : record.truckId();
+    return result.getPlain();
   }
 }

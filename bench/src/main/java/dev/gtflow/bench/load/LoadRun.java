@@ -1,6 +1,5 @@
 package dev.gtflow.bench.load;
 
-import dev.gtflow.bench.check.ExpectedRecord;
 import dev.gtflow.bench.check.OutputChecker;
 import dev.gtflow.bench.check.Sink;
 import dev.gtflow.bench.check.Violations;
@@ -175,9 +174,7 @@ public final class LoadRun implements AutoCloseable {
 
   private void checkBatch(Sink sink, SinkBatch batch) {
     long receiveNanos = clock.getElapsedNanos();
-    for (ExpectedRecord match : checker.checkRecords(sink, batch.toJson())) {
-      latencies.recordOutput(sink, match, receiveNanos);
-    }
+    latencies.recordOutputs(sink, checker.checkBatch(sink, batch), receiveNanos);
   }
 
   private void checkArchiveBatch(SinkBatch batch) {

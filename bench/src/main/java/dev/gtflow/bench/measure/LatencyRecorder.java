@@ -38,7 +38,13 @@ public final class LatencyRecorder {
     recordLatency(acknowledgments, scheduledNanos, receiveNanos);
   }
 
-  public synchronized void recordOutput(Sink sink, ExpectedRecord match, long receiveNanos) {
+  /** Records a batch under one acquisition of the lock, for which all readers contend. */
+  public synchronized void recordOutputs(
+      Sink sink, List<ExpectedRecord> matches, long receiveNanos) {
+    matches.forEach(match -> recordOutput(sink, match, receiveNanos));
+  }
+
+  private void recordOutput(Sink sink, ExpectedRecord match, long receiveNanos) {
     recordLatency(getHistogram(sink), match.triggerNanos(), receiveNanos);
     if (!windows.isEmpty() && match.triggerNanos() < endNanos) {
       windows.get(windows.size() - 1).recordOutput(match, receiveNanos);

@@ -7,6 +7,7 @@ import dev.gtflow.bench.check.ExpectedRecord;
 import dev.gtflow.bench.check.OutputRecord.BillingLine;
 import dev.gtflow.bench.check.Sink;
 import dev.gtflow.bench.measure.StallWindow.Stall;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -45,9 +46,9 @@ class LatencyRecorderTest {
 
   private void recordLine(String truckId, long triggerMillis, long receiveMillis) {
     BillingLine line = new BillingLine("C1", 0, truckId, 1, 1, 0);
-    recorder.recordOutput(
+    recorder.recordOutputs(
         Sink.BILLING,
-        new ExpectedRecord(line, MILLISECONDS.toNanos(triggerMillis)),
+        List.of(new ExpectedRecord(line, MILLISECONDS.toNanos(triggerMillis))),
         MILLISECONDS.toNanos(receiveMillis));
   }
 }
