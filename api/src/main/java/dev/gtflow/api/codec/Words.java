@@ -33,4 +33,21 @@ public final class Words {
     }
     return word;
   }
+
+  /** Returns the eight bytes before {@code end} in big-endian order. */
+  public static long getWordBefore(byte[] array, int end) {
+    return Long.reverseBytes(getWord(array, end - Long.BYTES));
+  }
+
+  /** Returns {@code length} bytes, from 0 to 7, before {@code end} in big-endian order. */
+  public static long getPartialWordBefore(byte[] array, int end, int length) {
+    if (end >= Long.BYTES) {
+      return getWordBefore(array, end) & ~(-1L << (length * Byte.SIZE));
+    }
+    long word = 0;
+    for (int index = end - length; index < end; index++) {
+      word = (word << Byte.SIZE) | (array[index] & 0xFF);
+    }
+    return word;
+  }
 }

@@ -7,12 +7,12 @@ import dev.gtflow.api.codec.Words;
 import java.util.Arrays;
 
 /**
- * A cursor in every line of a batch, with one array element for each line.
+ * A cursor in every line of a batch, with one array element for each line. Cursors move from right
+ * to left, so that a digit's weight depends only on its position in the loaded word.
  *
  * <p>Only the loading of words is scalar. Every other step, here and in the field syntaxes, is a
  * loop over arrays of longs without branches, which the JIT compiler vectorizes. It does so only
- * for loops of about a dozen operations or three multiplications, so they must not be merged; see
- * journal/field-parsing.md.
+ * for loops of about a dozen operations, so they must not be merged; see journal/field-parsing.md.
  */
 final class ColumnScanner {
   /**
@@ -24,23 +24,29 @@ final class ColumnScanner {
   private static final long[] ZEROS = new long[COLUMN_LENGTH];
 
   final char delimiter;
-  final long[] fieldStarts = new long[COLUMN_LENGTH];
-  final long[] positions = new long[COLUMN_LENGTH];
-  final long[] words = new long[COLUMN_LENGTH];
-  final long[] endBits = new long[COLUMN_LENGTH];
-  final long[] values = new long[COLUMN_LENGTH];
 
-  /** All bits for a field that starts with a minus, and otherwise 0. */
-  final long[] signs = new long[COLUMN_LENGTH];
+  /** The index of the delimiter after the current field. */
+  long[] fieldEnds = new long[COLUMN_LENGTH];
+
+  /** The index of the last terminator that was skipped. */
+  long[] positions = new long[COLUMN_LENGTH];
+
+  final long[] words = new long[COLUMN_LENGTH];
+  final long[] runMasks = new long[COLUMN_LENGTH];
+  final long[] values = new long[COLUMN_LENGTH];
 
   /** Nonzero for the lines whose field needs the scalar parser. */
   final long[] mismatches = new long[COLUMN_LENGTH];
 
   final long[] scratch = new long[COLUMN_LENGTH];
   private TextBatch batch = new TextBatch(new byte[0], 0, 0, 0);
-  private boolean isLastField;
+  private boolean isFirstField;
+  private boolean hasSkippedRun;
 
-  /** A bound on how far a loaded word extends beyond its line. */
+  /** 1 if the next word includes the last terminator, and otherwise 0. */
+  private int overlapBytes;
+
+  /** A bound on how far a loaded word extends before its line. */
   private int maxOverrunBytes;
 
   ColumnScanner(char delimiter) {
@@ -55,90 +61,109 @@ final class ColumnScanner {
     return batch.getSize();
   }
 
-  /** Positions each cursor as if a delimiter preceded its line. */
+  /** Positions each cursor as if a delimiter followed its line. */
   void beginBatch(TextBatch lines) {
     batch = lines;
     maxOverrunBytes = 0;
     for (int line = 0; line < lines.getSize(); line++) {
-      positions[line] = lines.getStart(line) - 1L;
+      positions[line] = lines.getEnd(line);
     }
   }
 
-  /** Moves each cursor over its delimiter. */
-  void beginField(boolean isLast) {
-    isLastField = isLast;
+  void beginField(boolean isFirst) {
+    isFirstField = isFirst;
+    hasSkippedRun = false;
+    overlapBytes = 0;
     maxOverrunBytes++;
-    for (int line = 0; line < getLineCount(); line++) {
-      fieldStarts[line] = ++positions[line];
-    }
+    long[] unused = fieldEnds;
+    fieldEnds = positions;
+    positions = unused;
   }
 
-  void skipCharacter() {
-    for (int line = 0; line < getLineCount(); line++) {
-      positions[line]++;
-    }
+  /** Makes each later run of this field extend the previous one. It is empty if that has ended. */
+  void extendRuns() {
+    overlapBytes = 1;
   }
 
   /**
-   * Loads the word at each of {@code offsets}. In the last field a delimiter replaces the byte
-   * after the line. Earlier fields may run past it, and then the last cannot end there.
+   * Loads the word before each cursor. In the first field a delimiter replaces the byte before the
+   * line. Later fields may run past it, and then the first cannot start there.
    */
-  void loadWords(long[] offsets) {
-    byte[] array = batch.getArray();
+  void loadWords() {
     // Between two loads, a cursor passes at most a run and its terminator.
     maxOverrunBytes += Long.BYTES;
-    int wholeCount = isLastField ? 0 : getLineCount();
-    while (wholeCount > 0 && batch.getEnd(wholeCount - 1) > array.length - maxOverrunBytes) {
-      wholeCount--;
+    int terminatedCount = isFirstField ? getLineCount() : 0;
+    while (terminatedCount < getLineCount() && batch.getStart(terminatedCount) < maxOverrunBytes) {
+      terminatedCount++;
     }
-    loadWholeWords(array, offsets, words, wholeCount);
-    loadTerminatedWords(array, offsets, wholeCount);
+    loadTerminatedWords(batch.getArray(), getCursors(), terminatedCount);
+    loadWholeWords(
+        batch.getArray(), getCursors(), overlapBytes, words, terminatedCount, getLineCount());
   }
 
-  /** Moves each cursor over the digits that start its word. */
-  void skipDigits() {
+  /** Finds the run of digits before each cursor. */
+  void findDigits() {
+    loadWords();
     for (int line = 0; line < getLineCount(); line++) {
-      endBits[line] = AsciiWords.findEndBit(AsciiWords.markNonDigits(words[line]));
+      runMasks[line] = AsciiWords.findRunMask(AsciiWords.markNonDigits(words[line]));
     }
-    skipRuns();
   }
 
+  /** Moves each cursor to the terminator of its run. */
   void skipRuns() {
+    long[] cursors = getCursors();
+    long offset = overlapBytes;
     for (int line = 0; line < getLineCount(); line++) {
-      positions[line] += AsciiWords.getRunLength(endBits[line]);
+      positions[line] = cursors[line] + offset - AsciiWords.countBytes(runMasks[line]);
+    }
+    hasSkippedRun = true;
+  }
+
+  /** Marks exactly the lines whose run does not follow a delimiter. */
+  void checkDelimiters() {
+    long delimiters = AsciiWords.repeatCharacter(delimiter);
+    for (int line = 0; line < getLineCount(); line++) {
+      mismatches[line] = AsciiWords.compareTerminator(words[line], runMasks[line], delimiters);
     }
   }
 
-  /** Marks exactly the lines whose run is not followed by {@code terminator}. */
-  void checkTerminators(char terminator) {
-    long terminators = AsciiWords.repeatCharacter(terminator);
+  /** Also marks the lines whose field does not have 1 to {@code maxLength} bytes. */
+  void checkLengths(long maxLength) {
     for (int line = 0; line < getLineCount(); line++) {
-      mismatches[line] = AsciiWords.compareTerminator(words[line], endBits[line], terminators);
+      long length = fieldEnds[line] - positions[line];
+      mismatches[line] |= ((length - 2) | (maxLength + 1 - length)) >>> 63;
     }
   }
 
-  /** Also marks the lines whose cursor is not 1 to {@code maxLength} bytes after its start. */
-  void checkLengths(long[] starts, long maxLength) {
+  /** Stores the value of each run of at most {@code maxDigits} digits in {@code results}. */
+  void convertRuns(long[] results, int maxDigits) {
+    extractDigits(results);
+    convertDigits(results, maxDigits);
+  }
+
+  void extractDigits(long[] results) {
     for (int line = 0; line < getLineCount(); line++) {
-      long length = positions[line] - starts[line];
-      mismatches[line] |= ((length - 1) | (maxLength - length)) >>> 63;
+      results[line] = AsciiWords.extractDigits(words[line], runMasks[line]);
     }
   }
 
-  /** Stores the value of each run of digits in {@code results}. */
-  void convertIntegers(long[] results) {
-    for (int line = 0; line < getLineCount(); line++) {
-      scratch[line] = AsciiWords.getShiftRoot(endBits[line]);
+  void convertDigits(long[] column, int maxDigits) {
+    if (maxDigits > 1) {
+      for (int line = 0; line < getLineCount(); line++) {
+        column[line] = AsciiWords.combinePairs(AsciiWords.combineDigits(column[line]));
+      }
     }
-    for (int line = 0; line < getLineCount(); line++) {
-      results[line] = AsciiWords.alignInteger(words[line], scratch[line]);
+    if (maxDigits > 4) {
+      for (int line = 0; line < getLineCount(); line++) {
+        column[line] = AsciiWords.combineHalves(column[line]);
+      }
     }
-    convertDigits(results);
   }
 
-  void convertDigits(long[] column) {
+  /** Adds {@code weight} times the scratch column to the values. */
+  void addWeightedDigits(long weight) {
     for (int line = 0; line < getLineCount(); line++) {
-      column[line] = AsciiWords.convertDigits(column[line]);
+      values[line] += scratch[line] * weight;
     }
   }
 
@@ -149,20 +174,25 @@ final class ColumnScanner {
     return distance < 0 ? -1 : fromLine + distance;
   }
 
-  private static void loadWholeWords(byte[] array, long[] offsets, long[] words, int count) {
-    for (int line = 0; line < count; line++) {
-      words[line] = Words.getWord(array, (int) offsets[line]);
+  private long[] getCursors() {
+    return hasSkippedRun ? positions : fieldEnds;
+  }
+
+  private static void loadWholeWords(
+      byte[] array, long[] ends, int overlapBytes, long[] words, int fromLine, int toLine) {
+    for (int line = fromLine; line < toLine; line++) {
+      words[line] = Words.getWordBefore(array, (int) ends[line] + overlapBytes);
     }
   }
 
-  private void loadTerminatedWords(byte[] array, long[] offsets, int fromLine) {
-    for (int line = fromLine; line < getLineCount(); line++) {
-      int offset = (int) offsets[line];
-      int length = Math.max(0, batch.getEnd(line) - offset);
+  private void loadTerminatedWords(byte[] array, long[] ends, int toLine) {
+    for (int line = 0; line < toLine; line++) {
+      int end = (int) ends[line] + overlapBytes;
+      int length = Math.max(0, end - batch.getStart(line));
       words[line] =
           length >= Long.BYTES
-              ? Words.getWord(array, offset)
-              : Words.getPartialWord(array, offset, length)
+              ? Words.getWordBefore(array, end)
+              : Words.getPartialWordBefore(array, end, length)
                   | ((long) delimiter << (length * Byte.SIZE));
     }
   }

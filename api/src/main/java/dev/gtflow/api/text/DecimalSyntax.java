@@ -1,14 +1,23 @@
 package dev.gtflow.api.text;
 
+import static dev.gtflow.api.text.AsciiWords.compareTerminator;
+import static dev.gtflow.api.text.AsciiWords.getTerminatorMask;
+import static dev.gtflow.api.text.AsciiWords.matchZero;
 import static dev.gtflow.api.text.UnsignedSyntax.appendDigits;
 import static dev.gtflow.api.text.UnsignedSyntax.hasOnlyDigits;
 
 import dev.gtflow.api.codec.Text;
 import java.math.BigInteger;
-import java.util.Arrays;
 
 /** A decimal, read as a fixed-point number. {@code unit} is 10 to the power of {@code scale}. */
 record DecimalSyntax(int maxIntegerDigits, int scale, long unit) implements FieldSyntax {
+  /** A word must also hold the sign and the delimiter. */
+  private static final int MAX_COLUMN_INTEGER_DIGITS = Long.BYTES - 2;
+
+  private static final long EMPTY_RUN_TERMINATOR = 0xFF;
+  private static final long POINTS = AsciiWords.repeatCharacter('.');
+  private static final long MINUS_SIGNS = AsciiWords.repeatCharacter('-');
+
   DecimalSyntax(int maxIntegerDigits, int scale) {
     this(maxIntegerDigits, scale, BigInteger.TEN.pow(scale).longValueExact());
   }
@@ -31,57 +40,78 @@ record DecimalSyntax(int maxIntegerDigits, int scale, long unit) implements Fiel
     return signLength == 0 ? magnitude : -magnitude;
   }
 
-  /** Covers decimals with 1 to 7 characters on each side of the point. */
+  /** Covers decimals with at most 6 integer digits and 7 fraction digits. */
   @Override
   public void parseColumn(ColumnScanner scanner) {
-    if (scale == 0 || scale > Long.BYTES) {
-      Arrays.fill(scanner.mismatches, 1);
-      return;
+    findFractions(scanner);
+    scanner.skipRuns();
+    convertFractions(scanner, Math.min(scale, AsciiWords.MAX_RUN_LENGTH));
+    if (scale > AsciiWords.MAX_RUN_LENGTH) {
+      multiplyValues(scanner, unit / AsciiWords.MAX_RUN_WEIGHT);
     }
-    scanner.loadWords(scanner.positions);
-    replaceSignsWithZeros(scanner);
-    scanner.skipDigits();
-    scanner.checkTerminators('.');
-    scanner.checkLengths(scanner.scratch, maxIntegerDigits);
-    scanner.convertIntegers(scanner.values);
-    scanner.skipCharacter();
-    scanner.loadWords(scanner.positions);
-    scanner.skipDigits();
 
-    alignFractions(scanner, (Long.BYTES - scale) * Byte.SIZE);
-    scanner.convertDigits(scanner.words);
-    combineParts(scanner, unit);
+    findIntegers(scanner, Math.min(maxIntegerDigits, MAX_COLUMN_INTEGER_DIGITS));
+    scanner.convertRuns(scanner.scratch, maxIntegerDigits);
+    scanner.addWeightedDigits(unit);
+    applySigns(scanner);
+    scanner.skipRuns();
   }
 
-  private static void replaceSignsWithZeros(ColumnScanner scanner) {
+  /** The run mask of a field without a point is 0, so that nothing is skipped. */
+  private static void findFractions(ColumnScanner scanner) {
+    scanner.findDigits();
+    long[] runMasks = scanner.runMasks;
     for (int line = 0; line < scanner.getLineCount(); line++) {
-      long sign = AsciiWords.matchFirstCharacter(scanner.words[line], '-');
-      scanner.signs[line] = sign;
+      runMasks[line] &= matchZero(compareTerminator(scanner.words[line], runMasks[line], POINTS));
     }
     for (int line = 0; line < scanner.getLineCount(); line++) {
-      scanner.words[line] += scanner.signs[line] & ('0' - '-');
-      scanner.scratch[line] = scanner.positions[line] - scanner.signs[line];
+      scanner.mismatches[line] = getTerminatorMask(runMasks[line]) & EMPTY_RUN_TERMINATOR;
     }
   }
 
-  private static void alignFractions(ColumnScanner scanner, int shift) {
+  private static void convertFractions(ColumnScanner scanner, int digitCount) {
+    scanner.extractDigits(scanner.values);
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      scanner.values[line] <<= Long.numberOfLeadingZeros(scanner.runMasks[line]);
+    }
+    int shift = (AsciiWords.MAX_RUN_LENGTH - digitCount) * Byte.SIZE;
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      scanner.values[line] >>>= shift;
+    }
+    scanner.convertDigits(scanner.values, digitCount);
+  }
+
+  private static void multiplyValues(ColumnScanner scanner, long factor) {
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      scanner.values[line] *= factor;
+    }
+  }
+
+  private static void findIntegers(ColumnScanner scanner, int maxDigits) {
+    scanner.findDigits();
+    long invalidTerminators = (-1L << ((maxDigits + 1) * Byte.SIZE)) | EMPTY_RUN_TERMINATOR;
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      scanner.mismatches[line] |= getTerminatorMask(scanner.runMasks[line]) & invalidTerminators;
+    }
+  }
+
+  /** Negates the values whose terminator is a minus, which then becomes part of the run. */
+  private static void applySigns(ColumnScanner scanner) {
+    long[] signs = scanner.scratch;
+    long[] runMasks = scanner.runMasks;
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      signs[line] = matchZero(compareTerminator(scanner.words[line], runMasks[line], MINUS_SIGNS));
+    }
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      scanner.values[line] = (scanner.values[line] ^ signs[line]) - signs[line];
+    }
+    for (int line = 0; line < scanner.getLineCount(); line++) {
+      runMasks[line] |= (runMasks[line] << Byte.SIZE) & signs[line];
+    }
     long delimiters = AsciiWords.repeatCharacter(scanner.delimiter);
     for (int line = 0; line < scanner.getLineCount(); line++) {
-      // An end bit of 1 is a point without digits after it.
-      long endBit = scanner.endBits[line];
       scanner.mismatches[line] |=
-          (endBit & 1) | AsciiWords.compareTerminator(scanner.words[line], endBit, delimiters);
-    }
-    for (int line = 0; line < scanner.getLineCount(); line++) {
-      scanner.words[line] =
-          AsciiWords.alignFraction(scanner.words[line], scanner.endBits[line], shift);
-    }
-  }
-
-  private static void combineParts(ColumnScanner scanner, long unit) {
-    for (int line = 0; line < scanner.getLineCount(); line++) {
-      long magnitude = scanner.values[line] * unit + scanner.words[line];
-      scanner.values[line] = (magnitude ^ scanner.signs[line]) - scanner.signs[line];
+          compareTerminator(scanner.words[line], runMasks[line], delimiters);
     }
   }
 }

@@ -26,7 +26,7 @@ public final class FieldReader {
   /** One column for each field. The rows are the lines of the scanner's batch. */
   private final long[] values;
 
-  private final boolean[] isInvalid = new boolean[TextBatch.MAX_SIZE];
+  private final boolean[] isInvalid = new boolean[SINGLE_ROW + 1];
   private @Nullable TextBatch previousBatch;
   private byte[] array = {};
   private int row;
@@ -75,17 +75,14 @@ public final class FieldReader {
     return values[fieldIndex * ROW_COUNT + row];
   }
 
-  private boolean parseSingleLine(int start, int lineEnd) {
+  private boolean parseSingleLine(int lineStart, int lineEnd) {
     row = SINGLE_ROW;
-    int fieldEnd = start - 1;
-    for (int index = 0; index < syntaxes.size(); index++) {
-      int fieldStart = fieldEnd + 1;
-      fieldEnd = TextSyntax.findFieldEnd(array, fieldStart, lineEnd, scanner.delimiter);
-      if (fieldStart > lineEnd || !parseScalar(index, row, fieldStart, fieldEnd)) {
-        return false;
-      }
+    isInvalid[row] = false;
+    int position = lineEnd;
+    for (int index = syntaxes.size() - 1; index >= 0; index--) {
+      position = parseField(index, row, lineStart, position);
     }
-    return fieldEnd == lineEnd;
+    return position == lineStart - 1 && !isInvalid[row];
   }
 
   /** Waits for a batch's second line in a row, so that scattered lines do not each cost a batch. */
@@ -96,33 +93,34 @@ public final class FieldReader {
     }
     Arrays.fill(isInvalid, false);
     scanner.beginBatch(batch);
-    for (int index = 0; index < syntaxes.size(); index++) {
-      scanner.beginField(index == syntaxes.size() - 1);
+    for (int index = syntaxes.size() - 1; index >= 0; index--) {
+      scanner.beginField(index == 0);
       syntaxes.get(index).parseColumn(scanner);
       System.arraycopy(scanner.values, 0, values, index * ROW_COUNT, batch.getSize());
       for (int line = scanner.findMismatch(0); line >= 0; line = scanner.findMismatch(line + 1)) {
-        reparseField(index, line, batch.getEnd(line));
+        scanner.positions[line] =
+            parseField(index, line, batch.getStart(line), (int) scanner.fieldEnds[line]);
       }
     }
     for (int line = 0; line < batch.getSize(); line++) {
-      if (scanner.positions[line] != batch.getEnd(line)) {
+      if (scanner.positions[line] != batch.getStart(line) - 1) {
         isInvalid[line] = true;
       }
     }
     return true;
   }
 
-  private void reparseField(int fieldIndex, int line, int lineEnd) {
-    int fieldStart = (int) scanner.fieldStarts[line];
-    int fieldEnd = TextSyntax.findFieldEnd(array, fieldStart, lineEnd, scanner.delimiter);
-    isInvalid[line] |= fieldStart > lineEnd || !parseScalar(fieldIndex, line, fieldStart, fieldEnd);
-    scanner.positions[line] = fieldEnd;
-  }
-
-  private boolean parseScalar(int fieldIndex, int line, int fieldStart, int fieldEnd) {
+  /** Parses one field with its scalar parser, and returns the index of the delimiter before it. */
+  private int parseField(int fieldIndex, int line, int lineStart, int fieldEnd) {
+    int fieldStart = TextSyntax.findFieldStart(array, lineStart, fieldEnd, scanner.delimiter);
     long value =
-        syntaxes.get(fieldIndex).parseScalar(TextSyntax.trimSpaces(array, fieldStart, fieldEnd));
+        fieldEnd < lineStart
+            ? FieldSyntax.INVALID
+            : syntaxes
+                .get(fieldIndex)
+                .parseScalar(TextSyntax.trimSpaces(array, fieldStart, fieldEnd));
     values[fieldIndex * ROW_COUNT + line] = value;
-    return value != FieldSyntax.INVALID;
+    isInvalid[line] |= value == FieldSyntax.INVALID;
+    return fieldStart - 1;
   }
 }

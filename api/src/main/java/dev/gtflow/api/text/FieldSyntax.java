@@ -11,7 +11,7 @@ interface FieldSyntax {
   long parseScalar(Text field);
 
   /**
-   * For each line, either stores the field's value and moves the cursor to the delimiter after it,
+   * For each line, either stores the field's value and moves the cursor to the delimiter before it,
    * or marks a mismatch.
    */
   void parseColumn(ColumnScanner scanner);

@@ -25,31 +25,38 @@ record IdentifierSyntax(int maxLength) implements FieldSyntax {
   public void parseColumn(ColumnScanner scanner) {
     int length = 0;
     do {
-      scanner.loadWords(scanner.positions);
-      findRuns(scanner.words, scanner.endBits, scanner.getLineCount());
+      scanner.loadWords();
+      findRuns(scanner.words, scanner.runMasks, scanner.getLineCount());
       scanner.skipRuns();
-
-      scanner.checkTerminators(scanner.delimiter);
+      scanner.checkDelimiters();
+      scanner.extendRuns();
       length += AsciiWords.MAX_RUN_LENGTH;
     } while (length < Math.min(maxLength, MAX_COLUMN_LENGTH) && scanner.findMismatch(0) >= 0);
-    scanner.checkLengths(scanner.fieldStarts, maxLength);
+    scanner.checkLengths(maxLength);
     for (int line = 0; line < scanner.getLineCount(); line++) {
-      long start = scanner.fieldStarts[line];
-      scanner.values[line] = TextSyntax.packRange(start, scanner.positions[line] - start);
+      long start = scanner.positions[line] + 1;
+      scanner.values[line] = TextSyntax.packRange(start, scanner.fieldEnds[line] - start);
     }
   }
 
-  private static void findRuns(long[] words, long[] endBits, int count) {
+  private static void findRuns(long[] words, long[] runMasks, int count) {
     for (int line = 0; line < count; line++) {
-      endBits[line] =
-          AsciiWords.markLetters(words[line]) | AsciiWords.markRange(words[line], '0', '9');
+      runMasks[line] = AsciiWords.markLetters(words[line]);
+    }
+    addMarks(words, runMasks, count, '0', '9');
+    addMarks(words, runMasks, count, '_', '_');
+    addMarks(words, runMasks, count, '-', '-');
+    for (int line = 0; line < count; line++) {
+      runMasks[line] = (~runMasks[line] | words[line]) & Words.HIGH_BITS;
     }
     for (int line = 0; line < count; line++) {
-      endBits[line] |=
-          AsciiWords.markRange(words[line], '_', '_') | AsciiWords.markRange(words[line], '-', '-');
+      runMasks[line] = AsciiWords.findRunMask(runMasks[line]);
     }
+  }
+
+  private static void addMarks(long[] words, long[] marks, int count, char first, char last) {
     for (int line = 0; line < count; line++) {
-      endBits[line] = AsciiWords.findEndBit((~endBits[line] | words[line]) & Words.HIGH_BITS);
+      marks[line] |= AsciiWords.markRange(words[line], first, last);
     }
   }
 }

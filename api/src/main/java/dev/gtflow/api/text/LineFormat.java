@@ -68,12 +68,10 @@ public final class LineFormat {
 
   /** Returns a new reader of the fields added so far. */
   public synchronized FieldReader createReader() {
-
     return new FieldReader(delimiter, List.copyOf(syntaxes));
   }
 
   private synchronized int addSyntax(FieldSyntax syntax) {
-
     syntaxes.add(syntax);
     return syntaxes.size() - 1;
   }

@@ -3,7 +3,7 @@ package dev.gtflow.api.text;
 import dev.gtflow.api.codec.Text;
 
 /** A number that may be empty, in which case its value is {@link #EMPTY}. */
-record OptionalSyntax(FieldSyntax syntax) implements FieldSyntax {
+record OptionalSyntax(DecimalSyntax syntax) implements FieldSyntax {
   static final long EMPTY = INVALID + 1;
 
   @Override
@@ -14,18 +14,15 @@ record OptionalSyntax(FieldSyntax syntax) implements FieldSyntax {
   @Override
   public void parseColumn(ColumnScanner scanner) {
     syntax.parseColumn(scanner);
-    scanner.loadWords(scanner.fieldStarts);
-    long[] emptyMasks = scanner.words;
+    long[] emptyMasks = scanner.scratch;
     long delimiter = scanner.delimiter;
     for (int line = 0; line < scanner.getLineCount(); line++) {
-      emptyMasks[line] = AsciiWords.matchFirstCharacter(emptyMasks[line], delimiter);
+      // If the cursor has not moved, the loaded word ends with the character before it.
+      long length = scanner.fieldEnds[line] - scanner.positions[line] - 1;
+      emptyMasks[line] = AsciiWords.matchZero(length | ((scanner.words[line] & 0xFF) ^ delimiter));
     }
     for (int line = 0; line < scanner.getLineCount(); line++) {
       scanner.values[line] ^= (scanner.values[line] ^ EMPTY) & emptyMasks[line];
-    }
-    for (int line = 0; line < scanner.getLineCount(); line++) {
-      scanner.positions[line] ^=
-          (scanner.positions[line] ^ scanner.fieldStarts[line]) & emptyMasks[line];
     }
     for (int line = 0; line < scanner.getLineCount(); line++) {
       scanner.mismatches[line] &= ~emptyMasks[line];

@@ -9,12 +9,12 @@ record TextSyntax() implements FieldSyntax {
     return (offset << Integer.SIZE) | length;
   }
 
-  static int findFieldEnd(byte[] array, int position, int lineEnd, char delimiter) {
-    int end = position;
-    while (end < lineEnd && array[end] != delimiter) {
-      end++;
+  static int findFieldStart(byte[] array, int lineStart, int fieldEnd, char delimiter) {
+    int start = fieldEnd;
+    while (start > lineStart && array[start - 1] != delimiter) {
+      start--;
     }
-    return end;
+    return start;
   }
 
   static Text trimSpaces(byte[] array, int fieldStart, int fieldEnd) {
@@ -38,12 +38,13 @@ record TextSyntax() implements FieldSyntax {
   public void parseColumn(ColumnScanner scanner) {
     TextBatch batch = scanner.getBatch();
     for (int line = 0; line < batch.getSize(); line++) {
-      int start = (int) scanner.positions[line];
-      if (start <= batch.getEnd(line)) {
-        int end = findFieldEnd(batch.getArray(), start, batch.getEnd(line), scanner.delimiter);
+      int end = (int) scanner.fieldEnds[line];
+      int start = findFieldStart(batch.getArray(), batch.getStart(line), end, scanner.delimiter);
+      if (end >= batch.getStart(line)) {
         scanner.values[line] = parseScalar(trimSpaces(batch.getArray(), start, end));
-        scanner.positions[line] = end;
       }
+      scanner.positions[line] = start - 1L;
+      scanner.mismatches[line] = 0;
     }
   }
 }

@@ -14,36 +14,24 @@ record UnsignedSyntax(int maxDigits) implements FieldSyntax {
 
   @Override
   public void parseColumn(ColumnScanner scanner) {
-    readRuns(scanner, scanner.values);
+    readRuns(scanner, scanner.values, maxDigits);
+    long weight = 1;
     for (int digitCount = AsciiWords.MAX_RUN_LENGTH;
         digitCount < maxDigits && scanner.findMismatch(0) >= 0;
         digitCount += AsciiWords.MAX_RUN_LENGTH) {
-      // A field that has ended gets an empty run, which leaves its value unchanged.
-
-      readRuns(scanner, scanner.words);
-      appendRuns(scanner);
+      scanner.extendRuns();
+      readRuns(scanner, scanner.scratch, maxDigits - digitCount);
+      weight *= AsciiWords.MAX_RUN_WEIGHT;
+      scanner.addWeightedDigits(weight);
     }
-    scanner.checkLengths(scanner.fieldStarts, maxDigits);
+    scanner.checkLengths(maxDigits);
   }
 
-  private static void readRuns(ColumnScanner scanner, long[] results) {
-    scanner.loadWords(scanner.positions);
-    scanner.skipDigits();
-    scanner.checkTerminators(scanner.delimiter);
-    scanner.convertIntegers(results);
-  }
-
-  private static void appendRuns(ColumnScanner scanner) {
-    for (int line = 0; line < scanner.getLineCount(); line++) {
-      long root = AsciiWords.getWeightRoot(scanner.endBits[line]);
-      scanner.scratch[line] = root * root * root;
-    }
-    for (int line = 0; line < scanner.getLineCount(); line++) {
-      scanner.scratch[line] *= AsciiWords.getWeightRemainder(scanner.endBits[line]);
-    }
-    for (int line = 0; line < scanner.getLineCount(); line++) {
-      scanner.values[line] = scanner.values[line] * scanner.scratch[line] + scanner.words[line];
-    }
+  private static void readRuns(ColumnScanner scanner, long[] results, int maxDigits) {
+    scanner.findDigits();
+    scanner.skipRuns();
+    scanner.checkDelimiters();
+    scanner.convertRuns(results, maxDigits);
   }
 
   /** Returns whether a range of {@code field} consists of one or more digits. */

@@ -186,15 +186,17 @@ class FieldReaderTest {
     return Text.wrap(("1," + line + suffix).getBytes(UTF_8), 2, line.getBytes(UTF_8).length);
   }
 
-  /** Follows the last line with bytes that would continue it, or with the end of the array. */
+  /** Surrounds the lines with bytes that would continue them, or with the ends of the array. */
   private static TextBatch createBatch(List<String> lines, char delimiter, Random random) {
+    int offset = random.nextBoolean() ? 500 : random.nextInt(20);
+    byte[] padding = generateString("1112." + delimiter, offset, random).getBytes(UTF_8);
     Encoder encoder = new Encoder();
+    encoder.writeRaw(padding, 0, offset);
     lines.forEach(line -> Codecs.STRING.write(encoder, line.replace(',', delimiter)));
-    int length = encoder.getLength();
-    int suffixLength = random.nextBoolean() ? 500 : random.nextInt(20);
-    byte[] suffix = generateString("1112." + delimiter, suffixLength, random).getBytes(UTF_8);
-    encoder.writeRaw(suffix, 0, suffixLength);
-    return new TextBatch(Arrays.copyOf(encoder.getArray(), encoder.getLength()), 0, length, length);
+    int length = encoder.getLength() - offset;
+    encoder.writeRaw(padding, 0, offset);
+    byte[] array = Arrays.copyOf(encoder.getArray(), encoder.getLength());
+    return new TextBatch(array, offset, length, length);
   }
 
   private static void assertParsed(
