@@ -5,6 +5,8 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.TextBatch;
 import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.HexFormat;
@@ -97,14 +99,11 @@ public final class ChainInput {
     int position = start;
     int recordCount = 0;
     try {
-      while (position < end && position - start < BYTES_PER_READINESS_CHECK) {
-        int recordLength = batch[position++];
-        if (recordLength < 0) {
-          recordLength = decoder.reset(batch, position - 1, end - position + 1).readLength();
-          position = end - decoder.getRemaining();
-        }
-        target.emit(codec.readRecord(decoder.reset(batch, position, recordLength)));
-        position += recordLength;
+      RecordCursor cursor = new RecordCursor(new Bytes(batch, start, end - start));
+      while (position - start < BYTES_PER_READINESS_CHECK && cursor.advance()) {
+        position = cursor.getOffset();
+        target.emit(codec.readRecord(decoder.reset(batch, position, cursor.getLength())));
+        position += cursor.getLength();
         recordCount++;
       }
     } catch (RuntimeException e) {
