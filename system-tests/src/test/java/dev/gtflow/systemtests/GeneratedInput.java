@@ -47,6 +47,7 @@ final class GeneratedInput {
   }
 
   void assertExactOutput(SinkContent content) throws Exception {
+    reference.flush();
     for (Sink sink : Sink.values()) {
       List<String> records = content.readJsonRecords(sink.getName());
       assertThat(records).as(sink.getName()).isNotEmpty();

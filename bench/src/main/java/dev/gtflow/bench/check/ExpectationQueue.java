@@ -35,6 +35,15 @@ final class ExpectationQueue {
     valueCount += entryLength;
   }
 
+  /** Loads the first or the next free entry into the cache. It is safe without synchronization. */
+  long loadEntry(boolean isTail) {
+    long[] array = values;
+    int startIndex = (headIndex + (isTail ? valueCount : 0)) % array.length;
+    return array[startIndex]
+        + array[startIndex + entryLength / 2]
+        + array[startIndex + entryLength - 1];
+  }
+
   long getHeadTriggerNanos() {
     return values[headIndex];
   }

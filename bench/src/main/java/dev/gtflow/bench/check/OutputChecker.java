@@ -5,6 +5,7 @@ import dev.gtflow.bench.check.OutputRecord.BillingLine;
 import dev.gtflow.bench.workload.LineConsumer;
 import dev.gtflow.bench.workload.Source;
 import dev.gtflow.client.SinkBatch;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -12,14 +13,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares every record of the fleet job's sinks with a reference computed from the input lines.
- * Each line must reach a {@link #createInput input} before it is sent. One thread may feed each
- * input and each sink. Memory grows with keys and outstanding records, not with the run's length.
+ * Each line must reach an {@link #createInput input}, and be flushed, before it is sent. One thread
+ * may feed each input and each sink. Memory grows with keys and outstanding records, not with the
+ * run's length.
  */
 public final class OutputChecker {
   private final long windowMillis;
@@ -29,8 +28,7 @@ public final class OutputChecker {
   private final Map<Sink, SinkChecker> sinks = new EnumMap<>(Sink.class);
   private final LedgerChecker ledger = new LedgerChecker(violations);
   private final Set<String> ownTruckIds = ConcurrentHashMap.newKeySet();
-  private final List<ArchiveDigest> inputDigests = new CopyOnWriteArrayList<>();
-  private final List<AtomicLong> inputTimes = new CopyOnWriteArrayList<>();
+  private final List<Input> inputs = new CopyOnWriteArrayList<>();
   private final ArchiveDigest archiveDigest = new ArchiveDigest();
 
   /**
@@ -53,58 +51,48 @@ public final class OutputChecker {
 
   /** Returns the consumer of one gateway's lines. */
   public LineConsumer createInput() {
-    AtomicLong inputTime = new AtomicLong();
-    inputTimes.add(inputTime);
-    ReferenceModel model =
-        new ReferenceModel(
-            windowMillis,
-            (sink, expected) -> {
-              expectRecord(sink, expected);
-              inputTime.setRelease(expected.triggerNanos());
-            });
-    ArchiveDigest digest = new ArchiveDigest();
-    inputDigests.add(digest);
-    return (source, scheduledNanos, bytes, offset, length) -> {
-      model.acceptLine(source, scheduledNanos, bytes, offset, length);
-      if (hasArchive && source == Source.TELEMETRY) {
-        digest.addLine(bytes, offset, length);
-      }
-    };
+    Input input = new Input();
+    inputs.add(input);
+    return input;
   }
 
-  /** Checks the next record of a sink, and returns the expectation that it meets, if any. */
-  public @Nullable ExpectedRecord checkRecord(Sink sink, String json) {
-    OutputRecord record = parseRecord(sink, json);
-    return record == null ? null : matchRecord(sink, record);
+  /** Checks the next record of a sink. */
+  public void checkRecord(Sink sink, String json) {
+    matchRecords(sink, parseRecords(sink, List.of(json)));
   }
 
   /** Checks the next batch of a sink, and returns the expectations that its records meet. */
   public List<ExpectedRecord> checkBatch(Sink sink, SinkBatch batch) {
     // JSON costs several times more, but does not depend on the job's field order or type names.
-    Stream<@Nullable ExpectedRecord> matches =
-        batch.schema().equals(sink.getCodec().getSchema())
-            ? batch.decode(sink.getCodec()).stream().map(record -> matchRecord(sink, record))
-            : batch.toJson().stream().map(json -> checkRecord(sink, json));
-    return matches.filter(Objects::nonNull).toList();
+    boolean hasSameSchema = batch.schema().equals(sink.getCodec().getSchema());
+    return matchRecords(
+        sink, hasSameSchema ? batch.decode(sink.getCodec()) : parseRecords(sink, batch.toJson()));
   }
 
-  private @Nullable OutputRecord parseRecord(Sink sink, String json) {
-    try {
-      return sink.parseRecord(json);
-    } catch (JsonProcessingException e) {
-      violations.add(sink.getName() + ": malformed record " + json + ": " + e.getOriginalMessage());
-      return null;
+  private List<OutputRecord> parseRecords(Sink sink, List<String> jsonRecords) {
+    List<OutputRecord> records = new ArrayList<>();
+    for (String json : jsonRecords) {
+      try {
+        records.add(sink.parseRecord(json));
+      } catch (JsonProcessingException e) {
+        violations.add(
+            sink.getName() + ": malformed record " + json + ": " + e.getOriginalMessage());
+      }
     }
+    return records;
   }
 
-  private @Nullable ExpectedRecord matchRecord(Sink sink, OutputRecord parsed) {
-    OutputRecord record = parsed;
-    if (record instanceof BillingLine line) {
-      ledger.checkLine(line);
-      record = line.withoutLedgerFields();
+  private List<ExpectedRecord> matchRecords(Sink sink, List<? extends OutputRecord> records) {
+    List<OutputRecord> ownRecords = new ArrayList<>();
+    for (OutputRecord record : records) {
+      if (record instanceof BillingLine line) {
+        ledger.checkLine(line);
+      }
+      if (hasAllInput || ownTruckIds.contains(record.truckId())) {
+        ownRecords.add(record instanceof BillingLine line ? line.withoutLedgerFields() : record);
+      }
     }
-    boolean isOwn = hasAllInput || ownTruckIds.contains(record.truckId());
-    return isOwn ? getChecker(sink).matchRecord(record) : null;
+    return getChecker(sink).matchRecords(ownRecords);
   }
 
   /** Adds the next record of the {@code archive} sink, which {@link #checkCompleteness} checks. */
@@ -115,8 +103,8 @@ public final class OutputChecker {
   /** Reports what is missing. Call it once, after every sink has been read to its end. */
   public void checkCompleteness() {
     sinks.values().forEach(SinkChecker::reportMissingRecords);
-    long lineCount = inputDigests.stream().mapToLong(ArchiveDigest::getLineCount).sum();
-    long digest = inputDigests.stream().mapToLong(ArchiveDigest::getValue).sum();
+    long lineCount = inputs.stream().mapToLong(input -> input.digest.getLineCount()).sum();
+    long digest = inputs.stream().mapToLong(input -> input.digest.getValue()).sum();
     if (archiveDigest.getLineCount() != lineCount || archiveDigest.getValue() != digest) {
       violations.add(
           "archive: read %d lines with digest %x, expected %d with digest %x"
@@ -135,7 +123,7 @@ public final class OutputChecker {
 
   /** Returns whether all records triggered until {@code triggerNanos} have been read. */
   public boolean isCompleteUntil(long triggerNanos) {
-    return inputTimes.stream().allMatch(time -> time.get() > triggerNanos)
+    return inputs.stream().allMatch(input -> input.flushedTriggerNanos > triggerNanos)
         && findOldestTriggerNanos() > triggerNanos;
   }
 
@@ -147,14 +135,40 @@ public final class OutputChecker {
         .orElseThrow();
   }
 
-  private void expectRecord(Sink sink, ExpectedRecord expected) {
-    if (!hasAllInput) {
-      ownTruckIds.add(expected.record().truckId());
-    }
-    getChecker(sink).expectRecord(expected);
-  }
-
   private SinkChecker getChecker(Sink sink) {
     return Objects.requireNonNull(sinks.get(sink));
+  }
+
+  /** One gateway's reference model, and its output since the last flush. */
+  private final class Input implements LineConsumer {
+    private final ReferenceModel model = new ReferenceModel(windowMillis, this::bufferRecord);
+    private final ArchiveDigest digest = new ArchiveDigest();
+    private final Map<Sink, List<ExpectedRecord>> buffers = new EnumMap<>(Sink.class);
+    private long bufferedTriggerNanos;
+    private volatile long flushedTriggerNanos;
+
+    @Override
+    public void acceptLine(
+        Source source, long scheduledNanos, byte[] bytes, int offset, int length) {
+      model.acceptLine(source, scheduledNanos, bytes, offset, length);
+      if (hasArchive && source == Source.TELEMETRY) {
+        digest.addLine(bytes, offset, length);
+      }
+    }
+
+    @Override
+    public void flush() {
+      buffers.forEach((sink, records) -> getChecker(sink).expectRecords(records));
+      buffers.clear();
+      flushedTriggerNanos = bufferedTriggerNanos;
+    }
+
+    private void bufferRecord(Sink sink, ExpectedRecord expected) {
+      if (!hasAllInput) {
+        ownTruckIds.add(expected.record().truckId());
+      }
+      buffers.computeIfAbsent(sink, key -> new ArrayList<>()).add(expected);
+      bufferedTriggerNanos = expected.triggerNanos();
+    }
   }
 }

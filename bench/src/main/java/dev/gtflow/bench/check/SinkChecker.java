@@ -1,12 +1,15 @@
 package dev.gtflow.bench.check;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,8 @@ final class SinkChecker {
   /** A duplicate of an older alert is a violation. This covers 25 minutes of the peak load. */
   private static final int MAX_REPEATABLE_COUNT = 1_000_000;
 
+  private static final int PREFETCH_RECORD_COUNT = 64;
+
   private final Sink sink;
   private final Violations violations;
 
@@ -28,27 +33,77 @@ final class SinkChecker {
   private final LongAdder expectedCount = new LongAdder();
   private long matchedCount;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from removal.
+  private long loadedBits;
+
   SinkChecker(Sink sink, Violations violations) {
     this.sink = sink;
     this.violations = violations;
   }
 
-  void expectRecord(ExpectedRecord expected) {
+  void expectRecords(List<ExpectedRecord> records) {
+    visitKeys(
+        records,
+        expected -> expected.record().computeOrderKey(),
+        /* isTail= */ true,
+        this::expectRecord);
+    expectedCount.add(records.size());
+  }
+
+  /** Returns the expectations that {@code records} meet, omitting duplicates and violations. */
+  synchronized List<ExpectedRecord> matchRecords(List<OutputRecord> records) {
+    List<ExpectedRecord> matches = new ArrayList<>(records.size());
+    visitKeys(
+        records,
+        OutputRecord::computeOrderKey,
+        /* isTail= */ false,
+        (key, actual) -> matchRecord(key, actual, matches));
+    matchedCount += matches.size();
+    return matches;
+  }
+
+  /** Prefetches queues in groups, since the map's locks would serialize the cache misses. */
+  private <T> void visitKeys(
+      List<T> records,
+      Function<T, Object> keySelector,
+      boolean isTail,
+      BiConsumer<Object, T> visitor) {
+    Object[] keys = new Object[Math.min(records.size(), PREFETCH_RECORD_COUNT)];
+    @Nullable ExpectationQueue[] found = new ExpectationQueue[keys.length];
+    for (int start = 0; start < records.size(); start += keys.length) {
+      int count = Math.min(keys.length, records.size() - start);
+      long bits = 0;
+      for (int index = 0; index < count; index++) {
+        keys[index] = keySelector.apply(records.get(start + index));
+        bits += keys[index].hashCode();
+      }
+      for (int index = 0; index < count; index++) {
+        found[index] = queues.get(keys[index]);
+      }
+      for (int index = 0; index < count; index++) {
+        ExpectationQueue queue = found[index];
+        bits += queue == null ? 0 : queue.loadEntry(isTail);
+      }
+      loadedBits = bits;
+      for (int index = 0; index < count; index++) {
+        visitor.accept(keys[index], records.get(start + index));
+      }
+    }
+  }
+
+  private void expectRecord(Object orderKey, ExpectedRecord expected) {
     long[] fields = expected.record().listValueFields();
     queues.compute(
-        expected.record().computeOrderKey(),
+        orderKey,
         (key, previous) -> {
           ExpectationQueue queue =
               previous == null ? new ExpectationQueue(fields.length) : previous;
           queue.addEntry(expected.triggerNanos(), fields);
           return queue;
         });
-    expectedCount.increment();
   }
 
-  /** Returns the expectation that {@code actual} meets, or null for a duplicate or a violation. */
-  synchronized @Nullable ExpectedRecord matchRecord(OutputRecord actual) {
-    Object key = actual.computeOrderKey();
+  private void matchRecord(Object key, OutputRecord actual, List<ExpectedRecord> matches) {
     ExpectedRecord match = applyToQueue(key, queue -> pollMatch(queue, actual));
     if (match == null) {
       if (!repeatableRecords.contains(actual)) {
@@ -57,15 +112,14 @@ final class SinkChecker {
                 applyToQueue(key, ExpectationQueue::describeHead), "no record");
         violations.add(sink.getName() + ": read " + actual + ", expected " + expected);
       }
-      return null;
+      return;
     }
     if (sink == Sink.ALERTS
         && repeatableRecords.add(actual)
         && repeatableRecords.size() > MAX_REPEATABLE_COUNT) {
       repeatableRecords.remove(repeatableRecords.iterator().next());
     }
-    matchedCount++;
-    return match;
+    matches.add(match);
   }
 
   synchronized long getMatchedCount() {

@@ -53,6 +53,7 @@ final class Gateway {
           hasMoreLines = stream.readLine(batch);
         }
         batch.replayLines(reference);
+        reference.flush();
         isEnd = batch.isEmpty();
         filledBatches.add(batch);
       }

@@ -9,4 +9,7 @@ public interface LineConsumer {
    * @param scheduledNanos when the line is due, relative to the start of the load
    */
   void acceptLine(Source source, long scheduledNanos, byte[] bytes, int offset, int length);
+
+  /** Completes the processing of the lines accepted so far. */
+  default void flush() {}
 }

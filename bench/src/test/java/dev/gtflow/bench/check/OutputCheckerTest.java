@@ -177,5 +177,6 @@ class OutputCheckerTest {
     consumer.acceptLine(Source.PLANS, 0, PLAN.getBytes(UTF_8), 0, PLAN.length());
     TELEMETRY.forEach(
         line -> consumer.acceptLine(Source.TELEMETRY, 0, line.getBytes(UTF_8), 0, line.length()));
+    consumer.flush();
   }
 }
