@@ -9,46 +9,77 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import picocli.CommandLine.Parameters;
 
 /** A connector that commits a sink's records and its cursor in the same external transaction. */
 public abstract class SinkCommand extends ConnectorCommand {
   private static final int MAX_TRANSACTION_BYTES = 2 << 20;
+  private static final int MAX_TRANSACTION_RECORD_COUNT = 100_000;
   private static final Duration POLL_TIMEOUT = Duration.ofMinutes(1);
 
   @Parameters(index = "1", paramLabel = "SINK", description = "The sink's name.")
   protected String sinkName;
 
+  /** Encoded records and the cursor after them. */
+  public interface Transaction {
+    void commit();
+  }
+
   /**
-   * Passes batches and the cursor after them to {@code transaction}. Each call takes what arrived
-   * during the previous one, so transactions grow with the load.
+   * Commits the sink's records in order. {@code encoder} gets batches and the cursor after them on
+   * another thread, while the previous transaction commits. Transactions grow with the load.
    */
-  protected final void readTransactions(
+  protected final void copyTransactions(
       GtflowClient client,
       Optional<Cursor> start,
-      BiConsumer<List<SinkBatch>, Cursor> transaction) {
+      BiFunction<List<SinkBatch>, Cursor, Transaction> encoder) {
+    ExecutorService executor = Executors.newSingleThreadExecutor();
+    // Closing the reader ends a poll that is in progress.
     try (SinkReader reader =
         client.openReader(jobName, sinkName, new ReaderOptions(!isBounded, start))) {
-      while (!reader.isAtEnd()) {
-        List<SinkBatch> batches = pollBatches(reader);
-        if (!batches.isEmpty()) {
-          transaction.accept(batches, reader.getCursor());
-        }
+      Optional<Transaction> current = readTransaction(reader, encoder);
+      while (current.isPresent()) {
+        CompletableFuture<Optional<Transaction>> next =
+            CompletableFuture.supplyAsync(() -> readTransaction(reader, encoder), executor);
+        current.get().commit();
+        current = next.join();
+      }
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      executor.shutdown();
+    }
+  }
+
+  /** Returns the next transaction, or empty at the end of the sink. */
+  private static Optional<Transaction> readTransaction(
+      SinkReader reader, BiFunction<List<SinkBatch>, Cursor, Transaction> encoder) {
+    while (!reader.isAtEnd()) {
+      List<SinkBatch> batches = pollBatches(reader);
+      if (!batches.isEmpty()) {
+        return Optional.of(encoder.apply(batches, reader.getCursor()));
       }
     }
+    return Optional.empty();
   }
 
   private static List<SinkBatch> pollBatches(SinkReader reader) {
     List<SinkBatch> batches = new ArrayList<>();
     long byteCount = 0;
-    while (byteCount < MAX_TRANSACTION_BYTES) {
+    long recordCount = 0;
+    while (byteCount < MAX_TRANSACTION_BYTES && recordCount < MAX_TRANSACTION_RECORD_COUNT) {
       Optional<SinkBatch> batch = reader.poll(batches.isEmpty() ? POLL_TIMEOUT : Duration.ZERO);
       if (batch.isEmpty()) {
         break;
       }
       batches.add(batch.get());
       byteCount += batch.get().records().length();
+      recordCount += batch.get().recordCount();
     }
     return batches;
   }

@@ -2,9 +2,9 @@ package dev.gtflow.connectors.kafka;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -45,14 +45,14 @@ final class KafkaSession {
     Map<String, String> changes = new HashMap<>(entries);
     changes.entrySet().removeAll(state.entrySet());
     if (!changes.isEmpty()) {
-      commitRecords(Stream.empty(), changes);
+      commitRecords(List.of(), changes);
     }
   }
 
   /** Commits records and state entries in one transaction. */
-  void commitRecords(Stream<ProducerRecord<String, byte[]>> records, Map<String, String> entries) {
+  void commitRecords(List<ProducerRecord<String, byte[]>> records, Map<String, String> entries) {
     producer.beginTransaction();
-    records.forEachOrdered(producer::send);
+    records.forEach(producer::send);
     entries.forEach(
         (key, value) ->
             producer.send(

@@ -11,6 +11,7 @@ import dev.gtflow.connectors.common.SinkCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -46,13 +47,14 @@ final class KafkaSinkCommand extends SinkCommand {
   }
 
   private void writeTopic(GtflowClient client, KafkaSession session) {
-    readTransactions(
+    copyTransactions(
         client,
         session.findState(CURSOR_KEY).map(Cursor::decode),
-        (batches, cursor) ->
-            session.commitRecords(
-                batches.stream().flatMap(batch -> convertBatch(batch, session.getTopic())),
-                Map.of(CURSOR_KEY, cursor.encode())));
+        (batches, cursor) -> {
+          List<ProducerRecord<String, byte[]>> records =
+              batches.stream().flatMap(batch -> convertBatch(batch, session.getTopic())).toList();
+          return () -> session.commitRecords(records, Map.of(CURSOR_KEY, cursor.encode()));
+        });
   }
 
   private Stream<ProducerRecord<String, byte[]>> convertBatch(

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * A connector's row in the table gtflow_cursors. Every connection raises {@code epoch}, which
@@ -50,7 +51,8 @@ record CursorRow(String name, long epoch, Optional<Cursor> savedCursor) {
    * Saves the cursor and runs {@code insertSelect}, or neither if the row has a higher epoch. They
    * form one statement, so a paused connector holds no lock that blocks its successor.
    */
-  void commitWithInsert(Database database, Cursor cursor, String insertSelect, String parameter)
+  void commitWithInsert(
+      Database database, Cursor cursor, String insertSelect, List<String> insertParameters)
       throws SQLException {
     String sql =
         """
@@ -59,7 +61,10 @@ record CursorRow(String name, long epoch, Optional<Cursor> savedCursor) {
         SELECT 1 FROM claim\
         """
             .formatted(insertSelect);
-    if (database.executeStatement(sql, cursor.encode(), name, epoch, parameter).isEmpty()) {
+    Object[] parameters =
+        Stream.<Object>concat(Stream.of(cursor.encode(), name, epoch), insertParameters.stream())
+            .toArray();
+    if (database.executeStatement(sql, parameters).isEmpty()) {
       throw ConnectorException.createFencedError(name);
     }
   }

@@ -7,10 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,10 +18,6 @@ import picocli.CommandLine.Option;
     name = "postgresql-sink",
     description = "Inserts each record of a sink into a PostgreSQL table, exactly once.")
 public final class PostgresqlSinkCommand extends SinkCommand {
-  /** Connection, transaction rollback, resource, shutdown and read-only (standby) errors. */
-  private static final Pattern RETRYABLE_SQL_STATE =
-      Pattern.compile("08(?!004|P01)...|(40|53|57)...|25006");
-
   private final UUID instanceId = UUID.randomUUID();
   private boolean hasClaimedOwnership;
 
@@ -69,27 +63,9 @@ public final class PostgresqlSinkCommand extends SinkCommand {
       CursorRow row = CursorRow.claimRow(database, connectorName, instanceId, !hasClaimedOwnership);
       hasClaimedOwnership = true;
       TableWriter writer = new TableWriter(database, row, tableName, replacesNul);
-      readTransactions(
-          client,
-          row.savedCursor(),
-          (batches, cursor) -> {
-            try {
-              writer.commitBatches(batches, cursor);
-            } catch (SQLException e) {
-              throw convertFailure(e);
-            }
-          });
+      copyTransactions(client, row.savedCursor(), writer::prepareTransaction);
     } catch (SQLException e) {
-      throw convertFailure(e);
+      throw Database.convertFailure(e);
     }
-  }
-
-  private static ConnectorException convertFailure(SQLException failure) {
-    String state = Objects.toString(failure.getSQLState(), "");
-    String remedy = state.equals("22P05") ? "\nIf the character is U+0000, use --replace-nul." : "";
-    return new ConnectorException(
-        "PostgreSQL: " + failure.getMessage() + remedy,
-        failure,
-        RETRYABLE_SQL_STATE.matcher(state).matches());
   }
 }

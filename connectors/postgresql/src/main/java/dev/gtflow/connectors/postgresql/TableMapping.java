@@ -2,24 +2,35 @@ package dev.gtflow.connectors.postgresql;
 
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.connectors.common.ConnectorException;
+import dev.gtflow.connectors.postgresql.ColumnArray.Encoding;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Matches a record's fields with a table's columns, ignoring letter case and underscores. */
 final class TableMapping {
-  private TableMapping() {}
+  private static final ColumnType BASE64 = new ColumnType("text", "text", Encoding.TEXT);
+
+  /** An INSERT ... SELECT that takes one array parameter for each field. */
+  record Insert(String sql, List<Encoding> encodings) {}
 
   /**
-   * Creates the table if it is missing, and returns an INSERT ... SELECT whose parameter is a JSON
-   * array of objects with {@code fields}.
+   * A column's type.
+   *
+   * @param baseName lacks modifiers such as a length, to which a cast would truncate silently
    */
-  static String prepareInsert(Database database, String tableName, List<Schema.Field> fields)
+  private record ColumnType(String name, String baseName, Encoding encoding) {}
+
+  private TableMapping() {}
+
+  /** Creates the table if it is missing, and returns the statement that inserts {@code fields}. */
+  static Insert prepareInsert(Database database, String tableName, List<Schema.Field> fields)
       throws SQLException {
     String table =
         database.executeStatement("SELECT unnest(parse_ident(?))", tableName).stream()
@@ -29,24 +40,37 @@ final class TableMapping {
       createTable(database, table, fields);
     }
     requireLoggedTable(database, table);
-    Map<String, String> columnTypes = listColumns(database, table);
+    Map<String, ColumnType> columnTypes = listColumns(database, table);
     List<String> targets = new ArrayList<>();
     List<String> values = new ArrayList<>();
     List<String> inputs = new ArrayList<>();
+    List<Encoding> encodings = new ArrayList<>();
     for (Schema.Field field : fields) {
       String column = findColumn(table, columnTypes.keySet(), field.name());
-      String input = Database.quoteIdentifier(field.name());
       boolean isBinary = selectType(field.schema()).equals("bytea");
+      ColumnType type = isBinary ? BASE64 : Objects.requireNonNull(columnTypes.get(column));
+      String input = "input" + inputs.size();
+      String value = isBinary ? "decode(" + input + ", 'base64')" : input;
+      String inputType = type.baseName();
+      if (type.encoding() == Encoding.JSON && !inputType.equals("jsonb")) {
+        inputType = "json";
+        value =
+            "(SELECT v FROM json_to_record(json_build_object('v', %s)) AS parsed(v %s))"
+                .formatted(input, type.name());
+      }
       targets.add(Database.quoteIdentifier(column));
-      values.add(isBinary ? "decode(" + input + ", 'base64')" : input);
-      inputs.add(input + " " + (isBinary ? "text" : columnTypes.get(column)));
+      values.add(value);
+      inputs.add("unnest(?::%s[]) AS %s".formatted(inputType, input));
+      encodings.add(type.encoding());
     }
-    return "INSERT INTO %s (%s) SELECT %s FROM json_to_recordset(?::json) AS input(%s)"
-        .formatted(
-            table,
-            String.join(", ", targets),
-            String.join(", ", values),
-            String.join(", ", inputs));
+    return new Insert(
+        "INSERT INTO %s (%s) SELECT %s FROM (SELECT %s) AS input"
+            .formatted(
+                table,
+                String.join(", ", targets),
+                String.join(", ", values),
+                String.join(", ", inputs)),
+        encodings);
   }
 
   private static void createTable(Database database, String table, List<Schema.Field> fields)
@@ -64,24 +88,35 @@ final class TableMapping {
   }
 
   private static void requireLoggedTable(Database database, String table) throws SQLException {
-    String query = "SELECT 1 FROM pg_class WHERE oid = to_regclass(?) AND relpersistence <> 'p'";
-    if (!database.executeStatement(query, table).isEmpty()) {
+    String query =
+        """
+        SELECT oid::regclass FROM pg_class WHERE relpersistence <> 'p'
+        AND (oid = to_regclass(?) OR oid IN (SELECT relid FROM pg_partition_tree(to_regclass(?))))\
+        """;
+    List<List<String>> unloggedTables = database.executeStatement(query, table, table);
+    if (!unloggedTables.isEmpty()) {
       throw new ConnectorException(
           "table "
-              + table
+              + unloggedTables.get(0).get(0)
               + " is unlogged, so a crash would lose its rows; use ALTER TABLE SET LOGGED");
     }
   }
 
-  private static Map<String, String> listColumns(Database database, String table)
+  private static Map<String, ColumnType> listColumns(Database database, String table)
       throws SQLException {
+    // The categories are arrays, composites, geometric types and others, which include json.
     String query =
         """
-        SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
+        SELECT attname, format_type(atttypid, atttypmod), format_type(atttypid, -1),
+          CASE WHEN typcategory IN ('A', 'C', 'G', 'U') AND typname <> 'uuid' THEN 'JSON' ELSE 'TEXT' END
+        FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
         WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped\
         """;
-    Map<String, String> typesByName = new TreeMap<>();
-    database.executeStatement(query, table).forEach(row -> typesByName.put(row.get(0), row.get(1)));
+    Map<String, ColumnType> typesByName = new TreeMap<>();
+    for (List<String> row : database.executeStatement(query, table)) {
+      typesByName.put(
+          row.get(0), new ColumnType(row.get(1), row.get(2), Encoding.valueOf(row.get(3))));
+    }
     return typesByName;
   }
 

@@ -1,19 +1,22 @@
 package dev.gtflow.connectors.postgresql;
 
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.connectors.common.SinkCommand;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Sends batches as one JSON array, which the server expands into rows. */
+/** Sends batches as one array for each column, which the server expands into rows. */
 final class TableWriter {
   private static final JsonFactory JSON = new JsonFactory();
   private static final String SCALAR_FIELD = "value";
@@ -25,7 +28,7 @@ final class TableWriter {
   private final CursorRow cursorRow;
   private final String tableName;
   private final boolean replacesNul;
-  private @Nullable String insertSelect;
+  private TableMapping.@Nullable Insert insert;
 
   TableWriter(Database database, CursorRow cursorRow, String tableName, boolean replacesNul) {
     this.database = database;
@@ -34,39 +37,59 @@ final class TableWriter {
     this.replacesNul = replacesNul;
   }
 
-  void commitBatches(List<SinkBatch> batches, Cursor cursor) throws SQLException {
-    if (insertSelect == null) {
-      Schema schema = batches.get(0).schema();
+  /** Encodes {@code batches}. Only the first call uses the connection, to map the table. */
+  SinkCommand.Transaction prepareTransaction(List<SinkBatch> batches, Cursor cursor) {
+    TableMapping.Insert statement = getInsert(batches.get(0).schema());
+    List<ColumnArray> columns = statement.encodings().stream().map(ColumnArray::new).toList();
+    batches.forEach(batch -> addRows(batch, columns));
+    List<String> literals = columns.stream().map(ColumnArray::toLiteral).toList();
+    return () -> {
+      try {
+        cursorRow.commitWithInsert(database, cursor, statement.sql(), literals);
+      } catch (SQLException e) {
+        throw Database.convertFailure(e);
+      }
+    };
+  }
+
+  private TableMapping.Insert getInsert(Schema schema) {
+    if (insert == null) {
       List<Schema.Field> fields =
           schema.kind() == Schema.Kind.RECORD
               ? schema.fields()
               : List.of(new Schema.Field(SCALAR_FIELD, schema));
-      insertSelect = TableMapping.prepareInsert(database, tableName, fields);
+      try {
+        insert = TableMapping.prepareInsert(database, tableName, fields);
+      } catch (SQLException e) {
+        throw Database.convertFailure(e);
+      }
     }
-    String json = formatRows(batches);
-    if (replacesNul) {
-      json = NUL_ESCAPE.matcher(json).replaceAll(match -> match.group(1) == null ? "$0" : "\uFFFD");
-    }
-    cursorRow.commitWithInsert(database, cursor, insertSelect, json);
+    return insert;
   }
 
-  private static String formatRows(List<SinkBatch> batches) {
-    StringWriter text = new StringWriter();
-    try (JsonGenerator generator = JSON.createGenerator(text)) {
-      generator.writeStartArray();
-      for (SinkBatch batch : batches) {
-        if (batch.schema().kind() == Schema.Kind.RECORD) {
-          batch.writeJson(generator);
-        } else {
-          for (String value : batch.toJson()) {
-            generator.writeRawValue("{\"" + SCALAR_FIELD + "\":" + value + "}");
+  private void addRows(SinkBatch batch, List<ColumnArray> columns) {
+    boolean hasFields = batch.schema().kind() == Schema.Kind.RECORD;
+    try (JsonParser parser = JSON.createParser(formatJson(batch))) {
+      while (parser.nextToken() != null) {
+        if (hasFields) {
+          for (int index = 0; parser.nextValue() != JsonToken.END_OBJECT; index++) {
+            columns.get(index).addValue(parser);
           }
+        } else {
+          columns.get(0).addValue(parser);
         }
       }
-      generator.writeEndArray();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return text.toString();
+  }
+
+  private String formatJson(SinkBatch batch) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    batch.writeJsonLines(output);
+    String json = output.toString(StandardCharsets.UTF_8);
+    return replacesNul
+        ? NUL_ESCAPE.matcher(json).replaceAll(match -> match.group(1) == null ? "$0" : "\uFFFD")
+        : json;
   }
 }

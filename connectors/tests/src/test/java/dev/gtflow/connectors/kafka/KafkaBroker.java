@@ -5,23 +5,43 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.common.Uuid;
 
-/** A single-node Kafka cluster in a child process, on loopback. */
+/** A Kafka broker in a child process, on loopback. */
 final class KafkaBroker implements AutoCloseable {
   private final Path directory;
   private final String configFile;
   private final int port = ChildProcess.findFreePort();
   private ChildProcess process;
 
+  /** Starts a new cluster, whose controller is this broker. */
   KafkaBroker(Path directory) throws Exception {
+    this(directory, Optional.empty());
+  }
+
+  /** Starts the second broker of {@code controller}'s cluster, or else a new cluster. */
+  KafkaBroker(Path directory, Optional<KafkaBroker> controller) throws Exception {
     this.directory = directory;
-    String config =
+    int controllerPort = controller.map(broker -> broker.port).orElse(port) + 1;
+    String roleConfig =
+        controller.isPresent()
+            ? """
+        process.roles=broker
+        node.id=2
+        listeners=PLAINTEXT://127.0.0.1:%d
         """
+                .formatted(port)
+            : """
         process.roles=broker,controller
         node.id=1
-        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
-        controller.quorum.voters=1@127.0.0.1:%2$d
+        listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d
+        """
+                .formatted(port, controllerPort);
+    String config =
+        roleConfig
+            + """
+        controller.quorum.voters=1@127.0.0.1:%d
         controller.listener.names=CONTROLLER
         log.dirs=kafka-data
         log.cleaner.dedupe.buffer.size=4194304
@@ -31,12 +51,12 @@ final class KafkaBroker implements AutoCloseable {
         transaction.state.log.min.isr=1
         transaction.state.log.num.partitions=1
         """
-            .formatted(port, port + 1);
+                .formatted(controllerPort);
     configFile = Files.writeString(directory.resolve("broker.properties"), config).toString();
     ChildProcess.startJava(
             directory,
             "kafka.tools.StorageTool",
-            List.of("format", "-c", configFile, "-t", Uuid.randomUuid().toString()))
+            List.of("format", "-c", configFile, "-t", new Uuid(1, controllerPort).toString()))
         .awaitExit(0);
     process = launchProcess();
   }

@@ -14,12 +14,12 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,7 @@ class KafkaConnectorTest {
             .createTopics(
                 List.of(
                     new NewTopic("input", 3, (short) 1),
-                    new NewTopic("output", 2, (short) 1).configs(Map.of("flush.messages", "1000")),
+                    new NewTopic("output", 2, (short) 1),
                     new NewTopic("gtflow-connector-expiring", 1, (short) 1)))
             .all()
             .get();
@@ -113,17 +113,23 @@ class KafkaConnectorTest {
                     .startConnector(KafkaMain.class, sink.replace("=out ", "=expiring "))
                     .awaitExit(1))
             .contains("cleanup.policy=delete");
-        ConfigResource stateTopic =
-            new ConfigResource(ConfigResource.Type.TOPIC, "gtflow-connector-out");
+
+        long unsentOffset = input.send(new ProducerRecord<>("input", 0, "w0", "w0")).get().offset();
+        admin
+            .deleteRecords(
+                Map.of(
+                    new TopicPartition("input", 0), RecordsToDelete.beforeOffset(unsentOffset + 1)))
+            .all()
+            .get();
+        assertThat(cluster.startConnector(KafkaMain.class, source + " --until-end").awaitExit(1))
+            .contains("Kafka no longer has the records");
         assertThat(
-                admin
-                    .describeConfigs(List.of(stateTopic))
-                    .all()
-                    .get()
-                    .get(stateTopic)
-                    .get("flush.messages")
-                    .value())
-            .isEqualTo("1000");
+                cluster
+                    .startConnector(
+                        KafkaMain.class,
+                        sink.replace("=out ", "=other ").replace("=word ", "=missing "))
+                    .awaitExit(1))
+            .contains("gtflow: --key-field \"missing\" is not a scalar field");
       }
     }
   }

@@ -13,6 +13,7 @@ import dev.gtflow.client.SinkBatch;
 import dev.gtflow.connectors.BackgroundLoad;
 import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.connectors.WordCountCluster;
+import dev.gtflow.connectors.common.SinkCommand;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.nio.file.Path;
@@ -25,6 +26,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,6 +51,17 @@ class PostgresqlConnectorTest {
       Optional<String> note,
       List<Integer> lines,
       byte[] digest) {}
+
+  record Stop(String city, int minutes) {}
+
+  record Trip(
+      String id,
+      String day,
+      String code,
+      String note,
+      double price,
+      List<Integer> legs,
+      Optional<Stop> stop) {}
 
   static boolean isServerInstalled() {
     return PostgresqlServer.findBinaryDirectory().isPresent();
@@ -127,7 +143,10 @@ class PostgresqlConnectorTest {
   @Test
   void replacesNulOnlyOnRequest() throws SQLException {
     assertThatThrownBy(() -> writeRecord("lines", false, Codecs.STRING, "a\0"))
-        .isInstanceOf(SQLException.class);
+        .hasMessageContaining("--replace-nul");
+    assertThatThrownBy(
+            () -> writeRecord("lists", false, Codecs.ofList(Codecs.STRING), List.of("a\0")))
+        .hasMessageContaining("--replace-nul");
     assertThat(
             server.executeStatement(
                 "SELECT 1 FROM gtflow_cursors WHERE name = 'lines' AND cursor IS NULL"))
@@ -143,10 +162,13 @@ class PostgresqlConnectorTest {
   void refusesATableThatWouldLoseData() throws SQLException {
     server.executeStatement(
         "CREATE TABLE misnamed (other text); CREATE TABLE narrow (value varchar(2))");
+    server.executeStatement("CREATE DOMAIN code AS varchar(2); CREATE TABLE codes (value code)");
 
     assertThatThrownBy(() -> writeRecord("misnamed", false, Codecs.STRING, "abc"))
         .hasMessageContaining("needs exactly one column for the field \"value\"");
     assertThatThrownBy(() -> writeRecord("narrow", false, Codecs.STRING, "abc"))
+        .hasMessageContaining("value too long");
+    assertThatThrownBy(() -> writeRecord("codes", false, Codecs.STRING, "abc"))
         .hasMessageContaining("value too long");
   }
 
@@ -156,6 +178,114 @@ class PostgresqlConnectorTest {
 
     assertThatThrownBy(() -> writeRecord("volatile_rows", false, Codecs.STRING, "abc"))
         .hasMessageContaining("is unlogged");
+  }
+
+  @Test
+  void refusesAnUnloggedPartition() throws SQLException {
+    server.executeStatement(
+        """
+        CREATE TABLE parent (value text) PARTITION BY LIST (value);
+        CREATE UNLOGGED TABLE child PARTITION OF parent DEFAULT\
+        """);
+
+    assertThatThrownBy(() -> writeRecord("parent", false, Codecs.STRING, "abc"))
+        .hasMessageContaining("table child is unlogged");
+  }
+
+  @Test
+  void keepsTextThatResemblesArraySyntax() throws SQLException {
+    List<String> values =
+        List.of("", "NULL", "null", " a ", "{a,b}", "\",\"", "\\", "'", "?", "\r\n");
+
+    writeRecords("syntax", false, Codecs.STRING, values);
+
+    assertThat(server.executeStatement("SELECT value FROM syntax"))
+        .extracting(row -> row.get(0))
+        .isEqualTo(values);
+  }
+
+  @Test
+  void convertsFieldsToTheTypesOfExistingColumns() throws SQLException {
+    server.executeStatement(
+        """
+        CREATE TYPE stop AS (city text, minutes int);
+        CREATE TABLE trips (
+          id uuid, day date, code char(3), note jsonb, price numeric(6, 2), legs int[], stop stop)\
+        """);
+    String id = new UUID(1, 2).toString();
+
+    writeRecords(
+        "trips",
+        false,
+        Codecs.ofRecord(Trip.class),
+        List.of(
+            new Trip(
+                id,
+                "2027-01-08",
+                "abc",
+                "a \"b\"",
+                1.5,
+                List.of(1, 2),
+                Optional.of(new Stop("Gary", 5))),
+            new Trip(id, "2027-01-09", "d", "null", 1e3, List.of(), Optional.empty())));
+
+    assertThat(server.executeStatement("SELECT * FROM trips"))
+        .containsExactly(
+            List.of(id, "2027-01-08", "abc", "\"a \\\"b\\\"\"", "1.50", "{1,2}", "(Gary,5)"),
+            Arrays.asList(id, "2027-01-09", "d  ", "\"null\"", "1000.00", "{}", null));
+  }
+
+  @Test
+  void usesATableThatIsCreatedConcurrently() throws Exception {
+    try (Connection creator = Database.openConnection(server.getUrl(), new Properties())) {
+      creator.setAutoCommit(false);
+      new Database(creator).executeStatement("CREATE TABLE contended (value text)");
+      Future<?> commit =
+          startThread(
+              () -> {
+                waitForRow("SELECT 1 FROM pg_locks WHERE NOT granted");
+                creator.commit();
+                return null;
+              });
+
+      writeRecord("contended", false, Codecs.STRING, "abc");
+      commit.get();
+    }
+
+    assertThat(server.executeStatement("SELECT value FROM contended"))
+        .containsExactly(List.of("abc"));
+  }
+
+  @Test
+  void pausedInstanceHoldsNoLock() throws Exception {
+    try (PausingProxy proxy = new PausingProxy(server.getPort());
+        Connection paused = Database.openConnection(proxy.getUrl(), new Properties());
+        Connection successor = Database.openConnection(server.getUrl(), new Properties())) {
+      SinkCommand.Transaction transaction =
+          prepareTransaction(paused, "paused", false, Codecs.STRING, List.of("abc"));
+      proxy.pauseAfterNextStatement();
+      startThread(Executors.callable(transaction::commit));
+      // A row's xmax is set while an uncommitted update locks it.
+      waitForRow(
+          "SELECT 1 FROM gtflow_cursors WHERE name = 'paused' AND (cursor IS NOT NULL OR xmax <> 0)");
+      Database database = new Database(successor);
+      database.executeStatement("SET lock_timeout = '20s'");
+
+      assertThat(CursorRow.claimRow(database, "paused", UUID.randomUUID(), true).savedCursor())
+          .contains(CURSOR);
+    }
+  }
+
+  @Test
+  void supersededInstanceInsertsNothing() throws SQLException {
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
+      SinkCommand.Transaction transaction =
+          prepareTransaction(connection, "fenced", false, Codecs.STRING, List.of("old"));
+      writeRecord("fenced", false, Codecs.STRING, "new");
+
+      assertThatThrownBy(transaction::commit).hasMessageContaining("has taken over");
+    }
+    assertThat(server.executeStatement("SELECT value FROM fenced")).containsExactly(List.of("new"));
   }
 
   @Test
@@ -178,17 +308,39 @@ class PostgresqlConnectorTest {
 
   private static <T> void writeRecord(String table, boolean replacesNul, Codec<T> codec, T value)
       throws SQLException {
-    WireWriter records = new WireWriter();
-    records.writeBytes(Bytes.wrap(codec.encode(value)));
+    writeRecords(table, replacesNul, codec, List.of(value));
+  }
+
+  private static <T> void writeRecords(
+      String table, boolean replacesNul, Codec<T> codec, List<T> values) throws SQLException {
     try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
-      Database database = new Database(connection);
-      new TableWriter(
-              database,
-              CursorRow.claimRow(database, table, UUID.randomUUID(), true),
-              table,
-              replacesNul)
-          .commitBatches(
-              List.of(new SinkBatch(0, 0, 0, 1, records.toBytes(), codec.getSchema())), CURSOR);
+      prepareTransaction(connection, table, replacesNul, codec, values).commit();
     }
+  }
+
+  private static <T> SinkCommand.Transaction prepareTransaction(
+      Connection connection, String table, boolean replacesNul, Codec<T> codec, List<T> values)
+      throws SQLException {
+    WireWriter records = new WireWriter();
+    values.forEach(value -> records.writeBytes(Bytes.wrap(codec.encode(value))));
+    SinkBatch batch = new SinkBatch(0, 0, 0, values.size(), records.toBytes(), codec.getSchema());
+    Database database = new Database(connection);
+    CursorRow row = CursorRow.claimRow(database, table, UUID.randomUUID(), true);
+    return new TableWriter(database, row, table, replacesNul)
+        .prepareTransaction(List.of(batch), CURSOR);
+  }
+
+  private static void waitForRow(String query) throws SQLException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + ChildProcess.TIMEOUT.toNanos();
+    while (server.executeStatement(query).isEmpty()) {
+      assertThat(System.nanoTime()).as(query).isLessThan(deadlineNanos);
+      Thread.sleep(20);
+    }
+  }
+
+  private static Future<?> startThread(Callable<?> action) {
+    FutureTask<?> task = new FutureTask<>(action);
+    new Thread(task).start();
+    return task;
   }
 }

@@ -39,7 +39,15 @@ final class PostgresqlServer {
         .findFirst();
   }
 
+  int getPort() {
+    return port;
+  }
+
   String getUrl() {
+    return formatUrl(port);
+  }
+
+  static String formatUrl(int port) {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=test";
   }
 

@@ -1,0 +1,60 @@
+package dev.gtflow.connectors.postgresql;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.gtflow.connectors.common.ConnectorException;
+import java.io.IOException;
+import java.io.StringWriter;
+
+/** Builds the PostgreSQL array literal of one column's values. */
+final class ColumnArray {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  /** How the server interprets the elements. */
+  enum Encoding {
+    /** As input text of the column's type. */
+    TEXT,
+    JSON
+  }
+
+  private final StringBuilder elements = new StringBuilder();
+  private final Encoding encoding;
+
+  ColumnArray(Encoding encoding) {
+    this.encoding = encoding;
+  }
+
+  /** Adds the value that starts at the parser's current token, and moves to its last token. */
+  void addValue(JsonParser parser) throws IOException {
+    if (!elements.isEmpty()) {
+      elements.append(',');
+    }
+    boolean isString = parser.hasToken(JsonToken.VALUE_STRING);
+    if (isString && encoding == Encoding.TEXT) {
+      appendQuoted(parser.getText());
+    } else if (isString || parser.currentToken().isStructStart()) {
+      StringWriter json = new StringWriter();
+      try (JsonGenerator generator = JSON.createGenerator(json)) {
+        generator.copyCurrentStructure(parser);
+      }
+      appendQuoted(json.toString());
+    } else {
+      // Numbers, booleans and null have the same spelling in JSON and in an array.
+      elements.append(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
+    }
+  }
+
+  String toLiteral() {
+    return "{" + elements + "}";
+  }
+
+  private void appendQuoted(String text) {
+    if (text.indexOf('\0') >= 0) {
+      throw new ConnectorException(
+          "a record contains U+0000, which PostgreSQL cannot store; use --replace-nul");
+    }
+    elements.append('"').append(text.replace("\\", "\\\\").replace("\"", "\\\"")).append('"');
+  }
+}

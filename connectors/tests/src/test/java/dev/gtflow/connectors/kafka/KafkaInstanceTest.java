@@ -1,0 +1,139 @@
+package dev.gtflow.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.connectors.ChildProcess;
+import dev.gtflow.connectors.common.ConnectorException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RoundRobinPartitioner;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class KafkaInstanceTest {
+  private static final Map<String, String> DURABILITY_CONFIG =
+      Map.of(
+          "min.insync.replicas",
+          "2",
+          "flush.messages",
+          "1000",
+          "unclean.leader.election.enable",
+          "true");
+  private static final AtomicReference<Runnable> PRODUCER_HOOK = new AtomicReference<>(() -> {});
+
+  @TempDir private static Path directory;
+  private static KafkaBroker firstBroker;
+  private static KafkaBroker secondBroker;
+  private static KafkaOptions options;
+
+  /** Runs the hook once, while a producer is being created. */
+  public static final class HookPartitioner extends RoundRobinPartitioner {
+    @Override
+    public void configure(Map<String, ?> config) {
+      PRODUCER_HOOK.getAndSet(() -> {}).run();
+    }
+  }
+
+  @BeforeAll
+  static void startBrokers() throws Exception {
+    firstBroker = new KafkaBroker(directory);
+    firstBroker.awaitStart();
+    secondBroker =
+        new KafkaBroker(
+            Files.createDirectory(directory.resolve("second")), Optional.of(firstBroker));
+    secondBroker.awaitStart();
+    Path configFile =
+        Files.writeString(
+            directory.resolve("client.properties"),
+            "partitioner.class=" + HookPartitioner.class.getName());
+    options =
+        CommandLine.populateCommand(
+            new KafkaOptions(),
+            "--bootstrap-servers=" + firstBroker.getAddress(),
+            "--topic=data",
+            "--kafka-config=" + configFile);
+    try (Admin admin = options.createAdmin()) {
+      admin
+          .createTopics(List.of(new NewTopic("data", 1, (short) 2).configs(DURABILITY_CONFIG)))
+          .all()
+          .get();
+    }
+    // Both brokers know the topic once they have replicated a record.
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", firstBroker.getAddress()),
+            new StringSerializer(),
+            new StringSerializer())) {
+      producer.send(new ProducerRecord<>("data", "value")).get();
+    }
+  }
+
+  @AfterAll
+  static void stopBrokers() {
+    Stream.of(firstBroker, secondBroker).filter(Objects::nonNull).forEach(KafkaBroker::close);
+  }
+
+  @Test
+  void createsTheStateTopicAsDurableAsTheDataTopic() throws Exception {
+    runSession(new KafkaInstance(), "durable");
+
+    String topic = "gtflow-connector-durable";
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try (Admin admin = options.createAdmin()) {
+      TopicDescription description =
+          admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic);
+      Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
+      assertThat(description.partitions().get(0).replicas()).hasSize(2);
+      DURABILITY_CONFIG.forEach(
+          (key, value) -> assertThat(config.get(key).value()).as(key).isEqualTo(value));
+    }
+  }
+
+  @Test
+  void reconnectingInstanceYieldsToOneThatStartsMeanwhile() {
+    KafkaInstance older = new KafkaInstance();
+    KafkaInstance newer = new KafkaInstance();
+    runSession(older, "shared");
+    PRODUCER_HOOK.set(() -> runSession(newer, "shared"));
+
+    assertThatThrownBy(() -> runSession(older, "shared")).hasMessageContaining("has taken over");
+    runSession(newer, "shared");
+  }
+
+  /** Retries as a connector does, since brokers refuse requests while metadata propagates. */
+  private static void runSession(KafkaInstance instance, String connectorName) {
+    long deadlineNanos = System.nanoTime() + ChildProcess.TIMEOUT.toNanos();
+    while (true) {
+      try {
+        instance.runSession(options, connectorName, session -> {});
+        return;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      } catch (ConnectorException e) {
+        if (!e.isRetryable() || System.nanoTime() > deadlineNanos) {
+          throw e;
+        }
+      }
+    }
+  }
+}
