@@ -2,6 +2,7 @@ package dev.gtflow.cli.setup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Messenger;
@@ -25,22 +26,51 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
-class TlsCorruptionTest {
+class TlsFailureTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   @MessageType(id = 900)
   record Ping() implements Message {}
 
-  @Test
-  void reportsACorruptRecordAsATransientFailure(@TempDir Path directory) throws IOException {
-    Path certificate = directory.resolve("certificate.pem");
-    Path key = directory.resolve("key.pem");
+  @TempDir private Path directory;
+  private Path certificate;
+  private Path key;
+
+  @BeforeEach
+  void generateCertificate() throws IOException {
+    certificate = directory.resolve("certificate.pem");
+    key = directory.resolve("key.pem");
     ClusterCertificate.generate(certificate, key, List.of(LOOPBACK.getHostAddress()));
+  }
+
+  @Test
+  void reportsAPeerThatIgnoresTheHandshakeAsUnreachable() throws IOException {
+    // The kernel completes the TCP handshake of a paused process too.
+    try (ServerSocket pausedNode = new ServerSocket(0, 1, LOOPBACK);
+        SystemEnvironment client = createClient()) {
+      CompletableFuture<DisconnectCause> disconnectCause = new CompletableFuture<>();
+      client
+          .getMainLoop()
+          .execute(
+              () -> {
+                Messenger messenger = new Messenger(client);
+                messenger.addDisconnectListener(
+                    (peer, cause, detail) -> disconnectCause.complete(cause));
+                messenger.send(getAddress(pausedNode), new Ping());
+              });
+
+      assertThat(disconnectCause.join()).isEqualTo(DisconnectCause.UNREACHABLE);
+    }
+  }
+
+  @Test
+  void reportsACorruptRecordAsATransientFailure() throws IOException {
     ExecutorService forwarders = Executors.newCachedThreadPool();
     ServerSocket proxy = new ServerSocket(0, 1, LOOPBACK);
     Peer proxyAddress = getAddress(proxy);
@@ -54,11 +84,9 @@ class TlsCorruptionTest {
             bindAddress,
             Map.of(Permission.NODE, "node-token", Permission.READ, "token"),
             new TlsSettings(certificate, certificate, key));
-    NetworkSettings clientSettings =
-        NetworkSettings.forClient("token", TlsSettings.forClient(certificate));
     try (proxy;
         SystemEnvironment node = SystemEnvironment.createForNode(nodeSettings, directory);
-        SystemEnvironment client = SystemEnvironment.createForClient(clientSettings, cause -> {})) {
+        SystemEnvironment client = createClient()) {
       CompletableFuture.runAsync(
               () ->
                   new Messenger(node)
@@ -95,6 +123,11 @@ class TlsCorruptionTest {
     } finally {
       forwarders.shutdown();
     }
+  }
+
+  private SystemEnvironment createClient() throws IOException {
+    return SystemEnvironment.createForClient(
+        NetworkSettings.forClient("token", TlsSettings.forClient(certificate)), cause -> {});
   }
 
   private static Peer getAddress(ServerSocket socket) {

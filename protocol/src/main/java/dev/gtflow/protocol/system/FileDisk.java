@@ -22,10 +22,21 @@ public final class FileDisk implements Disk, AutoCloseable {
   // The JDK copies a heap buffer through a cached direct buffer of the same size.
   private static final int MAX_HEAP_TRANSFER_BYTES = 512 << 10;
 
+  /** The fsync of an open directory, which tests observe and fail. */
+  interface DirectorySyncer {
+    void syncDirectory(Path directory, FileChannel channel) throws IOException;
+  }
+
   private final Path root;
+  private final DirectorySyncer syncer;
   private final FileChannel lockFile;
 
   public FileDisk(Path directory) throws IOException {
+    this(directory, (path, channel) -> channel.force(true));
+  }
+
+  FileDisk(Path directory, DirectorySyncer syncer) throws IOException {
+    this.syncer = syncer;
     root = directory.toAbsolutePath();
     createDirectories(root);
     lockFile =
@@ -83,7 +94,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     try (FileChannel directory = FileChannel.open(getParent(target), StandardOpenOption.READ)) {
       Files.move(root.resolve(sourcePath), target, StandardCopyOption.ATOMIC_MOVE);
       try {
-        directory.force(true);
+        syncer.syncDirectory(getParent(target), directory);
       } catch (IOException e) {
         throw new UncheckedIOException("cannot sync the directory of " + target, e);
       }
@@ -111,7 +122,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private static void createDirectories(Path directory) throws IOException {
+  private void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       createDirectories(getParent(directory));
       Files.createDirectories(directory);
@@ -126,18 +137,18 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   // fsync(2): syncing a file does not make its directory entry durable.
-  private static void syncParent(Path path) throws IOException {
+  private void syncParent(Path path) throws IOException {
     syncDirectory(getParent(path));
   }
 
-  private static void syncDirectory(Path directory) throws IOException {
+  private void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-      channel.force(true);
+      syncer.syncDirectory(directory, channel);
     }
   }
 
   // Unreadable directories, such as a mount point's lost+found, are not the node's.
-  private static void syncDirectoryTree(Path directory) throws IOException {
+  private void syncDirectoryTree(Path directory) throws IOException {
     syncDirectory(directory);
     try (Stream<Path> children = Files.list(directory)) {
       for (Path child : children.filter(Files::isDirectory).filter(Files::isReadable).toList()) {
