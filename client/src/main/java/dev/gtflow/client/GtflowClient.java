@@ -53,12 +53,23 @@ public final class GtflowClient implements AutoCloseable {
    */
   public static GtflowClient connect(ClientConfig config) throws IOException {
     LoopBridge bridge = new LoopBridge();
-    TlsSettings tls = config.tlsAuthority().map(TlsSettings::forClient).orElse(null);
     SystemEnvironment environment =
         SystemEnvironment.createForClient(
-            NetworkSettings.forClient(config.token(), tls),
-            cause -> bridge.failAll(RequestException.from(cause)));
+            createNetworkSettings(config), cause -> bridge.failAll(RequestException.from(cause)));
     return new GtflowClient(config, environment, bridge);
+  }
+
+  /**
+   * Like {@link #openProducer}, but the producer has connections of its own until this client
+   * closes. To the cluster it is a separate client, so a load test can emulate thousands of them
+   * without a thread for each.
+   *
+   * @throws IOException if the TLS certificates cannot be read
+   */
+  public Producer openProducerWithOwnConnections(
+      String jobName, String sourceName, ProducerOptions options) throws IOException {
+    SystemEnvironment child = environment.createForChildClient(createNetworkSettings(config));
+    return new GtflowClient(config, child, bridge).openProducer(jobName, sourceName, options);
   }
 
   /**
@@ -140,6 +151,11 @@ public final class GtflowClient implements AutoCloseable {
   public void close() {
     bridge.failAll(new RequestException("client_closed", "the client is closed"));
     environment.close();
+  }
+
+  private static NetworkSettings createNetworkSettings(ClientConfig config) {
+    return NetworkSettings.forClient(
+        config.token(), config.tlsAuthority().map(TlsSettings::forClient).orElse(null));
   }
 
   private <T> T callWithRoutes(

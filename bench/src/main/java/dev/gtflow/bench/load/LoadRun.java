@@ -7,6 +7,7 @@ import dev.gtflow.bench.measure.LatencyRecorder;
 import dev.gtflow.bench.workload.Source;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
 import java.io.IOException;
@@ -16,13 +17,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A load in progress against a deployed fleet job: gateways, live readers and the checker. */
 public final class LoadRun implements AutoCloseable {
   private static final long START_DELAY_MILLIS = 300;
+  private static final int OPENING_THREAD_COUNT = 64;
   private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
 
   private final JobHandle job;
@@ -136,34 +142,46 @@ public final class LoadRun implements AutoCloseable {
 
   private void addGateway(LoadOptions options, int gatewayIndex, Duration duration)
       throws IOException {
-    GtflowClient client = connectClient();
+    GtflowClient client = GtflowClient.connect(job.getConfig());
+    clients.add(client);
     gateways.add(
         new Gateway(
             options.workload.openStream(gatewayIndex, duration),
             checker.createInput(),
-            openProducer(client, Source.PLANS),
-            Stream.generate(
-                    () ->
-                        openProducer(
-                            options.hasSeparateClients ? connectClient() : client,
-                            Source.TELEMETRY))
-                .limit(options.producersPerGateway)
-                .toList()));
+            trackProducer(client, Source.PLANS, /* hasOwnConnections= */ false),
+            openTelemetryProducers(client, options)));
   }
 
-  private GtflowClient connectClient() {
+  /** Each opening waits for a checkpoint, which concurrent ones share. */
+  private List<TrackedProducer> openTelemetryProducers(GtflowClient client, LoadOptions options) {
+    ExecutorService executor = Executors.newFixedThreadPool(OPENING_THREAD_COUNT);
     try {
-      GtflowClient client = GtflowClient.connect(job.getConfig());
-      clients.add(client);
-      return client;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      Supplier<TrackedProducer> opener =
+          () -> trackProducer(client, Source.TELEMETRY, options.hasSeparateClients);
+      List<CompletableFuture<TrackedProducer>> openings =
+          Stream.generate(() -> CompletableFuture.supplyAsync(opener, executor))
+              .limit(options.producersPerGateway)
+              .toList();
+      return openings.stream().map(CompletableFuture::join).toList();
+    } catch (CompletionException e) {
+      throw RequestException.from(e);
+    } finally {
+      executor.shutdownNow();
     }
   }
 
-  private TrackedProducer openProducer(GtflowClient client, Source source) {
+  private TrackedProducer trackProducer(
+      GtflowClient client, Source source, boolean hasOwnConnections) {
     return new TrackedProducer(
-        producerOptions -> client.openProducer(job.getName(), source.getName(), producerOptions),
+        options -> {
+          try {
+            return hasOwnConnections
+                ? client.openProducerWithOwnConnections(job.getName(), source.getName(), options)
+                : client.openProducer(job.getName(), source.getName(), options);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
         scheduledNanos -> latencies.recordAcknowledgment(scheduledNanos, clock.getElapsedNanos()),
         violations);
   }

@@ -28,15 +28,21 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final SecureRandom seedSource = new SecureRandom();
   private final Consumer<Throwable> haltHandler;
   private final @Nullable FileDisk disk;
-  private final EventLoopGroup socketLoop = Sockets.createLoop("gtflow-main");
+  private final EventLoopGroup socketLoop;
+  private final boolean ownsSocketLoop;
   private final EventLoop mainLoop;
   private final SocketNetwork network;
 
   private SystemEnvironment(
-      NetworkSettings settings, @Nullable FileDisk disk, Consumer<Throwable> haltHandler)
+      NetworkSettings settings,
+      @Nullable FileDisk disk,
+      @Nullable EventLoopGroup sharedLoop,
+      Consumer<Throwable> haltHandler)
       throws IOException {
     this.disk = disk;
     this.haltHandler = haltHandler;
+    ownsSocketLoop = sharedLoop == null;
+    socketLoop = sharedLoop == null ? Sockets.createLoop("gtflow-main") : sharedLoop;
     mainLoop = new ExecutorLoop(socketLoop.next(), this::close, haltHandler);
     try {
       network = new SocketNetwork(settings, socketLoop, mainLoop, haltHandler);
@@ -50,13 +56,22 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   /** Locks the data directory and listens. {@link #halt} exits the JVM with status 1. */
   public static SystemEnvironment createForNode(NetworkSettings settings, Path dataDirectory)
       throws IOException {
-    return new SystemEnvironment(settings, new FileDisk(dataDirectory), SystemEnvironment::exitJvm);
+    return new SystemEnvironment(
+        settings, new FileDisk(dataDirectory), null, SystemEnvironment::exitJvm);
   }
 
   /** Creates an environment without a disk. The JVM is the user's, so halting is left to them. */
   public static SystemEnvironment createForClient(
       NetworkSettings settings, Consumer<Throwable> haltHandler) throws IOException {
-    return new SystemEnvironment(settings, null, haltHandler);
+    return new SystemEnvironment(settings, null, null, haltHandler);
+  }
+
+  /**
+   * Creates a client's environment that has sockets of its own on this environment's main loop.
+   * Only closing this environment closes them.
+   */
+  public SystemEnvironment createForChildClient(NetworkSettings settings) throws IOException {
+    return new SystemEnvironment(settings, null, socketLoop, haltHandler);
   }
 
   @Override
@@ -112,6 +127,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   /** Closes every socket and stops the main loop. Other loops are closed by their creators. */
   @Override
   public void close() {
+    if (!ownsSocketLoop) {
+      return;
+    }
     boolean isOnLoop = socketLoop.next().inEventLoop();
     socketLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     if (!isOnLoop) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
 
 /**
@@ -11,24 +12,26 @@ import java.nio.ByteBuffer;
  * The handlers of those sockets must not keep the buffer after {@code channelRead}.
  */
 final class SharedReadBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
-  private final ByteBuf buffer;
-
-  SharedReadBuffer(int capacity) {
-    buffer =
-        Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(capacity)));
-  }
+  private static final FastThreadLocal<ByteBuf> BUFFER =
+      new FastThreadLocal<>() {
+        @Override
+        protected ByteBuf initialValue() {
+          return Unpooled.unreleasableBuffer(
+              Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(Sockets.TRANSFER_BYTES)));
+        }
+      };
 
   @Override
   public ExtendedHandle newHandle() {
     return new MaxMessageHandle() {
       @Override
       public ByteBuf allocate(ByteBufAllocator allocator) {
-        return buffer.clear();
+        return BUFFER.get().clear();
       }
 
       @Override
       public int guess() {
-        return buffer.capacity();
+        return Sockets.TRANSFER_BYTES;
       }
     };
   }

@@ -90,9 +90,7 @@ public final class Sockets {
 
   /** Returns the source of read buffers for one loop. SslHandler keeps its incomplete input. */
   static RecvByteBufAllocator createReadBuffers(boolean usesTls) {
-    return (usesTls
-            ? new FixedRecvByteBufAllocator(TRANSFER_BYTES)
-            : new SharedReadBuffer(TRANSFER_BYTES))
+    return (usesTls ? new FixedRecvByteBufAllocator(TRANSFER_BYTES) : new SharedReadBuffer())
         .maxMessagesPerRead(8);
   }
 
