@@ -49,6 +49,10 @@ final class SegmentWriter {
     final long startNanos;
     long sentMask;
     long confirmedMask;
+
+    /** Members whose retransmission waits for a shorter socket queue. */
+    long retransmissionMask;
+
     int tickCount;
     int retransmitTick;
 
@@ -151,7 +155,7 @@ final class SegmentWriter {
       oldest = window.get(quorumIndex);
     }
     if (quorumIndex > previousIndex) {
-      window.values().forEach(entry -> sendShards(entry, false));
+      window.values().forEach(this::sendShards);
       fillWindow();
       listener.onProgress();
     }
@@ -172,16 +176,17 @@ final class SegmentWriter {
       entry.retransmitTick = (int) (context.selector().getSlowTimeoutNanos() / TICK_NANOS) - 1;
       window.put(entry.index, entry);
       windowBytes += entry.length;
-      sendShards(entry, false);
+      sendShards(entry);
     }
     updateTimer();
   }
 
-  private void sendShards(InFlightEntry entry, boolean isRetransmission) {
-    long skippedMask = isRetransmission ? entry.confirmedMask : entry.sentMask;
+  private void sendShards(InFlightEntry entry) {
+    long skippedMask = entry.confirmedMask | (entry.sentMask & ~entry.retransmissionMask);
     for (int index = 0; index < segment.members().size(); index++) {
       long memberBit = 1L << index;
       Member member = segment.members().get(index);
+      boolean isRetransmission = (entry.retransmissionMask & memberBit) != 0;
       if ((skippedMask & memberBit) != 0
           || (!isRetransmission && context.failures().isSuspected(member.nodeId()))) {
         continue;
@@ -193,6 +198,7 @@ final class SegmentWriter {
       Peer address = context.findAddress(member).orElse(null);
       if (address != null && context.messenger().getQueuedBytes(address) < maxQueuedBytes) {
         entry.sentMask |= memberBit;
+        entry.retransmissionMask &= ~memberBit;
         Shard shard = new Shard(index, entry.length, entry.shards.get(index));
         context
             .messenger()
@@ -219,12 +225,12 @@ final class SegmentWriter {
     silentTickCount++;
     for (InFlightEntry entry : window.values()) {
       entry.tickCount++;
-      boolean isRetransmission = entry.tickCount >= entry.retransmitTick;
-      if (isRetransmission) {
-        entry.retransmitTick += Math.min(entry.tickCount, MAX_RETRANSMIT_TICKS);
-      }
       if (Long.bitCount(entry.confirmedMask) < segment.writeQuorum()) {
-        sendShards(entry, isRetransmission);
+        if (entry.tickCount >= entry.retransmitTick) {
+          entry.retransmitTick += Math.min(entry.tickCount, MAX_RETRANSMIT_TICKS);
+          entry.retransmissionMask = ~entry.confirmedMask;
+        }
+        sendShards(entry);
       }
     }
     updateTimer();
