@@ -282,8 +282,9 @@ public final class AsyncProducer {
       return;
     }
     PartitionSender sender = sequence.getCurrentStreams().get(status.task().partition()).sender;
+    session.fanIn.recordSenderCount(status.senderCount());
     sender.handleStatus(status);
-    lingerPolicy.setSenderCount(status.senderCount());
+    lingerPolicy.setSenderCount(session.fanIn.getSenderCount());
     lingerPolicy.setCheckpointIntervalNanos(status.checkpointIntervalNanos());
     sender.sendBatches();
     reportAcknowledgments();

@@ -32,6 +32,9 @@ final class PartitionSender {
   /** The approximate heap cost of a batch apart from its records. */
   private static final int BATCH_OVERHEAD_BYTES = 128;
 
+  /** Below this size a batch's message costs about as much as its records. */
+  private static final int SMALL_BATCH_BYTES = 16 << 10;
+
   private static final int INITIAL_WINDOW_BYTES = 2 << 20;
   private static final long MAX_SOCKET_QUEUE_BYTES = 8 << 20;
   private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -83,9 +86,18 @@ final class PartitionSender {
     return acknowledged.recordCount();
   }
 
+  /** Merges small batches that wait, so that a slow task receives fewer messages. */
   void addBatch(StreamBatch batch) {
-    unsent.add(batch);
-    session.batchBytes += computeCost(batch);
+    StreamBatch added = batch;
+    StreamBatch last = unsent.peekLast();
+    if (last != null
+        && last.end().recordCount() > flushCount
+        && last.records().length() + batch.records().length() < SMALL_BATCH_BYTES) {
+      session.batchBytes -= computeCost(unsent.removeLast());
+      added = last.concatenate(batch);
+    }
+    unsent.add(added);
+    session.batchBytes += computeCost(added);
   }
 
   /** Starts over at the task's new owner, if it has one. */
@@ -102,7 +114,7 @@ final class PartitionSender {
     while (address != null
         && backoffTimer == null
         && !unsent.isEmpty()
-        && (inFlight.isEmpty() || inFlightBytes < windowBytes)) {
+        && (inFlight.isEmpty() || fitsWindow(unsent.element()))) {
       if (messenger.getQueuedBytes(address) > MAX_SOCKET_QUEUE_BYTES) {
         pauseSending(MIN_BACKOFF_NANOS);
         return;
@@ -138,8 +150,9 @@ final class PartitionSender {
         session.backlog.getBacklogNanos(loop.nowNanos()) > 0
             ? BACKLOG_PROBE_INTERVAL_NANOS
             : PROBE_INTERVAL_NANOS;
-    if (loop.nowNanos() - lastContactNanos
-        >= Math.max(intervalNanos, session.routes.getRetryNanos())) {
+    long minIntervalNanos =
+        Math.max(session.fanIn.getMinProbeIntervalNanos(), session.routes.getRetryNanos());
+    if (loop.nowNanos() - lastContactNanos >= Math.max(intervalNanos, minIntervalNanos)) {
       lastContactNanos = loop.nowNanos();
       isProbeUnanswered = true;
       sendProbe();
@@ -183,6 +196,13 @@ final class PartitionSender {
     return batches;
   }
 
+  private boolean fitsWindow(StreamBatch batch) {
+    return inFlightBytes < windowBytes
+        && (inFlight.size() < session.fanIn.getMaxSmallBatchCount()
+            || batch.records().length() >= SMALL_BATCH_BYTES
+            || batch.end().recordCount() <= flushCount);
+  }
+
   private void applyProgress(ProduceStatus status) {
     if (status.durableCount() < inheritedCount) {
       throw session.createPositionError(partition.task(), status.durableCount(), inheritedCount);
@@ -213,7 +233,8 @@ final class PartitionSender {
     if (status.code() != ProduceStatus.Code.GAP) {
       // Try a single batch after the pause, until a status reopens the window.
       windowBytes = 0;
-      pauseSending(backoffNanos + session.connection.getRandom().nextLong(backoffNanos));
+      long delayNanos = Math.max(backoffNanos, session.fanIn.getMinRetryNanos());
+      pauseSending(delayNanos + session.connection.getRandom().nextLong(delayNanos));
       backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
     }
   }

@@ -26,6 +26,7 @@ final class ProducerSession {
   final long instanceId;
   final boolean isCompressed;
   final BacklogEstimator backlog = new BacklogEstimator();
+  final FanInLimits fanIn = new FanInLimits();
 
   /** The size of the unacknowledged batches of all partitions. */
   long batchBytes;

@@ -4,6 +4,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.Compression;
 import dev.gtflow.protocol.wire.MalformedDataException;
 import dev.gtflow.protocol.wire.RecordCursor;
+import dev.gtflow.protocol.wire.WireWriter;
 
 /**
  * Consecutive records of one producer for one partition, with the positions around them.
@@ -27,6 +28,14 @@ public record StreamBatch(
 
   public StreamBatch(StreamPosition start, StreamPosition end, Bytes records) {
     this(start, end, records, 0);
+  }
+
+  /** Returns this batch followed by its successor. Neither may be compressed. */
+  public StreamBatch concatenate(StreamBatch next) {
+    WireWriter writer = new WireWriter(records.length() + next.records.length());
+    writer.writeRaw(records);
+    writer.writeRaw(next.records);
+    return new StreamBatch(start, next.end, writer.toBytes());
   }
 
   /** Returns the compressed form of an uncompressed batch, if that is smaller. */
