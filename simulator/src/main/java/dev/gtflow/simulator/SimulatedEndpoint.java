@@ -17,6 +17,8 @@ final class SimulatedEndpoint implements Network {
     final SimulatedEndpoint remote;
     long lastArrivalNanos;
     long lastReceiveNanos = NEVER;
+    long lastSendNanos;
+    long queuedBytes;
 
     Connection(SimulatedEndpoint remote) {
       this.remote = remote;
@@ -79,6 +81,8 @@ final class SimulatedEndpoint implements Network {
     WireWriter frame = new WireWriter((int) Bytes.sumLengths(parts));
     parts.forEach(frame::writeRaw);
     sentByteCount += frame.getSize();
+    connection.queuedBytes = getQueuedBytes(peer) + frame.getSize();
+    connection.lastSendNanos = simulator.nowNanos();
     connection.lastArrivalNanos =
         network.transmitFrame(
             address,
@@ -94,9 +98,13 @@ final class SimulatedEndpoint implements Network {
     return connection == null ? NEVER : connection.lastReceiveNanos;
   }
 
+  /** As with sockets, the frames of one pass of the loop are queued until that pass ends. */
   @Override
   public long getQueuedBytes(Peer peer) {
-    return 0;
+    Connection connection = connections.get(peer);
+    return connection != null && connection.lastSendNanos == simulator.nowNanos()
+        ? connection.queuedBytes
+        : 0;
   }
 
   @Override

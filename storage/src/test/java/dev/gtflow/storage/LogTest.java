@@ -285,6 +285,22 @@ class LogTest {
   }
 
   @Test
+  void retransmitsAllLostEntriesWithinOneTimeoutAfterAPartition() {
+    cluster = TestCluster.startCluster(1, 3, StorageSettings.DEFAULT);
+    Log log = openLog(0);
+    cluster.simulator.getNetwork().isolate(getServer(0).getPeer());
+    for (int index = 0; index < 16; index++) {
+      log.append(Bytes.wrap(new byte[256 << 10]));
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    cluster.simulator.getNetwork().heal();
+
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+
+    assertThat(log.getDurableIndex()).isEqualTo(16);
+  }
+
+  @Test
   void mergesSegmentsAfterManyTakeovers() {
     for (int round = 0; round < 60; round++) {
       appendEntries(openLog(round % 3), 2);
