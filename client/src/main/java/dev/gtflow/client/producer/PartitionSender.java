@@ -66,6 +66,10 @@ final class PartitionSender {
   private long flushCount;
   private long inFlightBytes;
   private int windowBytes = INITIAL_WINDOW_BYTES;
+
+  /** The largest reported window, or 0. A merged batch overshoots it by a quarter at most. */
+  private int maxWindowBytes;
+
   private int attempt;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private @Nullable Cancellable backoffTimer;
@@ -90,9 +94,11 @@ final class PartitionSender {
   void addBatch(StreamBatch batch) {
     StreamBatch added = batch;
     StreamBatch last = unsent.peekLast();
+    int maxBytes =
+        maxWindowBytes == 0 ? SMALL_BATCH_BYTES : Math.min(maxWindowBytes / 4, SMALL_BATCH_BYTES);
     if (last != null
         && last.end().recordCount() > flushCount
-        && last.records().length() + batch.records().length() < SMALL_BATCH_BYTES) {
+        && last.records().length() + batch.records().length() < maxBytes) {
       session.batchBytes -= computeCost(unsent.removeLast());
       added = last.concatenate(batch);
     }
@@ -210,6 +216,7 @@ final class PartitionSender {
     lastContactNanos = loop.nowNanos();
     isProbeUnanswered = false;
     windowBytes = status.windowBytes();
+    maxWindowBytes = Math.max(maxWindowBytes, windowBytes);
     while (endsBy(inFlight.peek(), status.processedCount())) {
       inFlightBytes -= inFlight.element().records().length();
       processed.add(inFlight.remove());

@@ -4,7 +4,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.Compression;
 import dev.gtflow.protocol.wire.MalformedDataException;
 import dev.gtflow.protocol.wire.RecordCursor;
-import dev.gtflow.protocol.wire.WireWriter;
+import java.util.List;
 
 /**
  * Consecutive records of one producer for one partition, with the positions around them.
@@ -32,10 +32,7 @@ public record StreamBatch(
 
   /** Returns this batch followed by its successor. Neither may be compressed. */
   public StreamBatch concatenate(StreamBatch next) {
-    WireWriter writer = new WireWriter(records.length() + next.records.length());
-    writer.writeRaw(records);
-    writer.writeRaw(next.records);
-    return new StreamBatch(start, next.end, writer.toBytes());
+    return new StreamBatch(start, next.end, Bytes.concatenate(List.of(records, next.records)));
   }
 
   /** Returns the compressed form of an uncompressed batch, if that is smaller. */

@@ -32,6 +32,13 @@ public record Bytes(byte[] array, int offset, int length) {
     return total;
   }
 
+  /** Copies {@code parts} into one array. */
+  public static Bytes concatenate(List<Bytes> parts) {
+    ByteBuffer joined = ByteBuffer.allocate(Math.toIntExact(sumLengths(parts)));
+    parts.forEach(part -> joined.put(part.array, part.offset, part.length));
+    return wrap(joined.array());
+  }
+
   /** Returns the index in {@link #array} after the last byte. */
   public int end() {
     return offset + length;

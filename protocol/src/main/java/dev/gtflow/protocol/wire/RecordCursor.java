@@ -27,6 +27,15 @@ public final class RecordCursor {
     return new Bytes(batch.array(), cursor.end, batch.end() - cursor.end);
   }
 
+  public static int countRecords(Bytes batch) {
+    RecordCursor cursor = new RecordCursor(batch);
+    int recordCount = 0;
+    while (cursor.advance()) {
+      recordCount++;
+    }
+    return recordCount;
+  }
+
   /** Returns the first {@code recordCount} records of {@code batch}. */
   public static Bytes takeRecords(Bytes batch, long recordCount) {
     return batch.slice(0, batch.length() - skipRecords(batch, recordCount).length());

@@ -50,6 +50,27 @@ class ThrottledProducerTest {
         .containsExactlyInAnyOrderElementsOf(createLines(0, lineCount));
   }
 
+  @Test
+  void smallBatchesForASilentTaskAreHeldBackAndMerged() {
+    CopyJobCluster.Client client = cluster.startClient();
+    AsyncProducer sender = client.createProducer("keyed", ProducerOptions.DEFAULT);
+    cluster.await(sender.whenOpen());
+    long initialBytes = client.process().getNetwork().getSentByteCount();
+
+    cluster.getOwner(0).pause();
+    for (int index = 0; index < 100; index++) {
+      appendLines(sender, createLines(index, index + 1));
+    }
+    cluster.getOwner(0).resume();
+    cluster.simulator.runFor(Duration.ofMillis(900));
+
+    assertThat(sender.getAcknowledgedCount()).isEqualTo(100);
+    // The lines have 840 bytes, and each message adds about 60.
+    assertThat(client.process().getNetwork().getSentByteCount() - initialBytes)
+        .isBetween(840L, 1_500L);
+    cluster.verifyOutput(createLines(0, 100));
+  }
+
   /** Sends to an owner that runs briefly every 250 ms. Returns the number of its checkpoints. */
   private long sendFor10Seconds(int batchesPerStep) {
     long initialCount = cluster.sumMetric("gtflow_checkpoints_total");
