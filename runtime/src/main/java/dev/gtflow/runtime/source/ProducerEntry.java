@@ -28,6 +28,9 @@ final class ProducerEntry {
   StreamPosition processed;
   StreamPosition durable;
 
+  /** Whether the next checkpoint must contain this entry. */
+  boolean isChanged;
+
   /** Checkpoints that contain this entry and are not durable yet. */
   int pendingWriteCount;
 

@@ -13,10 +13,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +34,7 @@ final class ProducerTable implements CheckpointParticipant {
   private final int maxActiveCount;
   private final Consumer<ProducerEntry> durabilityListener;
   private final Map<String, ProducerEntry> entries = new LinkedHashMap<>();
-  private final Set<ProducerEntry> changedEntries = new LinkedHashSet<>();
+  private final List<ProducerEntry> changedEntries = new ArrayList<>();
   private final Deque<String> snapshotIds = new ArrayDeque<>();
   private int retiredCount;
 
@@ -62,14 +60,15 @@ final class ProducerTable implements CheckpointParticipant {
   }
 
   void markChanged(ProducerEntry entry) {
-    changedEntries.add(entry);
+    if (!entry.isChanged) {
+      entry.isChanged = true;
+      changedEntries.add(entry);
+    }
   }
 
   /** Returns whether the entry's registration and all its received records are durable. */
   boolean isDurable(ProducerEntry entry) {
-    return entry.pendingWriteCount == 0
-        && entry.received.equals(entry.durable)
-        && !changedEntries.contains(entry);
+    return entry.pendingWriteCount == 0 && entry.received.equals(entry.durable) && !entry.isChanged;
   }
 
   @Override
@@ -84,6 +83,7 @@ final class ProducerTable implements CheckpointParticipant {
 
     List<Row> rows = new ArrayList<>();
     for (ProducerEntry entry : written) {
+      entry.isChanged = false;
       entry.pendingWriteCount++;
       rows.add(createRow(entry));
     }

@@ -36,7 +36,7 @@ final class SourceReceiver {
   private static final long REPLAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final TaskContext context;
-  private final String sourceName;
+  private final InputQueue queue;
   private final SourceSettings settings;
   private final ProducerTable table;
   private final ProducerRegistrar registrar;
@@ -48,8 +48,8 @@ final class SourceReceiver {
 
   SourceReceiver(TaskContext context, String sourceName, SourceSettings settings, Metrics metrics) {
     this.context = context;
-    this.sourceName = sourceName;
     this.settings = settings;
+    queue = context.getSourceQueue(sourceName);
     String[] labels = {"job", context.getJob().name(), "source", sourceName};
     recordCounter =
         metrics.counter("gtflow_source_records_total", "Records processed from producers.", labels);
@@ -103,7 +103,6 @@ final class SourceReceiver {
     if (batch.end().recordCount() <= entry.received.recordCount()) {
       return Optional.of(Code.PROGRESS);
     }
-    InputQueue queue = context.getSourceQueue(sourceName);
     if (queue.getQueuedBytes() >= settings.getRefusalBytes()) {
       refusalCounter.increment();
       return Optional.of(Code.QUEUE_FULL);
@@ -158,7 +157,7 @@ final class SourceReceiver {
         context.getLoop().nowNanos() < replayEndNanos
             ? Math.min(settings.queueBytes(), SourceSettings.DEFAULT.queueBytes())
             : settings.queueBytes();
-    long freeBytes = queueBytes - context.getSourceQueue(sourceName).getQueuedBytes();
+    long freeBytes = queueBytes - queue.getQueuedBytes();
     return (int) Math.max(0, freeBytes)
         / Math.min(Math.max(senders.getCount(), MIN_WINDOW_SHARES), MAX_WINDOW_SHARES);
   }

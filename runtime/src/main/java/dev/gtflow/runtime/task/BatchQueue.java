@@ -1,14 +1,26 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.RecordCursor;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /** The batches of one source or inbound channel that the operator chain has not consumed. */
 final class BatchQueue implements InputQueue {
+  private static final int MAX_JOINED_BYTES = 64 << 10;
+
+  /** Joining fewer batches would not repay the copy. */
+  private static final int MIN_JOINED_COUNT = 12;
+
   private record Batch(Bytes records, ProgressListener listener) {}
 
   private final Deque<Batch> batches = new ArrayDeque<>();
+
+  /** The unconsumed records of the first batch, or of several joined ones. */
+  private Bytes headRecords = Bytes.EMPTY;
+
   private int consumedBytes;
   private long queuedBytes;
 
@@ -30,23 +42,53 @@ final class BatchQueue implements InputQueue {
     return batches.isEmpty();
   }
 
-  /** Returns the unconsumed records of the first batch. */
+  /**
+   * Returns the first unconsumed records. Many small batches are joined, because the chain
+   * amortizes parsing and key lookups over the records of one call.
+   */
   Bytes peekRecords() {
-    Bytes records = batches.getFirst().records();
-    return records.slice(consumedBytes, records.length() - consumedBytes);
+    if (headRecords.isEmpty()) {
+      headRecords = joinFirstBatches();
+    }
+    return headRecords;
   }
 
-  /** Removes a processed prefix of {@link #peekRecords}, and reports it to its submitter. */
+  /** Removes a processed prefix of {@link #peekRecords}, and reports it to its submitters. */
   void consume(int byteCount, int recordCount) {
-    Batch batch = batches.getFirst();
-    Bytes processed = batch.records().slice(consumedBytes, byteCount);
-    consumedBytes += byteCount;
-    queuedBytes -= byteCount;
-    boolean isBatchComplete = consumedBytes == batch.records().length();
-    if (isBatchComplete) {
-      batches.removeFirst();
-      consumedBytes = 0;
+    int headBytes = headRecords.length() - byteCount;
+    headRecords = headBytes == 0 ? Bytes.EMPTY : headRecords.slice(byteCount, headBytes);
+    int remainingCount = recordCount;
+    for (int remainingBytes = byteCount; remainingBytes > 0; ) {
+      Batch batch = batches.getFirst();
+      int length = Math.min(remainingBytes, batch.records().length() - consumedBytes);
+      Bytes processed = batch.records().slice(consumedBytes, length);
+      remainingBytes -= length;
+      int processedCount =
+          remainingBytes == 0 ? remainingCount : RecordCursor.countRecords(processed);
+      remainingCount -= processedCount;
+      consumedBytes += length;
+      queuedBytes -= length;
+      boolean isBatchComplete = consumedBytes == batch.records().length();
+      if (isBatchComplete) {
+        batches.removeFirst();
+        consumedBytes = 0;
+      }
+      batch.listener().onProcessed(processed, processedCount, isBatchComplete);
     }
-    batch.listener().onProcessed(processed, recordCount, isBatchComplete);
+  }
+
+  private Bytes joinFirstBatches() {
+    List<Bytes> parts = new ArrayList<>();
+    int byteCount = 0;
+    for (Batch batch : batches) {
+      byteCount += batch.records().length();
+      if (byteCount > MAX_JOINED_BYTES) {
+        break;
+      }
+      parts.add(batch.records());
+    }
+    return parts.size() < MIN_JOINED_COUNT
+        ? batches.getFirst().records()
+        : Bytes.concatenate(parts);
   }
 }
