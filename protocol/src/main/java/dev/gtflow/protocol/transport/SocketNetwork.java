@@ -38,6 +38,9 @@ public final class SocketNetwork implements Network {
   private static final long REFUSAL_LOG_INTERVAL_SECONDS = 10;
   private static final long REDIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Thousands of acknowledgments would otherwise delay replication and heartbeats. */
+  private static final int MAX_CLIENT_WRITES_PER_PASS = 128;
+
   // A last resort: the protocols above bound their own unacknowledged bytes.
   private static final long MAX_QUEUED_BYTES =
       Math.max(2L * MAX_FRAME_BYTES, Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 3));
@@ -51,9 +54,11 @@ public final class SocketNetwork implements Network {
   private final Executor resolver = createResolver();
   private final RecvByteBufAllocator readBuffers;
   private final Map<Peer, PeerSession> sessions = new HashMap<>();
-  private final Set<PeerSession> unflushedSessions = new LinkedHashSet<>();
+  private final Set<PeerSession> unflushedNodes = new LinkedHashSet<>();
+  private final Set<PeerSession> unflushedClients = new LinkedHashSet<>();
   private final Set<Peer> recentlyFailedPeers = new HashSet<>();
   private @Nullable Receiver receiver;
+  private boolean isFlushScheduled;
   private long nextRefusalLogNanos;
   private long queuedBytes;
   private long sentByteCount;
@@ -168,9 +173,12 @@ public final class SocketNetwork implements Network {
   }
 
   void scheduleFlush(PeerSession session) {
-    if (session.getQueue().getByteCount() > 0
-        && unflushedSessions.add(session)
-        && unflushedSessions.size() == 1) {
+    if (session.getQueue().getByteCount() == 0) {
+      return;
+    }
+    (session.getPeer().isClient() ? unflushedClients : unflushedNodes).add(session);
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
       loop.execute(this::flushSessions);
     }
   }
@@ -200,14 +208,24 @@ public final class SocketNetwork implements Network {
     }
   }
 
-  private void flushSessions() {
-    List<PeerSession> pendingSessions = List.copyOf(unflushedSessions);
-    unflushedSessions.clear();
-    for (PeerSession session : pendingSessions) {
+  private void flushFirstSessions(Set<PeerSession> unflushed, int maxCount) {
+    for (int count = Math.min(maxCount, unflushed.size()); count > 0; count--) {
+      PeerSession session = unflushed.iterator().next();
+      unflushed.remove(session);
       long writtenBytes = session.flush();
       queuedBytes -= writtenBytes;
       sentByteCount += writtenBytes;
     }
+  }
+
+  private void flushSessions() {
+    isFlushScheduled = unflushedClients.size() > MAX_CLIENT_WRITES_PER_PASS;
+    if (isFlushScheduled) {
+      // Unlike a submitted action, a timer lets the loop poll its sockets first.
+      loop.schedule(0, this::flushSessions);
+    }
+    flushFirstSessions(unflushedNodes, Integer.MAX_VALUE);
+    flushFirstSessions(unflushedClients, MAX_CLIENT_WRITES_PER_PASS);
     while (queuedBytes > MAX_QUEUED_BYTES) {
       PeerSession longest =
           Collections.max(

@@ -98,6 +98,25 @@ class SocketNetworkTest {
   }
 
   @Test
+  void answersMoreClientsThanOnePassWritesTo() throws IOException {
+    SystemEnvironment parent = startClient("produce-token").environment();
+    List<Peer> clients = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      NetworkSettings settings = NetworkSettings.forClient("produce-token", null);
+      startEndpoint(parent.createForChildClient(settings)).call(address, greeting).join();
+      clients.add(settings.address());
+    }
+
+    CompletableFuture<Void> allSubmitted = new CompletableFuture<>();
+    node.environment().getMainLoop().execute(allSubmitted::join);
+    List<CompletableFuture<Echo>> responses =
+        clients.stream().map(client -> node.call(client, greeting)).toList();
+    allSubmitted.complete(null);
+
+    assertThat(responses).allSatisfy(response -> assertThat(response.join()).isEqualTo(greeting));
+  }
+
+  @Test
   void refusesAnOversizedFrameAtTheSender() throws IOException {
     Echo request = new Echo(Bytes.wrap(new byte[Network.MAX_FRAME_BYTES]));
     assertThat(startClient("produce-token").callForFailure(address, request))
