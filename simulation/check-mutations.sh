@@ -39,7 +39,7 @@ check_mutation source_acknowledges_before_durable ProducerTable \
 check_mutation source_checkpoints_queued_input ProducerTable \
   'entry.registration, entry.processed)' 'entry.registration, entry.received)'
 check_mutation source_does_not_deduplicate SourceReceiver \
-  'return Optional.of(Code.PROGRESS);' 'if (!batch.records().isEmpty()) context.getSourceQueue(sourceName).submit(batch.records(), (slice, count, isLast) -> {}); return Optional.of(Code.PROGRESS);'
+  'return Optional.of(Code.PROGRESS);' 'if (!batch.records().isEmpty()) queue.submit(batch.records(), (slice, count, isLast) -> {}); return Optional.of(Code.PROGRESS);'
 check_mutation producer_epoch_is_ignored SourceReceiver \
   'entry.registration.grantId() != message.grantId()' 'false'
 check_mutation snapshot_omits_producers ProducerTable \

@@ -19,6 +19,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -90,20 +91,9 @@ final class PartitionSender {
     return acknowledged.recordCount();
   }
 
-  /** Merges small batches that wait, so that a slow task receives fewer messages. */
   void addBatch(StreamBatch batch) {
-    StreamBatch added = batch;
-    StreamBatch last = unsent.peekLast();
-    int maxBytes =
-        maxWindowBytes == 0 ? SMALL_BATCH_BYTES : Math.min(maxWindowBytes / 4, SMALL_BATCH_BYTES);
-    if (last != null
-        && last.end().recordCount() > flushCount
-        && last.records().length() + batch.records().length() < maxBytes) {
-      session.batchBytes -= computeCost(unsent.removeLast());
-      added = last.concatenate(batch);
-    }
-    unsent.add(added);
-    session.batchBytes += computeCost(added);
+    unsent.add(batch);
+    session.batchBytes += computeCost(batch);
   }
 
   /** Starts over at the task's new owner, if it has one. */
@@ -128,7 +118,7 @@ final class PartitionSender {
       if (processed.isEmpty() && inFlight.isEmpty()) {
         lastContactNanos = loop.nowNanos();
       }
-      StreamBatch batch = unsent.remove();
+      StreamBatch batch = takeMergedBatch();
       inFlight.add(batch);
       inFlightBytes += batch.records().length();
       transmit(batch);
@@ -207,6 +197,24 @@ final class PartitionSender {
         && (inFlight.size() < session.fanIn.getMaxSmallBatchCount()
             || batch.records().length() >= SMALL_BATCH_BYTES
             || batch.end().recordCount() <= flushCount);
+  }
+
+  /** Merges the first unsent batches while they are small. A flush ends a batch. */
+  private StreamBatch takeMergedBatch() {
+    List<StreamBatch> parts = new ArrayList<>(1);
+    int freeBytes = Math.min(maxWindowBytes / 4, SMALL_BATCH_BYTES);
+    StreamBatch part;
+    do {
+      part = unsent.remove();
+      parts.add(part);
+      freeBytes -= part.records().length();
+      session.batchBytes -= computeCost(part);
+    } while (!unsent.isEmpty()
+        && unsent.element().records().length() <= freeBytes
+        && part.end().recordCount() != flushCount);
+    StreamBatch merged = parts.size() == 1 ? part : StreamBatch.concatenate(parts);
+    session.batchBytes += computeCost(merged);
+    return merged;
   }
 
   private void applyProgress(ProduceStatus status) {

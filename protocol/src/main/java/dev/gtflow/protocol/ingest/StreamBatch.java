@@ -30,9 +30,12 @@ public record StreamBatch(
     this(start, end, records, 0);
   }
 
-  /** Returns this batch followed by its successor. Neither may be compressed. */
-  public StreamBatch concatenate(StreamBatch next) {
-    return new StreamBatch(start, next.end, Bytes.concatenate(List.of(records, next.records)));
+  /** Joins consecutive uncompressed batches. */
+  public static StreamBatch concatenate(List<StreamBatch> batches) {
+    return new StreamBatch(
+        batches.get(0).start,
+        batches.get(batches.size() - 1).end,
+        Bytes.concatenate(batches.stream().map(StreamBatch::records).toList()));
   }
 
   /** Returns the compressed form of an uncompressed batch, if that is smaller. */
