@@ -2,6 +2,7 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import java.util.Map;
 import java.util.Objects;
@@ -17,10 +18,16 @@ final class ChunkedList {
   // Small, because every one of tens of thousands of keys may keep a last chunk in memory.
   private static final int CHUNK_BYTES = 2048;
 
+  /** A list this long allocates whole chunks, instead of growing each by repeated copies. */
+  private static final int MIN_PREALLOCATING_CHUNK_COUNT = 8;
+
   private final KeyedStore store;
   private final TreeMap<Long, ListChunk> chunks = new TreeMap<>();
   private long headIndex;
   private long endIndex;
+
+  /** The last of {@link #chunks}, or null if that must be looked up. */
+  private @Nullable ListChunk lastChunk;
 
   /** Positioned after {@link #headElement} if that is known, and otherwise at the head. */
   private @Nullable Decoder headDecoder;
@@ -44,8 +51,10 @@ final class ChunkedList {
   }
 
   void append(Text element) {
-    Map.Entry<Long, ListChunk> last = chunks.lastEntry();
-    addElement(last == null ? null : last.getValue(), endIndex++, element);
+    if (lastChunk == null && !chunks.isEmpty()) {
+      lastChunk = chunks.lastEntry().getValue();
+    }
+    lastChunk = addElement(lastChunk, endIndex++, element);
   }
 
   /** Adds {@code count} elements before the head, which must be the start of a chunk. */
@@ -85,6 +94,7 @@ final class ChunkedList {
   void reset(long index) {
     chunks.values().forEach(ListChunk::release);
     chunks.clear();
+    lastChunk = null;
     endIndex = index;
     moveHead(index);
   }
@@ -94,6 +104,7 @@ final class ChunkedList {
     Map<Long, ListChunk> addedChunks = chunks.tailMap(previousEndIndex);
     addedChunks.values().forEach(ListChunk::release);
     addedChunks.clear();
+    lastChunk = null;
     if (!chunks.isEmpty() && endIndex > previousEndIndex) {
       getChunk(previousEndIndex).truncate(previousEndIndex);
     }
@@ -101,9 +112,17 @@ final class ChunkedList {
     moveHead(previousHeadIndex);
   }
 
+  /** Releases the passed chunks, unless the head is still within the chunk that was read last. */
+  void releaseChunksAtBoundary() {
+    if (headDecoder == null || headDecoder.getRemaining() == 0) {
+      releaseChunks();
+    }
+  }
+
   void releaseChunks() {
     while (!chunks.isEmpty() && chunks.firstEntry().getValue().getEndIndex() <= headIndex) {
       chunks.pollFirstEntry().getValue().release();
+      lastChunk = null;
     }
   }
 
@@ -115,6 +134,17 @@ final class ChunkedList {
           index++) {
         visitor.accept(Codecs.TEXT.read(decoder));
       }
+    }
+  }
+
+  /** Appends the elements with their length prefixes, which is how chunks store them. */
+  void writeRange(long fromIndex, long toIndex, Encoder encoder) {
+    for (long index = fromIndex; index < toIndex; ) {
+      ListChunk chunk = getChunk(index);
+      Decoder decoder = chunk.readFrom(index);
+      int excessBytes = toIndex < chunk.getEndIndex() ? chunk.readFrom(toIndex).getRemaining() : 0;
+      Codecs.TEXT.writeRecord(encoder, decoder.readRaw(decoder.getRemaining() - excessBytes));
+      index = chunk.getEndIndex();
     }
   }
 
@@ -140,7 +170,9 @@ final class ChunkedList {
         || target.isSpilled()
         || target.getLength() + element.getLength() + 2 > CHUNK_BYTES) {
       sealChunk(target);
-      target = new ListChunk(store, index);
+      target =
+          new ListChunk(
+              store, index, chunks.size() < MIN_PREALLOCATING_CHUNK_COUNT ? 0 : CHUNK_BYTES);
       chunks.put(index, target);
     }
     target.append(element);

@@ -23,10 +23,11 @@ final class ListChunk {
   private long spillPosition = -1;
   private int spillChecksum;
 
-  ListChunk(KeyedStore store, long firstIndex) {
+  ListChunk(KeyedStore store, long firstIndex, int capacityBytes) {
     this.store = store;
     this.firstIndex = firstIndex;
     store.account.addBytes(OVERHEAD_BYTES);
+    setBytes(capacityBytes == 0 ? NO_BYTES : new byte[capacityBytes + MAX_PREFIX_BYTES]);
   }
 
   long getEndIndex() {

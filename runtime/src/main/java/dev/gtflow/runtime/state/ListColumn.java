@@ -75,7 +75,7 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
     ChunkedList elements = beginChange(-1);
     elements.removeFirst();
     if (!store.isInTransaction()) {
-      elements.releaseChunks();
+      elements.releaseChunksAtBoundary();
     }
   }
 
@@ -165,7 +165,7 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
       ChunkedList elements, long fromIndex, long toIndex, Encoder encoder) {
     encoder.writeUnsigned(fromIndex);
     encoder.writeUnsigned(toIndex - fromIndex);
-    elements.visitRange(fromIndex, toIndex, element -> Codecs.TEXT.write(encoder, element));
+    elements.writeRange(fromIndex, toIndex, encoder);
   }
 
   private static void readSnapshotSlice(ChunkedList elements, Decoder decoder) {
