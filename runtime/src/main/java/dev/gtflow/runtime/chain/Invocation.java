@@ -36,6 +36,10 @@ final class Invocation {
 
   /** Returns a view of the key's record form that is valid until the next call. */
   Text encodeKey(Object key, Codec<Object> keyCodec) {
+    return encodeKey(key, keyCodec, keyEncoder);
+  }
+
+  static Text encodeKey(Object key, Codec<Object> keyCodec, Encoder keyEncoder) {
     if (key instanceof Text text) {
       return text;
     }

@@ -5,6 +5,7 @@ import static dev.gtflow.protocol.wire.RecordCursor.MAX_RECORD_BYTES;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.plan.StageCode;
 import java.util.Objects;
 import java.util.function.Function;
@@ -31,10 +32,9 @@ final class RecordWriter implements CheckedEmitter {
     Function<Object, Object> keySelector = receiver.keySelectors().get(inputIndex);
     Encoder keyEncoder = new Encoder();
     return record -> {
-      keyEncoder.reset();
-      keyCodec.writeRecord(keyEncoder, keySelector.apply(record));
+      Text key = Invocation.encodeKey(keySelector.apply(record), keyCodec, keyEncoder);
       return Partitioner.computePartition(
-          keyEncoder.getArray(), 0, keyEncoder.getLength(), partitionCount);
+          key.getArray(), key.getOffset(), key.getLength(), partitionCount);
     };
   }
 
