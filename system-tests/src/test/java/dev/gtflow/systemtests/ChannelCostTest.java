@@ -29,20 +29,39 @@ class ChannelCostTest {
   private static final int ROUND_COUNT = 1_500;
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** Published figures need more than one pass, so that they exclude JIT compilation. */
+  private static final int WARMUP_PASS_COUNT = Integer.getInteger("warmupPassCount", 1);
+
   @RegisterExtension final Scenario scenario = new Scenario();
 
   @ParameterizedTest
-  @CsvSource({"true,true", "false,true", "true,false", "false,false"})
-  void checkpointsRecordsOnlyWhereTheTypeRequiresIt(boolean isOrdered, boolean isExactlyOnce)
-      throws Exception {
+  @CsvSource({
+    "true,true,true",
+    "true,true,false",
+    "false,true,false",
+    "true,false,true",
+    "true,false,false",
+    "false,false,false"
+  })
+  void checkpointsRecordsOnlyWhereTheTypeRequiresIt(
+      boolean isOrdered, boolean isExactlyOnce, boolean isShuffled) throws Exception {
     scenario.startCluster(3);
     Map<String, String> parameters =
-        new TreeMap<>(Map.of("ordered", "" + isOrdered, "exactlyOnce", "" + isExactlyOnce));
+        new TreeMap<>(
+            Map.of(
+                "ordered",
+                "" + isOrdered,
+                "exactlyOnce",
+                "" + isExactlyOnce,
+                "shuffled",
+                "" + isShuffled));
     DeployOptions options =
         new DeployOptions(parameters, Optional.of(3), Map.of(), false, Map.of());
     scenario.job.getAdmin().deployJob(JOB, JobJars.buildJar(ChannelTypeJob.class), options).join();
     ResourceMeter meter = new ResourceMeter(scenario.cluster);
-    sendLines();
+    for (int pass = 0; pass < WARMUP_PASS_COUNT; pass++) {
+      sendLines();
+    }
 
     String token = scenario.job.getConfig().token();
     long warmupNetworkBytes = meter.fetchReceivedBytes(token);
@@ -58,7 +77,8 @@ class ChannelCostTest {
           NodeMetrics.fetchMetrics("http://127.0.0.1:" + node.httpPort(), token)
               .sumSamples("gtflow_channel_checkpoint_bytes_total");
     }
-    long bytesPerRecord = checkpointBytes / (2 * recordCount);
+    int passCount = WARMUP_PASS_COUNT + 1;
+    long bytesPerRecord = checkpointBytes / (passCount * recordCount);
     System.out.printf(
         "channel cost %s: %d ns of CPU, %d network bytes and %d checkpoint bytes per record%n",
         parameters,
@@ -68,7 +88,8 @@ class ChannelCostTest {
     int markedCount =
         scenario.readSink(JOB, "marked").stream().mapToInt(SinkBatch::recordCount).sum();
     assertThat(markedCount)
-        .isBetween(2 * ROUND_COUNT, isExactlyOnce ? 2 * ROUND_COUNT : Integer.MAX_VALUE);
+        .isBetween(
+            passCount * ROUND_COUNT, isExactlyOnce ? passCount * ROUND_COUNT : Integer.MAX_VALUE);
     assertThat(bytesPerRecord / (LINE_LENGTH + 1)).isEqualTo(isExactlyOnce ? 2 : 1);
   }
 
