@@ -83,7 +83,7 @@ final class RestartingTask {
     }
     if (store.hasChanges() || !store.isSnapshotComplete()) {
       CheckpointSection section = store.writeSection();
-      sections.add(Bytes.wrap(section.data().toArray()));
+      sections.add(section.copyData());
       section.onDurable().run();
     }
     if (store.isSnapshotComplete()) {

@@ -3,25 +3,40 @@ package dev.gtflow.runtime.channel;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How many times more unkeyed records a receiver on the sender's node gets than a remote one. The
- * weight rises slowly while that receiver keeps up, and is halved when it does not.
+ * How many consecutive runs of unkeyed records a receiver on the sender's node gets, where a remote
+ * one gets one run. Like TCP's slow start, the weight doubles with each timely acknowledgment and
+ * returns to 1 after a timeout, so a costly operator's input is still spread over all receivers.
  */
 final class LocalWeight {
-  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final int MAX_WEIGHT = 32;
+  private static final long ACK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private final int maxWeight;
   private int weight = 1;
-  private long periodStartNanos;
-  private long previouslyReleased;
 
-  /** Returns the weight, given the link's released and acknowledged positions. */
-  int updateWeight(long nowNanos, long released, long acknowledged) {
-    if (previouslyReleased == 0 || nowNanos - periodStartNanos >= PERIOD_NANOS) {
-      boolean isCurrent = previouslyReleased > 0 && acknowledged >= previouslyReleased;
-      weight = isCurrent ? Math.min(weight + 1, MAX_WEIGHT) : Math.max(weight / 2, 1);
-      periodStartNanos = nowNanos;
-      previouslyReleased = released;
+  /** The end of the release whose acknowledgment is being timed, or 0. */
+  private long timedEnd;
+
+  private long deadlineNanos;
+
+  LocalWeight(int maxWeight) {
+    this.maxWeight = maxWeight;
+  }
+
+  int getWeight(long nowNanos) {
+    return timedEnd > 0 && nowNanos > deadlineNanos ? 1 : weight;
+  }
+
+  void onRelease(long nowNanos, long end) {
+    if (timedEnd == 0) {
+      timedEnd = end;
+      deadlineNanos = nowNanos + ACK_TIMEOUT_NANOS;
     }
-    return weight;
+  }
+
+  void onAck(long nowNanos, long acknowledgedEnd) {
+    if (timedEnd > 0 && acknowledgedEnd >= timedEnd) {
+      weight = nowNanos > deadlineNanos ? 1 : Math.min(2 * weight, maxWeight);
+      timedEnd = 0;
+    }
   }
 }

@@ -26,6 +26,9 @@ public final class OutboundChannel implements CheckpointParticipant {
   private static final int SNAPSHOT_BYTES_PER_SECTION = 4 << 20;
   private static final int UNKEYED_RUN_BYTES = 32 << 10;
 
+  /** Leaves the remote receivers together at most 0.4% of the unkeyed records. */
+  private static final int MAX_LOCAL_WEIGHT_PER_RECEIVER = 256;
+
   private record Link(int partition, LinkOutput output, LinkSender sender, LocalWeight weight) {
     ReplayBuffer getBuffer() {
       return output.getBuffer();
@@ -56,6 +59,7 @@ public final class OutboundChannel implements CheckpointParticipant {
   private boolean isUnkeyed;
   private int unkeyedPartition;
   private int unkeyedRunRemainder;
+  private int consecutiveRunCount;
 
   public OutboundChannel(
       ChannelDescriptor channel,
@@ -88,10 +92,7 @@ public final class OutboundChannel implements CheckpointParticipant {
   /** Copies one encoded record for any receiver, preferring local ones and those with credit. */
   public void writeUnkeyed(byte[] array, int offset, int length) {
     if (unkeyedRunRemainder <= 0) {
-      isUnkeyed = true;
-      Link link = chooseReceiver();
-      unkeyedPartition = link.partition();
-      unkeyedRunRemainder = UNKEYED_RUN_BYTES * computeWeight(link);
+      startUnkeyedRun();
     }
     unkeyedRunRemainder -= length + 1;
     write(unkeyedPartition, array, offset, length);
@@ -138,6 +139,7 @@ public final class OutboundChannel implements CheckpointParticipant {
     long previousStart = link.getBuffer().getStart();
     link.sender().onAck(ack);
     retainedBytes -= link.getBuffer().getStart() - previousStart;
+    link.weight().onAck(context.getLoop().nowNanos(), link.getBuffer().getStart());
     completeBatches();
   }
 
@@ -171,8 +173,13 @@ public final class OutboundChannel implements CheckpointParticipant {
 
   @Override
   public CheckpointSection writeSection() {
-    WireWriter writer = new WireWriter(Math.toIntExact(openBatchBytes * 65 / 64 + 256));
     Runnable release = sealBatch(retainedBytes > retentionLimitBytes / 2);
+    List<Bytes> parts = WireWriter.collectParts(this::writeLinks);
+    metrics.checkpointBytes.add(Bytes.sumLengths(parts));
+    return new CheckpointSection(parts, release);
+  }
+
+  private void writeLinks(WireWriter writer) {
     long snapshotBudget = SNAPSHOT_BYTES_PER_SECTION;
     isSnapshotComplete = true;
     for (Link link : links) {
@@ -182,8 +189,6 @@ public final class OutboundChannel implements CheckpointParticipant {
         isSnapshotComplete &= link.output().isSnapshotComplete();
       }
     }
-    metrics.checkpointBytes.add(writer.getSize());
-    return new CheckpointSection(writer.toBytes(), release);
   }
 
   @Override
@@ -235,12 +240,19 @@ public final class OutboundChannel implements CheckpointParticipant {
     startBatch();
     return () -> {
       for (int index = 0; index < ends.length; index++) {
-        LinkSender sender = links.get(index).sender();
-        if (ends[index] > sender.getReleased()) {
-          sender.release(ends[index], isAckUrgent || pendingFlushCount > 0);
+        if (ends[index] > links.get(index).sender().getReleased()) {
+          releaseRecords(links.get(index), ends[index], isAckUrgent || pendingFlushCount > 0);
         }
       }
     };
+  }
+
+  private void releaseRecords(Link link, long end, boolean isAckUrgent) {
+    boolean isTimed = isUnkeyed && isLocal(link);
+    if (isTimed) {
+      link.weight().onRelease(context.getLoop().nowNanos(), end);
+    }
+    link.sender().release(end, isAckUrgent || isTimed);
   }
 
   private void startBatch() {
@@ -309,13 +321,19 @@ public final class OutboundChannel implements CheckpointParticipant {
     return best;
   }
 
-  private int computeWeight(Link link) {
-    if (receivers.isEmpty() || !receivers.get(link.partition()).address().equals(localAddress)) {
-      return 1;
+  private void startUnkeyedRun() {
+    isUnkeyed = true;
+    unkeyedRunRemainder = UNKEYED_RUN_BYTES;
+    Link link = getLink(unkeyedPartition);
+    int weight = isLocal(link) ? link.weight().getWeight(context.getLoop().nowNanos()) : 1;
+    if (++consecutiveRunCount >= weight) {
+      consecutiveRunCount = 0;
+      unkeyedPartition = chooseReceiver().partition();
     }
-    long nowNanos = context.getLoop().nowNanos();
-    return link.weight()
-        .updateWeight(nowNanos, link.sender().getReleased(), link.getBuffer().getStart());
+  }
+
+  private boolean isLocal(Link link) {
+    return !receivers.isEmpty() && receivers.get(link.partition()).address().equals(localAddress);
   }
 
   private Link getLink(int partition) {
@@ -330,7 +348,8 @@ public final class OutboundChannel implements CheckpointParticipant {
     if (!receivers.isEmpty()) {
       sender.setLocation(receivers.get(partition));
     }
-    Link link = new Link(partition, output, sender, new LocalWeight());
+    LocalWeight weight = new LocalWeight(MAX_LOCAL_WEIGHT_PER_RECEIVER * channel.receiverCount());
+    Link link = new Link(partition, output, sender, weight);
     linksByPartition[partition] = link;
     links.add(link);
     return link;

@@ -1,17 +1,32 @@
 package dev.gtflow.runtime.checkpoint;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.util.List;
 
 /**
  * One participant's share of a checkpoint entry.
  *
- * @param data copied before the participant is called again, so its array may be reused
+ * @param parts the content; copied before the participant is called again, so arrays may be reused
  * @param onDurable runs on the task's loop, in entry order, when this entry and all earlier ones
  *     are durable; it never runs if the task stops first
  */
-public record CheckpointSection(Bytes data, Runnable onDurable) {
+public record CheckpointSection(List<Bytes> parts, Runnable onDurable) {
+  public CheckpointSection(Bytes data, Runnable onDurable) {
+    this(List.of(data), onDurable);
+  }
+
   /** Creates a section whose durability releases nothing. */
   public CheckpointSection(Bytes data) {
     this(data, () -> {});
+  }
+
+  /**
+   * Returns the content in a new array, as {@link CheckpointParticipant#restoreSection} gets it.
+   */
+  public Bytes copyData() {
+    WireWriter writer = new WireWriter(Math.toIntExact(Bytes.sumLengths(parts)));
+    parts.forEach(writer::writeRaw);
+    return writer.toBytes();
   }
 }

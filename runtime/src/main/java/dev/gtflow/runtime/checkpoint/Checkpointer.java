@@ -124,9 +124,9 @@ public final class Checkpointer implements Committer {
             CheckpointSection section = participant.writeSection();
             WireWriter header = new WireWriter();
             header.writeString(name);
-            header.writeVarInt(section.data().length());
+            header.writeVarInt(Math.toIntExact(Bytes.sumLengths(section.parts())));
             body.add(header.toBytes());
-            body.add(section.data());
+            body.addAll(section.parts());
             durabilityActions.add(section.onDurable());
           }
         });

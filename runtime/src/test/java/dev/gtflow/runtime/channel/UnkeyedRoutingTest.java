@@ -42,8 +42,20 @@ class UnkeyedRoutingTest implements ChannelContext {
   @Test
   void localReceiverIsPreferredOnlyWhileItKeepsUp() {
     assertThat(measureLocalShare(1, true)).isBetween(0.3, 0.4);
-    assertThat(measureLocalShare(40, true)).isGreaterThan(0.9);
-    assertThat(measureLocalShare(7, false)).isLessThan(0.4);
+    assertThat(measureLocalShare(1, true)).isBetween(0.45, 0.55);
+    assertThat(measureLocalShare(10, true)).isEqualTo(1);
+    assertThat(measureLocalShare(3, false)).isLessThan(0.4);
+    assertThat(measureLocalShare(2, true)).isLessThan(0.6);
+    assertThat(measureLocalShare(10, true)).isEqualTo(1);
+  }
+
+  @Test
+  void receiverLosesPreferenceWhenItMovesToAnotherNode() {
+    assertThat(measureLocalShare(12, true)).isEqualTo(1);
+    TaskLocation remote = new TaskLocation(new Peer("remote", 1), 2);
+    channel.setReceivers(List.of(remote, remote, remote));
+
+    assertThat(measureLocalShare(1, true)).isBetween(0.3, 0.4);
   }
 
   /** Returns the local receiver's share of the last of several checkpoint intervals. */

@@ -122,7 +122,7 @@ class SinkPartitionTest {
   void trimDuringRestoreSearchesNoBlock() {
     writeRecords(partition, 0, 80);
     SinkPartition restoring = createPartition();
-    restoring.restoreSection(commitBlocks(partition).data());
+    restoring.restoreSection(commitBlocks(partition).copyData());
     List<Block.Header> searchedHeaders = new ArrayList<>();
 
     restoring.trimBlocks(searchedHeaders::add).join();
@@ -138,7 +138,7 @@ class SinkPartitionTest {
 
   private SinkPartition restorePartition(CheckpointSection section) {
     SinkPartition restored = createPartition();
-    restored.restoreSection(section.data());
+    restored.restoreSection(section.copyData());
     restored.finishRestore();
     return restored;
   }
@@ -152,7 +152,7 @@ class SinkPartitionTest {
   }
 
   private static SinkPartition.Section decodeSection(CheckpointSection section) {
-    return WireFormat.of(SinkPartition.Section.class).decode(section.data());
+    return WireFormat.of(SinkPartition.Section.class).decode(section.copyData());
   }
 
   private static List<String> createRecords(int start, int end) {

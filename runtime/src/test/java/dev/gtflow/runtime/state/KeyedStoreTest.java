@@ -67,7 +67,7 @@ class KeyedStoreTest {
     }
 
     Bytes writeSection() {
-      return Bytes.wrap(store.writeSection().data().toArray());
+      return store.writeSection().copyData();
     }
   }
 
