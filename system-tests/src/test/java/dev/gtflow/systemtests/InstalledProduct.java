@@ -37,22 +37,35 @@ final class InstalledProduct {
   }
 
   Result tryCommand(String arguments) throws IOException, InterruptedException {
+    return runProcess(buildCommand(arguments));
+  }
+
+  /** Starts gtflow with pipes as its standard streams. */
+  Process startCommand(String arguments) throws IOException {
+    return createBuilder(buildCommand(arguments)).start();
+  }
+
+  private List<String> buildCommand(String arguments) {
     List<String> command = new ArrayList<>(List.of(arguments.split(" ")));
     command.add(0, resolvePath("gtflow/bin/gtflow").toString());
-    return runProcess(command);
+    return command;
+  }
+
+  private ProcessBuilder createBuilder(List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
+    builder.environment().put("GTFLOW_CONFIG", "data/client.properties");
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return builder;
   }
 
   private Result runProcess(List<String> command) throws IOException, InterruptedException {
     Path output = resolvePath("stdout");
     Path errors = resolvePath("stderr");
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .directory(directory.toFile())
+    Process process =
+        createBuilder(command)
             .redirectOutput(output.toFile())
-            .redirectError(errors.toFile());
-    builder.environment().put("GTFLOW_CONFIG", "data/client.properties");
-    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    Process process = builder.start();
+            .redirectError(errors.toFile())
+            .start();
     try {
       assertThat(process.waitFor(TIMEOUT_SECONDS, TimeUnit.SECONDS))
           .as("%s exits", command)

@@ -1,5 +1,6 @@
 package dev.gtflow.systemtests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -106,6 +107,22 @@ class RecordInterfacesTest {
   }
 
   @Test
+  void terminatedReadLeavesAnExactCursorOrWarns() throws Exception {
+    List<String> lines = IntStream.range(0, 100_000).mapToObj(index -> "signal," + index).toList();
+    Files.write(product.resolvePath("input"), lines);
+    product.runCommand("send fleet telemetry input");
+    String command = "read fleet rejects --cursor signal-cursor";
+
+    Process blocked = startAndTerminate(command + "-2 --follow");
+    assertThat(blocked.getErrorStream()).asString(UTF_8).contains("may repeat records");
+
+    Process reader = startAndTerminate(command + " --follow");
+    String firstOutput = "{" + new String(reader.getInputStream().readAllBytes(), UTF_8);
+    assertThat(selectLines((firstOutput + product.runCommand(command)).lines().toList(), "signal,"))
+        .isEqualTo(lines);
+  }
+
+  @Test
   void javaExampleOfTheManualWorks() throws Exception {
     List<String> lines = List.of("java,1", "java,2");
     List<String> records = new ArrayList<>();
@@ -165,6 +182,15 @@ class RecordInterfacesTest {
     assertThat(callApi(SINK + "?cursor=abc", "").describe()).isEqualTo("400 invalid_cursor");
     assertThat(callApi("fleet/sinks/other/records", "").describe()).isEqualTo("404 unknown_sink");
     assertThat(callApi("other/sinks/rejects/records", "").describe()).isEqualTo("404 unknown_job");
+  }
+
+  /** Sends SIGTERM after consuming the first byte of output. */
+  private static Process startAndTerminate(String arguments) throws IOException {
+    Process process = product.startCommand(arguments);
+    assertThat(process.getInputStream().read()).isEqualTo('{');
+    // Process.destroy would also close the pipes.
+    process.toHandle().destroy();
+    return process;
   }
 
   private List<String> readOverHttp(String prefix) throws Exception {

@@ -48,7 +48,7 @@ public final class ReadCommand implements Callable<Integer> {
       description = "Start at the position in FILE if it exists, and keep FILE current.")
   private @Nullable Path cursorPath;
 
-  private final CompletableFuture<Void> finished = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
   private volatile boolean isStopRequested;
   private @Nullable Cursor savedCursor;
 
@@ -67,7 +67,7 @@ public final class ReadCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(this::stopAfterBatch));
       printRecords(reader);
     } finally {
-      finished.complete(null);
+      finished.complete(true);
     }
     return 0;
   }
@@ -100,9 +100,15 @@ public final class ReadCommand implements Callable<Integer> {
     }
   }
 
-  /** On SIGINT or SIGTERM, leaves whole lines and a cursor that matches them exactly. */
+  /** On SIGINT or SIGTERM, leaves whole lines and an exact cursor, unless the output is blocked. */
   private void stopAfterBatch() {
     isStopRequested = true;
-    finished.completeOnTimeout(null, SHUTDOWN_TIMEOUT_SECONDS, SECONDS).join();
+    boolean hasFinished =
+        finished.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, SECONDS).join();
+    if (!hasFinished && cursorPath != null) {
+      System.err.printf(
+          "gtflow: standard output was blocked for %d s; the next read with cursor %s may repeat records%n",
+          SHUTDOWN_TIMEOUT_SECONDS, cursorPath);
+    }
   }
 }
