@@ -2,6 +2,7 @@ package dev.gtflow.protocol.read;
 
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.Compression;
+import dev.gtflow.protocol.wire.RecordCursor;
 
 /**
  * Consecutive records of one sink partition in the form in which their owner holds them.
@@ -34,11 +35,8 @@ public record EncodedChunk(long firstOffset, int recordCount, int uncompressedBy
       return this;
     }
     SinkChunk rest = decode().sliceFrom(startOffset);
-    SinkChunk excess = rest.sliceFrom(Math.min(endOffset, getEndOffset()));
+    int sliceCount = (int) Math.min(endOffset - rest.firstOffset(), rest.recordCount());
     return new EncodedChunk(
-        rest.firstOffset(),
-        rest.recordCount() - excess.recordCount(),
-        0,
-        rest.records().slice(0, rest.records().length() - excess.records().length()));
+        rest.firstOffset(), sliceCount, 0, RecordCursor.takeRecords(rest.records(), sliceCount));
   }
 }

@@ -4,7 +4,7 @@ import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.Compression;
-import dev.gtflow.protocol.wire.MalformedDataException;
+import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
@@ -26,11 +26,7 @@ record Block(Header header, int uncompressedBytes, Bytes compressedRecords) {
 
   static Block decode(Bytes entry) {
     WireReader reader = new WireReader(entry);
-    int version = reader.readByte();
-    if (version < 1 || version > FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "a sink block has format version " + version + "; expected 1 to " + FORMAT_VERSION);
-    }
+    FormatVersions.requireVersion("a sink block", reader.readByte(), 1, FORMAT_VERSION);
     return FORMAT.read(reader);
   }
 

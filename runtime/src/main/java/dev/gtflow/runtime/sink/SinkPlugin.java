@@ -13,6 +13,7 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.TrimRequest;
+import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.task.JobDefinitions;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
@@ -103,7 +104,7 @@ public final class SinkPlugin implements TaskPlugin {
     JobDefinition definition = JobDefinitions.decodeDefinition(context.getJob());
     Map<String, Sink> sinks = new LinkedHashMap<>();
     for (JobEndpoints.Endpoint endpoint :
-        JobEndpoints.describe(definition.plan(), definition.retiredPlans()).sinks()) {
+        RouteService.describeEndpoints(context.getJob()).sinks()) {
       if (endpoint.hasGroup(context.getTaskId().groupId())) {
         SinkPartition partition = installPartition(context, endpoint.name());
         sinks.put(endpoint.name(), new Sink(partition, new SinkReadService(context, partition)));

@@ -50,6 +50,9 @@ final class BlockedTasks {
     if (task.getBlockedNanos() > 0) {
       loop.schedule(POLL_INTERVAL_NANOS, () -> restartAfterReturn(task, startNanos));
     } else if (blockedSpecs.remove(spec.id(), spec)) {
+      timeoutsNanos
+          .keySet()
+          .removeIf(id -> task.getServices().cluster().findAssignment(id).isEmpty());
       timeoutsNanos.put(spec.id(), 2 * (loop.nowNanos() - startNanos));
       task.getServices().failureReporter().requestNewEpoch(spec.id(), spec.epoch() + 1);
     }

@@ -29,6 +29,9 @@ final class JobFlusher {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A flush outlives its caller's timeout while the task's receivers are suspended. */
+  static final int MAX_PENDING_FLUSH_COUNT = 256;
+
   /** A repeated request joins the first, so that a retry does not move the awaited positions. */
   @MessageType(id = 310)
   record FlushTask(long flushId, TaskId task, long minEpoch) implements Message {}
@@ -124,6 +127,13 @@ final class JobFlusher {
     }
     CompletableFuture<Void> flushed = localFlushes.get(request);
     if (flushed == null) {
+      if (localFlushes.keySet().stream()
+              .filter(other -> other.task().equals(request.task()))
+              .count()
+          >= MAX_PENDING_FLUSH_COUNT) {
+        throw LocalTasks.createUnavailableError(
+            request.task(), "has " + MAX_PENDING_FLUSH_COUNT + " flushes waiting");
+      }
       flushed = tasks.callTask(request.task(), Task::flush);
       localFlushes.put(request, flushed);
       flushed.whenComplete((ignored, failure) -> localFlushes.remove(request));

@@ -21,9 +21,11 @@ import dev.gtflow.protocol.read.TrimRequest;
 import dev.gtflow.runtime.route.CopyJobCluster;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,23 @@ class ReaderProtocolTest {
             TaskCall.start(routes, request.task(), request, ReadRequest.Response.class, 0));
 
     assertThat(response).isEqualTo(new ReadRequest.Response(1, List.of(), 2_000));
+  }
+
+  @Test
+  void newReaderFetchesLessThanAnHttpPage() {
+    Random random = new Random(1);
+    for (int index = 0; index < 40; index++) {
+      byte[] content = new byte[100_000];
+      random.nextBytes(content);
+      cluster.sendLines(producer, List.of("key," + Base64.getEncoder().encodeToString(content)));
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    long initialByteCount = cluster.simulator.getNetwork().getByteCount();
+
+    cluster.await(client.createReader(SINK, ReaderOptions.TO_END).readNext());
+
+    assertThat(cluster.simulator.getNetwork().getByteCount() - initialByteCount)
+        .isBetween(100_000L, 500_000L);
   }
 
   @Test

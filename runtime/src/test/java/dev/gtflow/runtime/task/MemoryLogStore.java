@@ -6,6 +6,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.Log;
 import dev.gtflow.storage.LogService;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -121,10 +122,16 @@ public final class MemoryLogStore {
     public CompletableFuture<List<Bytes>> read(long fromIndex, int maxBytes) {
       return runIfOwner(
           () -> {
-            List<Bytes> entries =
-                fromIndex < content.firstIndex
-                    ? List.of()
-                    : List.copyOf(content.entries.subMap(fromIndex, fromIndex + 50).values());
+            List<Bytes> entries = new ArrayList<>();
+            long endIndex = fromIndex < content.firstIndex ? fromIndex : fromIndex + 50;
+            long byteCount = 0;
+            for (Bytes entry : content.entries.subMap(fromIndex, endIndex).values()) {
+              entries.add(entry);
+              byteCount += entry.length();
+              if (byteCount >= maxBytes) {
+                break;
+              }
+            }
             content.readEntryCount += entries.size();
             return entries;
           });

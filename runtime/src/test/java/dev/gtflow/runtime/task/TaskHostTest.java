@@ -7,10 +7,15 @@ import dev.gtflow.api.Job;
 import dev.gtflow.api.graph.JobRejectedException;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.RequestException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +63,35 @@ class TaskHostTest {
 
     assertThat(Duration.ofNanos(cluster.simulator.nowNanos() - startNanos))
         .isLessThan(Duration.ofMillis(60));
+    cluster.verifyOutput(true, true);
+  }
+
+  @Test
+  void boundsTheFlushesThatWaitForASuspendedReceiver() {
+    failingLines.add("0-3,20,");
+    cluster.workload.addInput(4_000, 2_000, 0);
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    Messenger messenger = cluster.getOwner(sender).messenger();
+    List<String> errorCodes = new ArrayList<>();
+
+    for (long flushId = 0; flushId <= JobFlusher.MAX_PENDING_FLUSH_COUNT; flushId++) {
+      CompletableFuture<?> call =
+          messenger.call(
+              messenger.getLocalPeer(),
+              new JobFlusher.FlushTask(flushId, sender, 1),
+              JobFlusher.TaskFlushed.class,
+              Duration.ofMillis(10).toNanos());
+      errorCodes.add(
+          cluster.simulator.await(
+              call.handle((response, cause) -> RequestException.from(cause).getCode()),
+              Duration.ofSeconds(1)));
+    }
+
+    assertThat(errorCodes).endsWith(RequestException.TIMEOUT, RequestException.UNAVAILABLE);
+    failingLines.clear();
+    cluster.replaceOwner(receiver);
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    cluster.flushJob();
     cluster.verifyOutput(true, true);
   }
 
