@@ -53,6 +53,11 @@ final class NetworkProxy implements AutoCloseable {
     sources.forEach(source -> blockedLinks.removeIf(link -> link.sourcePort() == source.port()));
   }
 
+  /** Closes all connections and drops the bytes that they hold, as TCP does after a timeout. */
+  void closeConnections() {
+    sockets.stream().filter(Socket.class::isInstance).forEach(CloseHelper::quietClose);
+  }
+
   @Override
   public void close() {
     threads.shutdownNow();
@@ -71,6 +76,7 @@ final class NetworkProxy implements AutoCloseable {
     int targetPort = caller.getLocalPort();
     try (caller;
         Socket target = new Socket(LISTEN_HOST, targetPort)) {
+      sockets.add(target);
       byte[] buffer = new byte[1024];
       byte[] greeting = Arrays.copyOf(buffer, Math.max(0, caller.getInputStream().read(buffer)));
       int sourcePort = findAdvertisedPort(greeting);

@@ -150,6 +150,9 @@ public final class InterfaceAudit implements Callable<Integer> {
             "read_committed",
             "auto.offset.reset",
             "none",
+            // A fetch from a broker that lost power is never answered; the default waits 30 s.
+            "request.timeout.ms",
+            5000,
             "max.poll.records",
             100_000);
     SegmentHistory history = new SegmentHistory();
