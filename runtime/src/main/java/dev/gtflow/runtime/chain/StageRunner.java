@@ -30,7 +30,6 @@ final class StageRunner implements KeyedContext<Object> {
   private final @Nullable TimerColumn timers;
   private final @Nullable TimerColumn resumptions;
   private final Operator operator;
-  private long resumptionCount;
 
   StageRunner(
       Stage stage,
@@ -153,8 +152,7 @@ final class StageRunner implements KeyedContext<Object> {
 
   @Override
   public void resumeLater() {
-    // A counter as the deadline serves the keys in turn.
-    Objects.requireNonNull(resumptions).set(resumptionCount++);
+    Objects.requireNonNull(resumptions).setLast();
   }
 
   private void runNextCallback(TimerColumn queue, OneInputOperator<Object> callback) {

@@ -25,6 +25,11 @@ public final class TimerColumn extends CellColumn<TimerColumn.Timer> {
     update(new Timer(deadline, store.currentSlot));
   }
 
+  /** Gives the current key a deadline after all others, so that keys are served in turn. */
+  public void setLast() {
+    set(queue.isEmpty() ? 0 : queue.last().deadline() + 1);
+  }
+
   public void cancel() {
     update(null);
   }

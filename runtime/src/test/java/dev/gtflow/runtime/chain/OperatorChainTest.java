@@ -108,6 +108,27 @@ class OperatorChainTest {
     assertThat(sink.records).endsWith("word0=2");
   }
 
+  @Test
+  void yieldedKeysAlternateAfterARestore() {
+    KeyedStore store = createStore();
+    OperatorChain chain = createChain(false, store);
+    sendLines(chain.getSourceInput("first"), List.of("repeat-a repeat-b"));
+    chain.runResumptions();
+    KeyedStore restoredStore = createStore();
+    OperatorChain restoredChain = createChain(false, restoredStore);
+    restoredStore.restoreSection(store.writeSection().copyData());
+    restoredStore.finishReplay();
+    int previousCount = sink.records.size();
+
+    restoredChain.runResumptions();
+
+    assertThat(sink.records).hasSizeGreaterThan(previousCount + 2);
+    for (int index = 0; index < sink.records.size(); index++) {
+      String key = index % 2 == 0 ? "repeat-a" : "repeat-b";
+      assertThat(sink.records.get(index)).isEqualTo(key + "=" + (index / 2 + 1));
+    }
+  }
+
   private static List<String> listDistinctWords() {
     return IntStream.range(0, 100_000).mapToObj(index -> "word" + index).toList();
   }
@@ -119,14 +140,21 @@ class OperatorChainTest {
     return batch.getLength() - input.processRecords(batch.getArray(), 0, batch.getLength());
   }
 
+  private static KeyedStore createStore() {
+    SpillFile spillFile = new SpillFile(new Simulator(0).createDisk(), "spill");
+    return new KeyedStore(new StateMemory(2 << 20), spillFile, 1);
+  }
+
   private OperatorChain createChain(boolean hasDeadLetters) {
+    return createChain(hasDeadLetters, createStore());
+  }
+
+  private OperatorChain createChain(boolean hasDeadLetters, KeyedStore store) {
     Job job = (pipeline, parameters) -> defineJob(pipeline, hasDeadLetters);
     LoadedJob loaded = Jobs.build(job, Map.of());
     ExecutionPlan plan =
         assertDoesNotThrow(() -> Planner.createPlan(loaded.graph(), PlanOptions.of(1, true)));
     assertThat(plan.chains()).hasSize(1);
-    SpillFile spillFile = new SpillFile(new Simulator(0).createDisk(), "spill");
-    KeyedStore store = new KeyedStore(new StateMemory(2 << 20), spillFile, 1);
     return new OperatorChain(plan, plan.chains().get(0).groupId(), 0, loaded, sink, store);
   }
 
@@ -173,10 +201,11 @@ class OperatorChainTest {
     };
   }
 
-  private record WordCounter(ValueState<Long> count, Emitter<String> output)
+  private record WordCounter(
+      KeyedContext<String> context, ValueState<Long> count, Emitter<String> output)
       implements TwoInputOperator<String, String> {
     WordCounter(KeyedContext<String> context) {
-      this(context.getValueState("count", Codecs.LONG), context.getEmitter(WORDS));
+      this(context, context.getValueState("count", Codecs.LONG), context.getEmitter(WORDS));
     }
 
     @Override
@@ -186,6 +215,14 @@ class OperatorChainTest {
       if (word.equals("invalid")) {
         throw new IllegalArgumentException("count " + count.get());
       }
+      if (word.startsWith("repeat")) {
+        context.resumeLater();
+      }
+    }
+
+    @Override
+    public void onResume() {
+      processFirst(context.getKey());
     }
 
     @Override
