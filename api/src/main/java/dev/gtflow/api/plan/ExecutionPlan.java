@@ -14,7 +14,13 @@ import java.util.Optional;
  */
 public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan> chains) {
   public Optional<ChainPlan> findChain(int groupId) {
-    return chains.stream().filter(chain -> chain.groupId() == groupId).findFirst();
+    // Tasks call this for every frame and wake-up, where a stream was measurable.
+    for (ChainPlan chain : chains) {
+      if (chain.groupId() == groupId) {
+        return Optional.of(chain);
+      }
+    }
+    return Optional.empty();
   }
 
   public ChainPlan getChain(int groupId) {
