@@ -3,6 +3,7 @@ package dev.gtflow.control;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.control.failure.HeartbeatMonitor;
+import dev.gtflow.control.failure.LinkChecker;
 import dev.gtflow.control.failure.Prober;
 import dev.gtflow.control.failure.ReachabilityTracker;
 import dev.gtflow.control.failure.StandbyConnector;
@@ -82,6 +83,7 @@ public final class ControlPlane {
     catalogs = new Catalogs(replica, client);
     prober = new Prober(context);
     reachability = new ReachabilityTracker(context, prober, channel, catalogs);
+    new LinkChecker(context, reachability).start();
     metrics.getStaleEpochCounter(ControlContext.COMPONENT);
     metrics.gauge(
         "gtflow_controller_term",

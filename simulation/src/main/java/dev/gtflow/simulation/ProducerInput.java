@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /** The lines of one producer id, and how many of them are acknowledged. */
 final class ProducerInput {
-  private static final int KEY_COUNT = 6;
+  private static final int MIN_KEY_COUNT = 6;
   private static final int MAX_BACKLOG_RECORDS = 200;
 
   private record Line(String key, int sequence, int paddingLength) {
@@ -22,11 +22,12 @@ final class ProducerInput {
   private final History history;
   private final RandomGenerator random;
   private final List<Line> lines = new ArrayList<>();
-  private final int[] lineCountByKey = new int[KEY_COUNT];
+  private final int[] lineCountByKey;
   private int acknowledgedCount;
   private boolean isGenerating = true;
 
-  ProducerInput(String producerId, History history, RandomGenerator random) {
+  ProducerInput(String producerId, int partitionCount, History history, RandomGenerator random) {
+    lineCountByKey = new int[Math.max(MIN_KEY_COUNT, partitionCount)];
     this.producerId = producerId;
     this.history = history;
     this.random = random;
@@ -52,7 +53,7 @@ final class ProducerInput {
   void generateLines() {
     if (isGenerating && lines.size() - acknowledgedCount < MAX_BACKLOG_RECORDS) {
       random
-          .ints(random.nextInt(random.nextInt(10) == 0 ? 40 : 5), 0, KEY_COUNT)
+          .ints(random.nextInt(random.nextInt(10) == 0 ? 40 : 5), 0, lineCountByKey.length)
           .forEach(this::generateLine);
     }
   }
@@ -60,7 +61,7 @@ final class ProducerInput {
   /** Ends the input with one more line for each key, so that every key must make progress. */
   void finishInput() {
     isGenerating = false;
-    IntStream.range(0, KEY_COUNT).forEach(this::generateLine);
+    IntStream.range(0, lineCountByKey.length).forEach(this::generateLine);
   }
 
   void resumeInput() {

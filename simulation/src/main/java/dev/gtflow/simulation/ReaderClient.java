@@ -6,6 +6,7 @@ import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.util.EnumMap;
@@ -39,6 +40,10 @@ final class ReaderClient {
   void replaceProcess() {
     process.kill();
     startProcess();
+  }
+
+  Peer getAddress() {
+    return process.getAddress();
   }
 
   boolean isAtEnd() {

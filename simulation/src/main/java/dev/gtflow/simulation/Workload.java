@@ -2,6 +2,7 @@ package dev.gtflow.simulation;
 
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.runtime.task.TaskState;
 import dev.gtflow.runtime.task.TaskStatus;
 import dev.gtflow.simulator.Simulator;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster with the job deployed, clients attached and the invariants checked. */
@@ -46,7 +48,8 @@ final class Workload {
     }
     administrator.deployJob();
     for (String producerId : List.of("http", "p0", "p1")) {
-      inputs.add(new ProducerInput(producerId, history, simulator.createRandom()));
+      inputs.add(
+          new ProducerInput(producerId, shape.partitionCount(), history, simulator.createRandom()));
     }
   }
 
@@ -64,6 +67,14 @@ final class Workload {
 
   List<ProducerClient> getProducers() {
     return producers;
+  }
+
+  /** Returns the addresses of the producers' and the reader's present processes. */
+  List<Peer> listClientAddresses() {
+    return Stream.concat(
+            producers.stream().map(ProducerClient::getAddress),
+            Stream.ofNullable(reader).map(ReaderClient::getAddress))
+        .toList();
   }
 
   long getRecordCount(Sink sink) {

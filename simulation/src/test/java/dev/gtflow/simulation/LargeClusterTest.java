@@ -8,16 +8,19 @@ import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.SegmentList;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.runtime.sink.SinkSettings;
 import dev.gtflow.runtime.source.SourceSettings;
 import dev.gtflow.runtime.task.TaskSettings;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.storage.StorageSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -27,58 +30,122 @@ import org.junit.jupiter.api.Test;
 class LargeClusterTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  private static final int MACHINE_COUNT = Integer.getInteger("machineCount", 100);
+  private static final int FAULTY_MACHINE_COUNT = MACHINE_COUNT * 6 / 100;
+
   private final Simulator simulator = new Simulator(Long.getLong("firstSeed", 1));
   private long phaseStartNanos = simulator.nowNanos();
+  private final Workload workload = createWorkload();
+  private final SimulatedCluster cluster = workload.getCluster();
+
+  @BeforeEach
+  void runWithoutFaults() {
+    reportPhase("start");
+    workload.awaitCommand();
+    reportPhase("deploy");
+    workload.runFor(Duration.ofSeconds(5));
+    workload.finishInput(TIMEOUT);
+    reportPhase("load");
+    assertThat(getController().getRecentFailovers()).isEmpty();
+  }
 
   @Test
   void survivesLossOfControllerAnd45PercentWithoutFalseFailovers() {
-    int machineCount = Integer.getInteger("machineCount", 100);
+    List<SimulatedNode> victims = drawVictims(45, simulator.createRandom());
+
+    runPhase("recovery", () -> new FaultInjector(simulator, workload).destroyMachines(victims));
+
+    assertThat(getController().getClusterView().getNodes())
+        .filteredOn(NodeInfo::isRunning)
+        .hasSize(MACHINE_COUNT - victims.size());
+  }
+
+  /** The links stay broken, so every kill offers the faulty machines as the emptiest targets. */
+  @Test
+  void resumesWithin30SecondsWhileMachinesHaveBrokenLinks() {
+    RandomGenerator random = simulator.createRandom();
+
+    runPhase("broken links", () -> breakLinks(random));
+    runPhase("controller killed", () -> killProcesses(drawVictims(0, random)));
+    runPhase("10% killed", () -> killProcesses(drawVictims(10, random)));
+    runPhase("restart", () -> cluster.getNodes().forEach(SimulatedNode::ensureRunning));
+    workload.awaitOperation("the restart", cluster.waitUntilServersConnected());
+    runPhase("rebalancing", () -> {});
+    runPhase("45% killed", () -> killProcesses(drawVictims(45, random)));
+  }
+
+  private Workload createWorkload() {
     simulator.getNetwork().setFrameCost(Duration.ofNanos(225_000), Duration.ofNanos(150_000));
     simulator
         .getNetwork()
-        .setConnectCost(Duration.ofMillis(3), Duration.ofMillis(3L * machineCount));
-    Workload workload =
-        new Workload(
-            simulator,
-            new ClusterShape(
-                machineCount,
-                0,
-                machineCount / 3,
-                true,
-                ControlSettings.DEFAULT_FAILURE_TIMEOUT,
-                StorageSettings.DEFAULT.withJournalFileBytes(128 << 10),
-                TaskSettings.DEFAULT,
-                SourceSettings.DEFAULT,
-                SinkSettings.DEFAULT));
-    SimulatedCluster cluster = workload.getCluster();
-    reportPhase("start", cluster);
-    workload.awaitCommand();
-    reportPhase("deploy", cluster);
-    workload.runFor(Duration.ofSeconds(5));
-    workload.finishInput(TIMEOUT);
-    reportPhase("load", cluster);
-    assertThat(getController(cluster).getRecentFailovers()).isEmpty();
+        .setConnectCost(Duration.ofMillis(3), Duration.ofMillis(3L * MACHINE_COUNT));
+    return new Workload(
+        simulator,
+        new ClusterShape(
+            MACHINE_COUNT,
+            0,
+            MACHINE_COUNT / Integer.getInteger("machinesPerPartition", 3),
+            true,
+            ControlSettings.DEFAULT_FAILURE_TIMEOUT,
+            StorageSettings.DEFAULT.withJournalFileBytes(128 << 10),
+            TaskSettings.DEFAULT,
+            SourceSettings.DEFAULT,
+            SinkSettings.DEFAULT));
+  }
 
-    Set<SimulatedNode> victims = new LinkedHashSet<>(cluster.findController().stream().toList());
-    RandomGenerator random = simulator.createRandom();
-    while (victims.size() < machineCount * 45 / 100) {
-      victims.add(cluster.getServers().get(random.nextInt(machineCount)));
-    }
+  /** Injects a fault, and requires new output of every key within {@link #TIMEOUT}. */
+  private void runPhase(String name, Runnable fault) {
     workload.resumeInput();
-    new FaultInjector(simulator, workload).destroyMachines(List.copyOf(victims));
+    fault.run();
     workload.finishInput(TIMEOUT);
-    reportPhase("recovery", cluster);
-    assertThat(getController(cluster).getClusterView().getNodes())
-        .filteredOn(NodeInfo::isRunning)
-        .hasSize(machineCount - victims.size());
+    reportPhase(name);
   }
 
-  private static ControlPlane getController(SimulatedCluster cluster) {
-    return cluster.findController().orElseThrow().getNode().getControl();
+  /** Each faulty machine loses a third of the servers, one client, or both. */
+  private void breakLinks(RandomGenerator random) {
+    List<Peer> followers =
+        new ArrayList<>(cluster.getServers().stream().map(SimulatedNode::getAddress).toList());
+    followers.remove(cluster.findController().orElseThrow().getAddress());
+    List<Peer> clients = workload.listClientAddresses();
+    for (int index = 0; index < FAULTY_MACHINE_COUNT; index++) {
+      List<Peer> faulty = List.of(followers.remove(random.nextInt(followers.size())));
+      if (index % 3 != 0) {
+        simulator
+            .getNetwork()
+            .partition(faulty, followers.stream().filter(peer -> random.nextInt(3) == 0).toList());
+      }
+      if (index % 3 != 1) {
+        simulator
+            .getNetwork()
+            .partition(faulty, List.of(clients.get(random.nextInt(clients.size()))));
+      }
+    }
   }
 
-  private void reportPhase(String name, SimulatedCluster cluster) {
-    ControlPlane controller = getController(cluster);
+  /** Returns the controller, and random servers up to {@code percent} of all. */
+  private List<SimulatedNode> drawVictims(int percent, RandomGenerator random) {
+    Set<SimulatedNode> victims = new LinkedHashSet<>(List.of(waitForController()));
+    while (victims.size() < MACHINE_COUNT * percent / 100) {
+      victims.add(cluster.getServers().get(random.nextInt(MACHINE_COUNT)));
+    }
+    return List.copyOf(victims);
+  }
+
+  private static void killProcesses(List<SimulatedNode> victims) {
+    victims.forEach(victim -> victim.getProcess().kill());
+  }
+
+  private SimulatedNode waitForController() {
+    workload.waitUntil("the election", () -> cluster.findController().isPresent(), TIMEOUT);
+    return cluster.findController().orElseThrow();
+  }
+
+  private ControlPlane getController() {
+    return waitForController().getNode().getControl();
+  }
+
+  private void reportPhase(String name) {
+    ControlPlane controller = getController();
     ClusterView view = controller.getClusterView();
     System.out.printf(
         "%s: %d ms; so far %d frames, %d epochs of %d tasks, %d chain publications%n",

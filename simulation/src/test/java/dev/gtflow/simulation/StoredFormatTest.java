@@ -40,9 +40,9 @@ class StoredFormatTest {
 
   private final History history = new History();
   private final ProducerInput directInput =
-      new ProducerInput("direct", history, new SplittableRandom(1));
+      new ProducerInput("direct", 1, history, new SplittableRandom(1));
   private final ProducerInput httpInput =
-      new ProducerInput("http", history, new SplittableRandom(2));
+      new ProducerInput("http", 1, history, new SplittableRandom(2));
   private final List<ProducerInput> inputs = List.of(directInput, httpInput);
   private final Properties clients = new Properties();
   private Simulator simulator;

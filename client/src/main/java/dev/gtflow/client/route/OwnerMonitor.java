@@ -49,7 +49,11 @@ final class OwnerMonitor {
     }
     // A client that reaches few nodes has a problem of its own.
     boolean isCredible = suspects.size() <= Math.max(1, routes.getNodeCount() / 2);
-    if (isCredible && loop.nowNanos() - startNanos >= REPORT_DELAY_NANOS) {
+    Peer localPeer = messenger.getLocalPeer();
+    if (!localPeer.isClient()) {
+      // The faulty end may be this node, so it reports the link and not the owner.
+      messenger.send(localPeer, new UnreachableOwnerReport(owner));
+    } else if (isCredible && loop.nowNanos() - startNanos >= REPORT_DELAY_NANOS) {
       Peer server =
           Collections.max(servers, Comparator.comparingLong(messenger::getLastReceiveNanos));
       messenger.send(server, new UnreachableOwnerReport(owner));

@@ -7,7 +7,6 @@ import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
-import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Peer;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +30,7 @@ public final class ReachabilityTracker implements FailureReporter {
   private static final class Doubt {
     final NodeInfo node;
     final long sinceNanos;
+    final CompletableFuture<Void> resolution = new CompletableFuture<>();
     boolean isUnreachable;
 
     Doubt(NodeInfo node, long sinceNanos) {
@@ -66,7 +67,10 @@ public final class ReachabilityTracker implements FailureReporter {
             (client, report) ->
                 findNodesAt(report.owner())
                     .map(NodeInfo::id)
-                    .forEach(this::reportUnreachableFromClient));
+                    .forEach(
+                        client.isClient()
+                            ? this::reportUnreachableFromClient
+                            : this::reportUnresponsive));
     context
         .messenger()
         .addDisconnectListener(
@@ -82,6 +86,13 @@ public final class ReachabilityTracker implements FailureReporter {
     if (!recentlyAliveIds.contains(nodeId)) {
       replica.findNode(nodeId).ifPresent(this::startProbing);
     }
+  }
+
+  /** Returns a future that completes when {@code node} answers a probe or its run has ended. */
+  CompletableFuture<Void> probeUntilResolved(NodeInfo node) {
+    startProbing(node);
+    Doubt doubt = doubts.get(node.id());
+    return doubt == null ? CompletableFuture.completedFuture(null) : doubt.resolution;
   }
 
   /** Returns the nodes that this node reaches, but a client reported within {@code maxAgeNanos}. */
@@ -149,6 +160,7 @@ public final class ReachabilityTracker implements FailureReporter {
           .thenAccept(verdict -> handleVerdict(doubt, verdict));
     } else {
       doubts.remove(doubt.node.id(), doubt);
+      doubt.resolution.complete(null);
     }
   }
 
@@ -163,22 +175,12 @@ public final class ReachabilityTracker implements FailureReporter {
     if (isUnreachable) {
       reportBrokenLinks();
       loop.schedule(heartbeatNanos, () -> probeNode(doubt));
-    } else if (doubts.remove(nodeId, doubt) && recentlyAliveIds.add(nodeId)) {
+      return;
+    }
+    if (doubts.remove(nodeId, doubt) && recentlyAliveIds.add(nodeId)) {
       loop.schedule(heartbeatNanos, () -> recentlyAliveIds.remove(nodeId));
     }
-  }
-
-  /** A cold node that hundreds of peers dial at once takes seconds to accept them all. */
-  private int countTimeoutsUntilBroken(NodeInfo peer) {
-    boolean isBetweenServers =
-        peer.role() == NodeRole.SERVER
-            && replica
-                .findNode(replica.getLocalNodeId())
-                .filter(local -> local.role() == NodeRole.SERVER)
-                .isPresent();
-    return isBetweenServers && replica.getServers().size() < StandbyConnector.MIN_SERVER_COUNT
-        ? 1
-        : 4;
+    doubt.resolution.complete(null);
   }
 
   /** A failed node is reported by its watcher. All others report only what outlasts that. */
@@ -193,10 +195,7 @@ public final class ReachabilityTracker implements FailureReporter {
             .filter(
                 doubt ->
                     doubt.isUnreachable
-                        && now - doubt.sinceNanos
-                            > context
-                                .timeouts()
-                                .getLinkDelayNanos(countTimeoutsUntilBroken(doubt.node))
+                        && now - doubt.sinceNanos > context.timeouts().getLinkDelayNanos(1)
                         && isRunning(doubt.node))
             .map(doubt -> doubt.node.id())
             .toList();

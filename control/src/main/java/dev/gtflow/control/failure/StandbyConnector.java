@@ -1,6 +1,7 @@
 package dev.gtflow.control.failure;
 
 import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.control.raft.RaftGroup;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import java.util.List;
@@ -10,8 +11,6 @@ import java.util.List;
  * connections takes a candidate so long that dozens of others would stand, and dial, meanwhile.
  */
 public final class StandbyConnector {
-  /** In a smaller cluster, all servers exchange shards with one another anyway. */
-  static final int MIN_SERVER_COUNT = 64;
 
   /** With 45% of the machines lost, one of these survives with probability 96%. */
   private static final int STANDBY_COUNT = 4;
@@ -33,7 +32,7 @@ public final class StandbyConnector {
   }
 
   private void pingServers(int step) {
-    boolean isLarge = context.replica().getServers().size() >= MIN_SERVER_COUNT;
+    boolean isLarge = context.replica().getServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT;
     if (isLarge
         && !raft.isLeader()
         && raft.findLeader().isPresent()

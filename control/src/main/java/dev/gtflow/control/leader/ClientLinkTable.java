@@ -21,7 +21,7 @@ final class ClientLinkTable {
   private static final Logger LOG = LoggerFactory.getLogger(ClientLinkTable.class);
   private static final long ISOLATION_NANOS = MINUTES.toNanos(10);
   private static final long MAX_REPORT_GAP_NANOS = SECONDS.toNanos(6);
-  private static final int NODES_PER_ISOLATED_NODE = 32;
+  private static final int NODES_PER_ISOLATED_NODE = 8;
 
   private record ReportSeries(long firstNanos, long lastNanos) {}
 
@@ -32,7 +32,7 @@ final class ClientLinkTable {
 
   /** Returns whether the report isolates the node, after reports for {@code delayNanos}. */
   boolean addReport(NodeRecord node, int nodeCount, long nowNanos, long delayNanos) {
-    reports.values().removeIf(series -> nowNanos - series.lastNanos() > MAX_REPORT_GAP_NANOS);
+    removeEndedSeries(nowNanos);
     ReportSeries series =
         reports.merge(
             node,
@@ -48,8 +48,14 @@ final class ClientLinkTable {
     return isIsolated;
   }
 
+  /** Returns the nodes that clients are reporting now, whether isolated or not. */
+  Set<String> listReportedIds(long nowNanos) {
+    removeEndedSeries(nowNanos);
+    return toNodeIds(reports.keySet());
+  }
+
   boolean isEmpty() {
-    return isolationEndNanos.isEmpty();
+    return isolationEndNanos.isEmpty() && reports.isEmpty();
   }
 
   Set<String> listIsolatedIds(NodeTable nodes, long nowNanos) {
@@ -57,8 +63,14 @@ final class ClientLinkTable {
     isolationEndNanos
         .keySet()
         .removeIf(node -> !nodes.findRecord(node.info().id()).equals(Optional.of(node)));
-    return isolationEndNanos.keySet().stream()
-        .map(node -> node.info().id())
-        .collect(Collectors.toSet());
+    return toNodeIds(isolationEndNanos.keySet());
+  }
+
+  private void removeEndedSeries(long nowNanos) {
+    reports.values().removeIf(series -> nowNanos - series.lastNanos() > MAX_REPORT_GAP_NANOS);
+  }
+
+  private static Set<String> toNodeIds(Set<NodeRecord> nodes) {
+    return nodes.stream().map(node -> node.info().id()).collect(Collectors.toSet());
   }
 }

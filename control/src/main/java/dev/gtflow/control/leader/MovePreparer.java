@@ -1,16 +1,22 @@
 package dev.gtflow.control.leader;
 
+import dev.gtflow.control.failure.LinkChecker.CheckLinks;
+import dev.gtflow.control.failure.LinkChecker.LinksChecked;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.PrepareMove;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Messenger;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Defers the move of a running task until its target has copied the state. */
+/**
+ * Defers the move of a running task until its target has checked its links and copied the state.
+ */
 final class MovePreparer {
   private static final class Preparation {
     final long epoch;
@@ -78,13 +84,24 @@ final class MovePreparer {
   private void startPreparation(TaskAssignment owner, NodeInfo target) {
     Preparation preparation = new Preparation(owner.epoch(), target.id());
     preparations.put(owner.task(), preparation);
-    context
-        .messenger()
+    Messenger messenger = context.messenger();
+    // A broken link isolates one of its ends before the check times out.
+    messenger
         .call(
             target.address(),
-            new PrepareMove(owner.task(), owner.epoch()),
-            PrepareMove.Response.class,
+            new CheckLinks(owner.task()),
+            LinksChecked.class,
             PrepareMove.TIMEOUT_NANOS)
+        .handle((checked, failure) -> preparation.equals(preparations.get(owner.task())))
+        .thenCompose(
+            isCurrent ->
+                isCurrent
+                    ? messenger.call(
+                        target.address(),
+                        new PrepareMove(owner.task(), owner.epoch()),
+                        PrepareMove.Response.class,
+                        PrepareMove.TIMEOUT_NANOS)
+                    : CompletableFuture.completedFuture(null))
         .whenComplete(
             (response, failure) -> {
               preparation.isFinished = true;

@@ -7,27 +7,36 @@ import dev.gtflow.control.metadata.NodeRecord;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One round of choosing owners. Each group is spread evenly, and then all chain tasks are, so that
  * with as many nodes as chain tasks each node runs one. Relay and artifact tasks are mostly idle,
  * and only break ties.
+ *
+ * <p>A failover prefers nodes that already run the task's group, or else its job. They have the
+ * code compiled, and use the links that the task needs, so a broken one is reported already. Nobody
+ * knows the links of an idle node. Rebalancing fills those later.
  */
 final class Placement {
   private static final Comparator<NodeLoad> LIGHTEST_FIRST =
       Comparator.<NodeLoad>comparingInt(load -> load.groupTaskCount)
           .thenComparingInt(load -> load.chainTaskCount)
+          .thenComparing(load -> load.isLastChoice)
           .thenComparingInt(load -> load.dutyCount)
           .thenComparingInt(load -> load.machine.chainTaskCount)
           .thenComparingInt(load -> load.taskCount);
@@ -36,6 +45,9 @@ final class Placement {
   private static final Comparator<NodeLoad> SERVERS_FIRST =
       Comparator.<NodeLoad, NodeRole>comparing(load -> load.node.role())
           .thenComparing(LIGHTEST_FIRST);
+
+  /** A failover prefers a node only up to this multiple of an even share of the tasks. */
+  private static final int MAX_FAILOVER_SHARES = 2;
 
   private static final class MachineLoad {
     int chainTaskCount;
@@ -48,13 +60,15 @@ final class Placement {
     /** Work besides tasks: one for storing shards, and one for leading. */
     final int dutyCount;
 
+    final boolean isLastChoice;
     int taskCount;
     int chainTaskCount;
 
     /** The tasks of the group being placed. */
     int groupTaskCount;
 
-    NodeLoad(NodeInfo node, MachineLoad machine, boolean isLeader) {
+    NodeLoad(NodeInfo node, MachineLoad machine, boolean isLeader, boolean isLastChoice) {
+      this.isLastChoice = isLastChoice;
       this.node = node;
       this.machine = machine;
       dutyCount = (node.role() == NodeRole.SERVER ? 1 : 0) + (isLeader ? 1 : 0);
@@ -70,28 +84,49 @@ final class Placement {
     }
   }
 
-  private record Group(TaskGroup.Kind kind, List<TaskId> tasks) {}
+  /** The sets hold the nodes that ran this group, and any chain of its job, before this round. */
+  private record Group(
+      TaskGroup.Kind kind, List<TaskId> tasks, Set<NodeLoad> groupHosts, Set<NodeLoad> jobHosts) {}
 
   private final Map<String, NodeLoad> loads = new LinkedHashMap<>();
   private final List<Group> groups = new ArrayList<>();
   private final Map<TaskId, NodeLoad> owners = new HashMap<>();
   private final Map<TaskId, String> moves = new LinkedHashMap<>();
 
-  Placement(Metadata metadata) {
+  private final Metadata metadata;
+  private final int chainTaskCount;
+
+  /**
+   * Of equally loaded nodes, those whose identifier matches {@code isLastChoice} get tasks last.
+   */
+  Placement(Metadata metadata, Predicate<String> isLastChoice) {
+    this.metadata = metadata;
     Map<String, MachineLoad> machines = new HashMap<>();
     for (NodeRecord record : metadata.getNodeTable().getRecords()) {
       NodeInfo node = record.info();
       if (node.isRunning()) {
         MachineLoad machine = machines.computeIfAbsent(node.machine(), key -> new MachineLoad());
-        loads.put(node.id(), new NodeLoad(node, machine, node.id().equals(metadata.getLeaderId())));
+        loads.put(
+            node.id(),
+            new NodeLoad(
+                node,
+                machine,
+                node.id().equals(metadata.getLeaderId()),
+                isLastChoice.test(node.id())));
       }
     }
     for (JobInfo job : metadata.getJobTable().getJobs()) {
+      Set<NodeLoad> jobHosts = new HashSet<>();
       for (TaskGroup group : job.groups()) {
-        groups.add(new Group(group.kind(), group.listTasks(job.id())));
+        groups.add(new Group(group.kind(), group.listTasks(job.id()), new HashSet<>(), jobHosts));
       }
     }
     groups.sort(Comparator.comparing(Group::kind));
+    chainTaskCount =
+        groups.stream()
+            .filter(group -> group.kind() == TaskGroup.Kind.CHAIN)
+            .mapToInt(group -> group.tasks().size())
+            .sum();
     for (Group group : groups) {
       for (TaskId task : group.tasks()) {
         metadata
@@ -99,7 +134,14 @@ final class Placement {
             .findAssignment(task)
             .filter(owner -> metadata.getNodeTable().isRunning(owner.nodeId(), owner.startId()))
             .map(owner -> loads.get(owner.nodeId()))
-            .ifPresent(load -> setOwner(group, task, load));
+            .ifPresent(
+                load -> {
+                  setOwner(group, task, load);
+                  group.groupHosts().add(load);
+                });
+      }
+      if (group.kind() == TaskGroup.Kind.CHAIN) {
+        group.jobHosts().addAll(group.groupHosts());
       }
     }
   }
@@ -107,6 +149,11 @@ final class Placement {
   /** Returns the new owner of each task that has moved. */
   Map<TaskId, String> getMoves() {
     return moves;
+  }
+
+  int countTasks(String nodeId) {
+    NodeLoad load = loads.get(nodeId);
+    return load == null ? 0 : load.taskCount;
   }
 
   /** Moves each task without a running owner to the lightest target, if there is one. */
@@ -128,9 +175,7 @@ final class Placement {
         countGroupTasks(group);
       }
       for (TaskId task : tasks) {
-        NodeLoad owner = owners.get(task);
-        targets.stream()
-            .filter(load -> load != owner)
+        listCandidates(group, task, targets).stream()
             .min(group.kind() == TaskGroup.Kind.ARTIFACT ? SERVERS_FIRST : LIGHTEST_FIRST)
             .ifPresent(load -> moveTask(group, task, load));
       }
@@ -150,6 +195,42 @@ final class Placement {
         remainingCount--;
       }
     }
+  }
+
+  private List<NodeLoad> listCandidates(Group group, TaskId task, List<NodeLoad> targets) {
+    NodeLoad owner = owners.get(task);
+    List<NodeLoad> others = targets.stream().filter(load -> load != owner).toList();
+    // If the previous owner has restarted already, other owners may be restarting unnoticed.
+    boolean isFailover =
+        owner == null
+            ? metadata
+                .getJobTable()
+                .findAssignment(task)
+                .filter(previous -> !loads.containsKey(previous.nodeId()))
+                .isPresent()
+            : owner.node.state() != NodeState.DRAINING;
+    if (!isFailover || others.isEmpty()) {
+      return others;
+    }
+    int groupLimit = computeFailoverLimit(group.tasks().size(), others.size());
+    int chainLimit = computeFailoverLimit(chainTaskCount, others.size());
+    return Stream.of(group.groupHosts(), group.jobHosts())
+        .map(
+            hosts ->
+                others.stream()
+                    .filter(
+                        load ->
+                            hosts.contains(load)
+                                && load.groupTaskCount < groupLimit
+                                && load.chainTaskCount < chainLimit)
+                    .toList())
+        .filter(hosts -> !hosts.isEmpty())
+        .findFirst()
+        .orElse(others);
+  }
+
+  private static int computeFailoverLimit(int taskCount, int nodeCount) {
+    return MAX_FAILOVER_SHARES * ((taskCount + nodeCount - 1) / nodeCount);
   }
 
   private boolean rebalanceTask(Group group, NodeLoad target) {

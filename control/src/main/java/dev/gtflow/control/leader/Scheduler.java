@@ -5,6 +5,7 @@ import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.JobTable;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.NodeTable;
+import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -18,7 +19,6 @@ import java.util.function.Predicate;
 /** Decides which tasks must move and which nodes may take them; {@link Placement} pairs them. */
 final class Scheduler {
   private static final int NODES_PER_REBALANCING_MOVE = 16;
-  private static final int TIMEOUTS_BEFORE_MASS_ISOLATION = 10;
 
   /** Per failure timeout. Stalls on many nodes indicate overload, not a fault of each. */
   private static final int MAX_STALLED_NODE_COUNT = 4;
@@ -27,7 +27,8 @@ final class Scheduler {
   private final FailureArbiter arbiter;
   private final FailoverBackoff backoff;
   private final MovePreparer preparer;
-  private final BrokenLinkTable brokenLinks = new BrokenLinkTable();
+  private final BrokenLinkTable brokenLinks;
+  private final IsolationHistory isolations = new IsolationHistory();
   private final ClientLinkTable clientLinks = new ClientLinkTable();
   private final CommitStallTable commitStalls = new CommitStallTable();
   private final Map<TaskId, Long> stalledEpochs = new HashMap<>();
@@ -43,18 +44,26 @@ final class Scheduler {
     this.context = context;
     this.arbiter = arbiter;
     this.backoff = backoff;
+    brokenLinks = new BrokenLinkTable(context.timeouts());
   }
 
   void addBrokenLinks(LeaderInput.BrokenLinks report) {
-    brokenLinks.addReport(
-        report, context.getLoop().nowNanos() + 4 * context.timeouts().getFailureNanos());
+    long now = context.getLoop().nowNanos();
+    ClusterView view = context.replica();
+    view.findNode(report.reporterId())
+        .ifPresent(
+            reporter ->
+                report.nodeIds().stream()
+                    .flatMap(nodeId -> view.findNode(nodeId).stream())
+                    .filter(NodeInfo::isRunning)
+                    .forEach(peer -> brokenLinks.addReport(reporter, peer, now)));
   }
 
   /** Returns whether the report has made moves due. */
   boolean addBrokenClientLink(LeaderInput.BrokenClientLink report) {
     NodeTable nodes = context.replica().getMetadata().getNodeTable();
     // A node that is merely paused is declared down before the delay ends.
-    long delayNanos = 2 * context.timeouts().getFailureNanos();
+    long delayNanos = context.timeouts().getLinkDelayNanos(2);
     return nodes
         .findRecord(report.nodeId())
         .filter(node -> node.info().isRunning())
@@ -90,24 +99,31 @@ final class Scheduler {
   /** Returns the new owners that {@code draft} calls for. */
   Map<TaskId, String> planMoves(Metadata draft) {
     long now = context.getLoop().nowNanos();
+    brokenLinks.removeLinksOfEndedRuns(draft.getNodeTable());
     Set<String> unreachableIds = clientLinks.listIsolatedIds(draft.getNodeTable(), now);
     Predicate<NodeInfo> isUp =
         node -> node.state() == NodeState.UP && !unreachableIds.contains(node.id());
-    Set<String> isolatedIds =
-        brokenLinks.chooseIsolatedNodes(
+    Placement placement = new Placement(draft, isolations::wasIsolated);
+    BrokenLinkTable.Cover cover =
+        brokenLinks.chooseCover(
             nodeId ->
                 draft
                     .getNodeTable()
                     .findNode(nodeId)
                     .filter(isUp.and(node -> !arbiter.isUnderInvestigation(node)))
                     .isPresent(),
-            now,
-            context.timeouts().getLinkDelayNanos(TIMEOUTS_BEFORE_MASS_ISOLATION));
-    Predicate<NodeInfo> isUsable = isUp.and(node -> !isolatedIds.contains(node.id()));
+            placement::countTasks,
+            context.replica().getServers().size(),
+            now);
+    isolations.recordIsolatedNodes(cover.isolatedIds(), now);
+    Set<String> reportedIds = clientLinks.listReportedIds(now);
+    Predicate<NodeInfo> isUsable = isUp.and(node -> !cover.isolatedIds().contains(node.id()));
     Predicate<NodeInfo> isHealthy = isUsable.and(node -> !arbiter.isInDoubt(node));
+    Predicate<NodeInfo> isUnreported =
+        isHealthy.and(
+            node -> !cover.suspectedIds().contains(node.id()) && !reportedIds.contains(node.id()));
 
-    Placement placement = new Placement(draft);
-    for (Predicate<NodeInfo> isTarget : List.of(isHealthy, isUsable)) {
+    for (Predicate<NodeInfo> isTarget : List.of(isUnreported, isHealthy, isUsable)) {
       placement.assignOrphans(isTarget);
       placement.evacuateNodes(isUsable.negate(), isTarget);
     }
@@ -116,7 +132,7 @@ final class Scheduler {
     placement.assignOrphans(NodeInfo::isRunning);
     placement.moveTasks(
         task -> draft.getJobTable().isCurrentEpoch(task, stalledEpochs.getOrDefault(task, 0L)),
-        isHealthy);
+        isUnreported);
     Set<TaskId> stalledTasks = Set.copyOf(stalledEpochs.keySet());
     stalledEpochs.clear();
     preparer.removeObsolete(draft, isHealthy);
@@ -127,7 +143,11 @@ final class Scheduler {
     } else if (now >= nextRebalanceNanos && !preparer.isPreparing()) {
       int maxMoveCount = 1 + draft.getNodeTable().getRecords().size() / NODES_PER_REBALANCING_MOVE;
       placement.rebalanceTasks(
-          isHealthy.and(node -> backoff.isSettled(node.id(), now)), maxMoveCount);
+          isUnreported.and(
+              node ->
+                  backoff.isSettled(node.id(), now)
+                      && !isolations.wasIsolatedRepeatedly(node.id())),
+          maxMoveCount);
       nextRebalanceNanos = now + (placement.getMoves().isEmpty() ? 0 : getRebalanceIntervalNanos());
     }
     Predicate<NodeInfo> isWorking =
@@ -155,6 +175,7 @@ final class Scheduler {
     return now < nextRebalanceNanos
         || !brokenLinks.isEmpty()
         || !clientLinks.isEmpty()
+        || !isolations.isEmpty()
         || context.replica().getNodes().stream()
             .anyMatch(
                 node ->

@@ -8,6 +8,9 @@ import java.util.function.IntSupplier;
 
 /** The controller's intervals. They grow with the servers, because the leader talks to each one. */
 public final class Timeouts {
+  /** In a smaller cluster, all servers exchange shards with one another, and so are connected. */
+  public static final int MIN_SPARSE_SERVER_COUNT = 64;
+
   private static final long MAX_SMALL_CLUSTER_HEARTBEAT_NANOS = MILLISECONDS.toNanos(500);
 
   /** Keeps the leader at a quarter of a core where a message and its response cost 375 us. */
@@ -40,11 +43,23 @@ public final class Timeouts {
   }
 
   /**
-   * Returns {@code timeoutCount} configured failure timeouts, but at least one timeout of this
-   * cluster's size. Multiples of the latter would exceed the 30 s bound on a stall.
+   * Returns {@code timeoutCount} configured failure timeouts. Multiples of a large cluster's
+   * timeout would exceed the 30 s bound on a stall.
    */
   public long getLinkDelayNanos(int timeoutCount) {
-    return Math.max(getFailureNanos(), timeoutCount * configuredFailureNanos);
+    return timeoutCount * configuredFailureNanos;
+  }
+
+  /**
+   * Returns for how long a link must be reported before it counts as broken. Only a link that may
+   * be new needs any time: a cold node that hundreds of peers dial at once takes seconds to accept
+   * them all.
+   */
+  public long getLinkConfirmationNanos(boolean isBetweenServers) {
+    if (!isBetweenServers) {
+      return 3 * configuredFailureNanos;
+    }
+    return serverCount.getAsInt() < MIN_SPARSE_SERVER_COUNT ? 0 : 2 * configuredFailureNanos;
   }
 
   /** Returns the head start of the first candidate in an election over the second. */

@@ -2,9 +2,9 @@ package dev.gtflow.server.artifact;
 
 import dev.gtflow.api.plan.JobDefinition.Artifact;
 import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
-import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.task.NodeServices;
 import dev.gtflow.server.artifact.ArtifactHost.Chunk;
@@ -70,17 +70,26 @@ public final class ArtifactClient {
         services.getMainLoop(),
         mayRetry,
         () -> {
-          Peer owner =
+          NodeInfo owner =
               services
                   .cluster()
-                  .findOwnerAddress(task)
+                  .findAssignment(task)
+                  .flatMap(assignment -> services.cluster().findNode(assignment.nodeId()))
                   .orElseThrow(
                       () -> Retries.createUnavailable("the jar " + task + " has no owner"));
           long timeoutNanos =
               Math.max(
                   CALL_TIMEOUT_NANOS,
                   services.cluster().getNodes().size() * TIMEOUT_NANOS_PER_NODE);
-          return services.messenger().call(owner, request, Chunk.class, timeoutNanos);
+          return services
+              .messenger()
+              .call(owner.address(), request, Chunk.class, timeoutNanos)
+              .whenComplete(
+                  (chunk, failure) -> {
+                    if (failure != null) {
+                      services.failureReporter().reportUnresponsive(owner.id());
+                    }
+                  });
         });
   }
 }

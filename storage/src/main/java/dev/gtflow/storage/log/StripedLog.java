@@ -184,7 +184,11 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   public void onDelay(QuorumDelay delay) {
     if (delay.silenceNanos() >= context.selector().getSlowTimeoutNanos()
         && delay.isCausedByMembers()) {
-      delay.listMissingMembers().forEach(context.selector()::excludeMember);
+      for (Member member : delay.listMissingMembers()) {
+        context.selector().excludeMember(member);
+        // Replacing the members would hide that this node may be the faulty end.
+        context.failures().reportUnresponsive(member.nodeId());
+      }
     }
     // Another owner would find the same disks full.
     if ((delay.silenceNanos() >= QuorumDelay.STALL_NANOS || isPublicationOverdue())

@@ -1,0 +1,86 @@
+package dev.gtflow.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.simulator.SimulatedNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Tasks stay off nodes whose links are broken or unknown. */
+class FaultyTargetTest {
+  private final TestCluster cluster = TestCluster.startCluster(1, 8, 0);
+  private final SimulatedNetwork network = cluster.simulator.getNetwork();
+
+  @Test
+  void failoverPrefersHostOfTheGroupAndRebalancingThenFillsIdleNode() {
+    JobInfo job = cluster.createJob("job", 2, 2);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    getOwner(job, 0, 0).getProcess().kill();
+    cluster.waitUntilOwned(job, cluster.listActiveNodes());
+
+    assertThat(getOwner(job, 0, 0)).isSameAs(getOwner(job, 0, 1));
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.listTaskCounts()).containsOnly(0, 1);
+  }
+
+  @Test
+  void rebalancingSkipsIdleNodesThatCannotReachAnotherGroup() {
+    JobInfo job = cluster.createJob("job", 2, 3);
+    List<TestNode> faultyNodes =
+        cluster.listFollowers().stream().filter(FaultyTargetTest::isIdle).toList();
+    network.partition(
+        faultyNodes.stream().map(node -> node.address).toList(),
+        IntStream.range(0, 3).mapToObj(partition -> getOwner(job, 1, partition).address).toList());
+
+    getOwner(job, 0, 0).getProcess().kill();
+    cluster.simulator.runFor(Duration.ofSeconds(60));
+
+    assertThat(faultyNodes).hasSize(2).allMatch(FaultyTargetTest::isIdle);
+    assertThat(cluster.listTaskCounts()).containsOnly(0, 1);
+    assertThat(cluster.listEpochs(job).subList(2, 5)).containsOnly(1L);
+  }
+
+  @Test
+  void nodeWhoseLinksFailTwiceStaysIdleForTenMinutes() {
+    cluster.createJob("job", 8);
+    TestNode faulty = cluster.listFollowers().get(0);
+
+    breakLinksUntilIdle(faulty);
+    cluster.waitUntil("a task returns", () -> !isIdle(faulty));
+    breakLinksUntilIdle(faulty);
+
+    cluster.simulator.runFor(Duration.ofMinutes(9));
+    assertThat(isIdle(faulty)).isTrue();
+    cluster.simulator.runFor(Duration.ofMinutes(2));
+    assertThat(cluster.listTaskCounts()).containsOnly(1);
+  }
+
+  private void breakLinksUntilIdle(TestNode faulty) {
+    for (TestNode peer : cluster.listFollowers().subList(1, 3)) {
+      network.blockLink(peer.address, faulty.address);
+      peer.getControl().getFailureReporter().reportUnresponsive(faulty.id);
+    }
+    cluster.waitUntil("the tasks leave", () -> isIdle(faulty));
+    network.heal();
+  }
+
+  private TestNode getOwner(JobInfo job, int groupId, int partition) {
+    String nodeId =
+        cluster
+            .getLeader()
+            .getView()
+            .findAssignment(new TaskId(job.id(), groupId, partition))
+            .orElseThrow()
+            .nodeId();
+    return cluster.nodes.stream().filter(node -> node.id.equals(nodeId)).findAny().orElseThrow();
+  }
+
+  private static boolean isIdle(TestNode node) {
+    return node.getView().getLocalAssignments().isEmpty();
+  }
+}
