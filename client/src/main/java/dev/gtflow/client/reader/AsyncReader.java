@@ -148,7 +148,7 @@ public final class AsyncReader {
   }
 
   private void followRoutes() {
-    if (failure != null || !routes.isResolved() || isAtEnd()) {
+    if (failure != null || !routes.isEndpointResolved(sinkName) || isAtEnd()) {
       return;
     }
     try {

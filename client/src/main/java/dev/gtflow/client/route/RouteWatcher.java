@@ -17,12 +17,14 @@ import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.route.RouteVersion;
 import dev.gtflow.protocol.wire.WireFormat;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,7 @@ public final class RouteWatcher {
   private final Set<Runnable> listeners = new LinkedHashSet<>();
   private final Set<Peer> polledServers = new HashSet<>();
   private final Set<Peer> refusingServers = new HashSet<>();
+  private final Map<String, EndpointSearch> searchesByName = new HashMap<>();
   private int nextServerIndex;
   private long retryNanos = RETRY_NANOS;
   private long nextRefreshNanos;
@@ -89,6 +92,16 @@ public final class RouteWatcher {
   /** Returns whether the first routes have arrived or the watcher has failed. */
   public boolean isResolved() {
     return endpoints != null || failure != null;
+  }
+
+  /** Like {@link #isResolved}, but false while newer routes might have this source or sink. */
+  public boolean isEndpointResolved(String name) {
+    if (endpoints == null || failure != null) {
+      return isResolved();
+    }
+    return Stream.concat(endpoints.sources().stream(), endpoints.sinks().stream())
+            .anyMatch(endpoint -> endpoint.name().equals(name))
+        || searchesByName.computeIfAbsent(name, key -> new EndpointSearch(this)).isFinished();
   }
 
   /** Returns a future that completes when {@link #isResolved} is true. */
@@ -173,6 +186,14 @@ public final class RouteWatcher {
     scheduleSilenceCheck();
   }
 
+  int getRefusalQuorum() {
+    return Math.min(servers.size() / 2 + 1, MAX_REFUSAL_QUORUM);
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
   boolean isNeededOwner(Peer node) {
     return !isStopped
         && !listeners.isEmpty()
@@ -245,7 +266,7 @@ public final class RouteWatcher {
     startPolls();
   }
 
-  private Peer selectServer() {
+  Peer selectServer() {
     nextServerIndex = (nextServerIndex + 1) % servers.size();
     return servers.get(nextServerIndex);
   }
@@ -307,7 +328,7 @@ public final class RouteWatcher {
       firstRefusalNanos = loop.nowNanos();
     }
     refusingServers.add(server);
-    if (refusingServers.size() >= Math.min(servers.size() / 2 + 1, MAX_REFUSAL_QUORUM)
+    if (refusingServers.size() >= getRefusalQuorum()
         && loop.nowNanos() - firstRefusalNanos >= UNKNOWN_JOB_GRACE_NANOS) {
       fail(cause);
     }
@@ -319,7 +340,7 @@ public final class RouteWatcher {
     notifyListeners();
   }
 
-  private void notifyListeners() {
+  void notifyListeners() {
     for (Runnable listener : List.copyOf(listeners)) {
       if (listeners.contains(listener)) {
         listener.run();
