@@ -170,6 +170,48 @@ class FailoverTest {
     assertThat(cluster.getLeader().getControl().getRecentFailovers()).hasSize(2);
   }
 
+  @Test
+  void drainedNodeRegainsTasksWithoutBackoff() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 0);
+    cluster.createJob("job", 3);
+    TestNode follower = cluster.listFollowers().get(0);
+    for (int cycle = 0; cycle < 4; cycle++) {
+      cluster.waitUntil(
+          "drain", follower.getControl().getNodeCatalog().drainNode(follower.id)::isDone);
+      restartNode(cluster, follower);
+      assertThat(waitUntilBalanced(cluster)).isLessThan(Duration.ofSeconds(5));
+    }
+  }
+
+  @Test
+  void backoffNeverKeepsAllTasksOnOneNode() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 0);
+    cluster.createJob("job", 6);
+    List<TestNode> followers = cluster.listFollowers();
+    for (int cycle = 0; cycle < 5; cycle++) {
+      restartNode(cluster, followers.get(0));
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(8));
+    assertThat(cluster.listTaskCounts()).containsExactlyInAnyOrder(0, 3, 3);
+
+    for (int cycle = 0; cycle < 4; cycle++) {
+      restartNode(cluster, followers.get(1));
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(8));
+    assertThat(cluster.listTaskCounts()).allMatch(count -> count <= 3);
+  }
+
+  private static Duration waitUntilBalanced(TestCluster cluster) {
+    return cluster.waitUntil("balance", () -> !cluster.listTaskCounts().contains(0));
+  }
+
+  private static void restartNode(TestCluster cluster, TestNode node) {
+    node.getProcess().kill();
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    node.startProcess();
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+  }
+
   private static void pauseNode(TestCluster cluster, TestNode node, Duration duration) {
     node.getProcess().pause();
     cluster.simulator.runFor(duration);

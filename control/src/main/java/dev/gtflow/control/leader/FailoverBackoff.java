@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.net.Network;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class FailoverBackoff {
   private static final class NodeHistory {
     long startId;
     boolean isRunning;
+    boolean isDraining;
     long failedNanos = Network.NEVER;
     long falseSuspicionNanos = Network.NEVER;
     int repeatedFailureCount;
@@ -49,6 +51,10 @@ final class FailoverBackoff {
       NodeHistory history = getHistory(node.id());
       boolean isSameRun = history.startId == node.startId();
       if (history.isRunning && !(node.isRunning() && isSameRun)) {
+        if (history.isDraining) {
+          // A planned restart is no repeated failure.
+          history.failedNanos = Network.NEVER;
+        }
         recordFailure(node.id(), nowNanos);
       } else if (!history.isRunning && node.isRunning()) {
         history.settledNanos = nowNanos + (SETTLE_NANOS << history.repeatedFailureCount);
@@ -58,6 +64,14 @@ final class FailoverBackoff {
       }
       history.startId = node.startId();
       history.isRunning = node.isRunning();
+      history.isDraining = node.state() == NodeState.DRAINING;
+    }
+    // With all tasks on one node, its failure would move them all to JVMs with uncompiled code.
+    if (histories.size() > 2
+        && histories.keySet().stream().filter(nodeId -> isSettled(nodeId, nowNanos)).count() < 2) {
+      for (NodeHistory history : histories.values()) {
+        history.settledNanos = Math.min(history.settledNanos, nowNanos + SETTLE_NANOS);
+      }
     }
   }
 
