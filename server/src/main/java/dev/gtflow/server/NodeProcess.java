@@ -40,6 +40,7 @@ public final class NodeProcess {
   /** Locks the data directory and binds the node's port. */
   public NodeProcess(NodeConfig config) throws IOException {
     this.config = config;
+    HeapPretoucher.touchHeap();
     TlsSettings tls =
         config
             .tls()
