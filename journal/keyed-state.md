@@ -79,6 +79,21 @@ A row's first use after a pause is expensive. In an isolated loop, loading rando
 pauses, 24 ns after a pause of 1 ms and 30 ns after 5 ms. Fewer and longer wake-ups help; sorting a tick's records by key would
 gain only 6 to 12 ns more.
 
+## Third pass: the cache misses
+
+Timers inside the prefetcher gave 6 ns for loading the index entry, 5 for probing and 21 for loading the row's 3.6 cache lines.
+None of these attempts lowered the sum, so we take it as this machine's limit for 60,000 keys in random order.
+
+| Change | Gain, ns |
+|---|---|
+| Read the whole table in address order after each pause | -4 to -9; rows are slow again a millisecond later |
+| Also load each row four records ahead, instead of in a loop of its own | -70 |
+| Load a batch's rows in address order | -1 |
+| One pass for each of a row's cache lines | -17 |
+| Read the whole index for each batch; probe two entries without a branch | 0 |
+| An index of half the size | -2 |
+| Load the input ahead while its lengths are walked | 0-4; not kept |
+
 ## The limit
 
 Removing the steps one after another, from the last:
