@@ -1,7 +1,7 @@
 package dev.gtflow.client;
 
-import dev.gtflow.client.producer.SendSchedule;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
@@ -25,11 +25,14 @@ import org.jspecify.annotations.Nullable;
 public final class Producer implements AutoCloseable {
   private static final int MAX_HANDOVER_BYTES = 4 << 20;
   private static final int MAX_WIDE_HANDOVER_BYTES = 16 << 20;
+  private static final long HANDOVER_GRID_NANOS = MILLISECONDS.toNanos(50);
+  private static final long HANDOVER_LEAD_MILLIS = 20;
 
   private final LoopBridge bridge;
   private final EventLoop loop;
   private final AsyncProducer producer;
   private final JobEndpoints.Endpoint source;
+  private final boolean isWide;
   private final int handoverBytes;
   private final long previouslyStoredCount;
   private final Object lock = new Object();
@@ -38,7 +41,7 @@ public final class Producer implements AutoCloseable {
   private RecordBuffer buffer = new RecordBuffer();
   private long handoverCount;
   private boolean isHandoverDue;
-  private SendSchedule schedule;
+  private long lingerNanos;
   private Cancellable lingerTimer = Cancellable.NONE;
   private @Nullable RequestException failure;
 
@@ -52,9 +55,10 @@ public final class Producer implements AutoCloseable {
     this.producer = producer;
     source = producer.getSource();
     previouslyStoredCount = producer.getOverlapCount();
-    int maxHandoverBytes = producer.hasWideFanOut() ? MAX_WIDE_HANDOVER_BYTES : MAX_HANDOVER_BYTES;
+    isWide = producer.hasWideFanOut();
+    int maxHandoverBytes = isWide ? MAX_WIDE_HANDOVER_BYTES : MAX_HANDOVER_BYTES;
     handoverBytes = (int) Math.max(1, Math.min(maxHandoverBytes, options.bufferBytes() / 4));
-    schedule = producer.createSendSchedule();
+    lingerNanos = producer.computeLingerNanos();
     producer.setCapacityListener(this::handOverIfDue);
     bridge
         .submit(loop, producer::whenClosed)
@@ -190,11 +194,19 @@ public final class Producer implements AutoCloseable {
       if (buffer.getByteCount() >= handoverBytes) {
         loop.execute(this::requestHandover);
       } else if (buffer.getRecordCount() == 1) {
-        lingerTimer =
-            loop.schedule(
-                schedule.computeDelayNanos(System.currentTimeMillis()), this::requestHandover);
+        lingerTimer = loop.schedule(computeHandoverDelayNanos(), this::requestHandover);
       }
     }
+  }
+
+  /**
+   * Rounds the linger down to a grid on the wall clock, so that producers share socket writes and
+   * the nodes' wake-ups. The grid leads the tasks' checkpoints, which fall on round times.
+   */
+  private long computeHandoverDelayNanos() {
+    long gridNanos = Math.max(1, isWide ? lingerNanos : Math.min(lingerNanos, HANDOVER_GRID_NANOS));
+    long nowNanos = MILLISECONDS.toNanos(System.currentTimeMillis() + HANDOVER_LEAD_MILLIS);
+    return lingerNanos - (nowNanos + lingerNanos) % gridNanos;
   }
 
   private void waitForHandover() {
@@ -229,7 +241,7 @@ public final class Producer implements AutoCloseable {
       isHandoverDue = false;
       handoverCount++;
       lingerTimer.cancel();
-      schedule = producer.createSendSchedule();
+      lingerNanos = producer.computeLingerNanos();
       lock.notifyAll();
     }
     producer.append(records);

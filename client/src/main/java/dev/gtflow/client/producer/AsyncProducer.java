@@ -127,14 +127,6 @@ public final class AsyncProducer {
                         session.backlog.getBacklogNanos(loop.nowNanos()))));
   }
 
-  /** Returns when the caller should append the records that it collects next. */
-  public SendSchedule createSendSchedule() {
-    return new SendSchedule(
-        computeLingerNanos(),
-        hasWideFanOut(),
-        options.linger().isPresent() ? 0 : lingerPolicy.getCheckpointIntervalNanos());
-  }
-
   /** Returns whether appends reach so many nodes that there should be one per checkpoint. */
   public boolean hasWideFanOut() {
     return LingerPolicy.isWideFanOut(countReceivingNodes());

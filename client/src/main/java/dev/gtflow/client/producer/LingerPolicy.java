@@ -54,10 +54,6 @@ final class LingerPolicy {
     }
   }
 
-  long getCheckpointIntervalNanos() {
-    return checkpointIntervalNanos;
-  }
-
   long computeLingerNanos(int nodeCount) {
     long scaledNanos =
         Math.max(nodeCount * LIMIT_NANOS_PER_NODE, senderCount * LIMIT_NANOS_PER_SENDER);
