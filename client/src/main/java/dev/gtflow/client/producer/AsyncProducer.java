@@ -229,7 +229,7 @@ public final class AsyncProducer {
   }
 
   private void followRoutes() {
-    if (!routes.isResolved()) {
+    if (!routes.isEndpointResolved(session.sourceName)) {
       return;
     }
     JobEndpoints.Endpoint current = routes.getSource(session.sourceName);

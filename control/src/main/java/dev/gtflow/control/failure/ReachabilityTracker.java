@@ -27,11 +27,15 @@ import java.util.stream.Stream;
  * down.
  */
 public final class ReachabilityTracker implements FailureReporter {
+  /** A refusal is nearly always an exit. Reports of hundreds would delay the leader's verdicts. */
+  private static final int TIMEOUTS_UNTIL_REFUSAL_REPORT = 5;
+
   private static final class Doubt {
     final NodeInfo node;
     final long sinceNanos;
     final CompletableFuture<Void> resolution = new CompletableFuture<>();
     boolean isUnreachable;
+    int timeoutsUntilReport;
 
     Doubt(NodeInfo node, long sinceNanos) {
       this.node = node;
@@ -173,6 +177,8 @@ public final class ReachabilityTracker implements FailureReporter {
       replica.notifyListeners();
     }
     if (isUnreachable) {
+      doubt.timeoutsUntilReport =
+          verdict == Prober.Verdict.EXITED ? TIMEOUTS_UNTIL_REFUSAL_REPORT : 1;
       reportBrokenLinks();
       loop.schedule(heartbeatNanos, () -> probeNode(doubt));
       return;
@@ -195,7 +201,8 @@ public final class ReachabilityTracker implements FailureReporter {
             .filter(
                 doubt ->
                     doubt.isUnreachable
-                        && now - doubt.sinceNanos > context.timeouts().getLinkDelayNanos(1)
+                        && now - doubt.sinceNanos
+                            > context.timeouts().getLinkDelayNanos(doubt.timeoutsUntilReport)
                         && isRunning(doubt.node))
             .map(doubt -> doubt.node.id())
             .toList();

@@ -62,11 +62,11 @@ final class Scheduler {
   /** Returns whether the report has made moves due. */
   boolean addBrokenClientLink(LeaderInput.BrokenClientLink report) {
     NodeTable nodes = context.replica().getMetadata().getNodeTable();
-    // A node that is merely paused is declared down before the delay ends.
+
     long delayNanos = context.timeouts().getLinkDelayNanos(2);
     return nodes
         .findRecord(report.nodeId())
-        .filter(node -> node.info().isRunning())
+        .filter(node -> node.info().isRunning() && !arbiter.isUnderInvestigation(node.info()))
         .map(
             node ->
                 clientLinks.addReport(
