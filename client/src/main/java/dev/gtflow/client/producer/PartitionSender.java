@@ -38,10 +38,10 @@ final class PartitionSender {
 
   private static final int INITIAL_WINDOW_BYTES = 2 << 20;
   private static final long MAX_SOCKET_QUEUE_BYTES = 8 << 20;
-  private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long MIN_PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** Exceeds the longest extended checkpoint interval, during which silence is normal. */
-  private static final long BACKLOG_PROBE_INTERVAL_NANOS = SECONDS.toNanos(4);
+  private static final long MAX_PROBE_INTERVAL_NANOS = SECONDS.toNanos(4);
 
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(5);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
@@ -75,6 +75,7 @@ final class PartitionSender {
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private @Nullable Cancellable backoffTimer;
   private long lastContactNanos;
+  private long probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
   private boolean isProbeUnanswered;
 
   PartitionSender(ProducerSession session, TaskId task, ProducerRequest.Response grant) {
@@ -142,13 +143,10 @@ final class PartitionSender {
     if (isProbeUnanswered && address != null) {
       session.routes.suspectOwner(address);
     }
-    long intervalNanos =
-        session.backlog.getBacklogNanos(loop.nowNanos()) > 0
-            ? BACKLOG_PROBE_INTERVAL_NANOS
-            : PROBE_INTERVAL_NANOS;
+
     long minIntervalNanos =
         Math.max(session.fanIn.getMinProbeIntervalNanos(), session.routes.getRetryNanos());
-    if (loop.nowNanos() - lastContactNanos >= Math.max(intervalNanos, minIntervalNanos)) {
+    if (loop.nowNanos() - lastContactNanos >= Math.max(probeIntervalNanos, minIntervalNanos)) {
       lastContactNanos = loop.nowNanos();
       isProbeUnanswered = true;
       sendProbe();
@@ -223,6 +221,10 @@ final class PartitionSender {
     }
     lastContactNanos = loop.nowNanos();
     isProbeUnanswered = false;
+    probeIntervalNanos =
+        Math.max(
+            MIN_PROBE_INTERVAL_NANOS,
+            Math.min(2 * status.checkpointIntervalNanos(), MAX_PROBE_INTERVAL_NANOS));
     windowBytes = status.windowBytes();
     maxWindowBytes = Math.max(maxWindowBytes, windowBytes);
     while (endsBy(inFlight.peek(), status.processedCount())) {

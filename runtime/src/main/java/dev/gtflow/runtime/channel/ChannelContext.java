@@ -18,6 +18,9 @@ public interface ChannelContext {
   /** Reports that {@code receiver} ignores probes, which may be due to a partial partition. */
   void reportUnresponsive(TaskId receiver);
 
+  /** Returns the present time between the task's checkpoints, which overload extends. */
+  long getCheckpointIntervalNanos();
+
   /** Commits the task's changes without waiting for the checkpoint interval. */
   void requestCheckpoint();
 

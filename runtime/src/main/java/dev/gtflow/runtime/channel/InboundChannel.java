@@ -22,8 +22,10 @@ import java.util.function.LongConsumer;
  * epoch and one position per sender.
  */
 public final class InboundChannel implements CheckpointParticipant {
-  /** How long a small acknowledgment waits, so that one frame can cover several checkpoints. */
-  static final long ACK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_ACK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Also bounds how late a sender notices a broken link. */
+  private static final long MAX_ACK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3500);
 
   /**
    * What the links of a channel have in common.
@@ -69,6 +71,15 @@ public final class InboundChannel implements CheckpointParticipant {
             new CreditBudget(budgetBytes, loop, links.values(), usageListener),
             new DeadlineTimer(loop, () -> links.values().forEach(LinkReceiver::sendDelayedAck)),
             changedLinks);
+  }
+
+  /**
+   * Returns how long a small acknowledgment waits, so that one frame covers several checkpoints.
+   */
+  static long computeAckDelayNanos(ChannelContext context) {
+    return Math.max(
+        MIN_ACK_DELAY_NANOS,
+        Math.min(context.getCheckpointIntervalNanos() * 5 / 4, MAX_ACK_DELAY_NANOS));
   }
 
   public ChannelDescriptor getDescriptor() {

@@ -76,7 +76,7 @@ final class LinkReceiver {
     } else if (isProbe) {
       sendAck(AckFrame.Kind.IMMEDIATE);
     } else if (reportedCommitted < committed) {
-      shared.ackTimer().scheduleAfter(InboundChannel.ACK_DELAY_NANOS);
+      shared.ackTimer().scheduleAfter(InboundChannel.computeAckDelayNanos(shared.context()));
     }
     updateCredit();
   }
@@ -240,7 +240,7 @@ final class LinkReceiver {
     if (reportedCommitted < urgentEnd || unreportedBytes >= reservedCredit / 2) {
       sendAck(AckFrame.Kind.IMMEDIATE);
     } else {
-      shared.ackTimer().scheduleAfter(InboundChannel.ACK_DELAY_NANOS);
+      shared.ackTimer().scheduleAfter(InboundChannel.computeAckDelayNanos(shared.context()));
     }
   }
 

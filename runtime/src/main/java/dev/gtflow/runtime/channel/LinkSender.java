@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LinkSender {
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long ACK_TIMEOUT_NANOS = InboundChannel.ACK_DELAY_NANOS * 5 / 2;
+
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_BACKOFF_EXPONENT = 3;
 
@@ -177,7 +177,8 @@ final class LinkSender {
       sendFrame(buffer.readRecords(sent, Math.min(frameLimit, Math.min(creditLimit, released))));
     }
     boolean isReplyExpected = sent < released || isAckUrgent();
-    scheduleProbe(isReplyExpected && isResponsive() ? REPLY_TIMEOUT_NANOS : ACK_TIMEOUT_NANOS);
+    long ackTimeoutNanos = InboundChannel.computeAckDelayNanos(context) * 5 / 2;
+    scheduleProbe(isReplyExpected && isResponsive() ? REPLY_TIMEOUT_NANOS : ackTimeoutNanos);
   }
 
   private void sendFrame(Bytes records) {

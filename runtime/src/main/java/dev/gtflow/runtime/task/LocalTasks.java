@@ -49,9 +49,9 @@ final class LocalTasks implements TaskRouter {
   }
 
   /** See {@link ProducerBacklog#getIntervalLimitNanos}. */
-  long getIntervalLimitNanos(long jobId, boolean hasSource) {
+  long getIntervalLimitNanos(long jobId) {
     ProducerBacklog backlog = backlogsByJob.get(jobId);
-    return backlog == null ? 0 : backlog.getIntervalLimitNanos(hasSource);
+    return backlog == null ? 0 : backlog.getIntervalLimitNanos();
   }
 
   @Nullable TaskHandle findLive(TaskId task) {

@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.task;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.LongSupplier;
@@ -12,10 +11,7 @@ import java.util.function.LongSupplier;
  * journal/checkpoint-intervals.md. Main loop only.
  */
 final class ProducerBacklog {
-  private static final long MAX_SOURCE_INTERVAL_NANOS = SECONDS.toNanos(3);
-
-  /** Covers the output of one source tick, and commits before its senders probe. */
-  private static final long MAX_DOWNSTREAM_INTERVAL_NANOS = MILLISECONDS.toNanos(750);
+  private static final long MAX_INTERVAL_NANOS = SECONDS.toNanos(3);
 
   /** Bounds the latency that the extension adds, relative to what records have already. */
   private static final int BACKLOG_TO_INTERVAL_RATIO = 3;
@@ -44,18 +40,17 @@ final class ProducerBacklog {
       windowByteNanos = 0;
     }
     long intervalNanos =
-        Math.min(Math.max(0, backlogNanos) / BACKLOG_TO_INTERVAL_RATIO, MAX_SOURCE_INTERVAL_NANOS);
+        Math.min(Math.max(0, backlogNanos) / BACKLOG_TO_INTERVAL_RATIO, MAX_INTERVAL_NANOS);
     windowBytes += byteCount;
     windowByteNanos += (double) intervalNanos * byteCount;
   }
 
   /** Returns the length up to which a task may extend its checkpoint interval. */
-  long getIntervalLimitNanos(boolean hasSource) {
-    long limitNanos = isExpired(clock.getAsLong()) ? 0 : meanIntervalNanos;
-    return hasSource ? limitNanos : Math.min(limitNanos, MAX_DOWNSTREAM_INTERVAL_NANOS);
+  long getIntervalLimitNanos() {
+    return isExpired(clock.getAsLong()) ? 0 : meanIntervalNanos;
   }
 
   private boolean isExpired(long nowNanos) {
-    return nowNanos >= windowEndNanos + MAX_SOURCE_INTERVAL_NANOS;
+    return nowNanos >= windowEndNanos + MAX_INTERVAL_NANOS;
   }
 }

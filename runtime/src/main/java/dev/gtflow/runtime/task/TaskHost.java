@@ -220,7 +220,7 @@ public final class TaskHost {
         new TickSchedule(
             intervalNanos,
             wallClockOffsetNanos - intervals.phaseNanos(),
-            () -> tasks.getIntervalLimitNanos(spec.id().jobId(), hasSource));
+            () -> tasks.getIntervalLimitNanos(spec.id().jobId()));
     TaskHandle handle =
         new TaskHandle(spec, services, stateMemory, ticks, startedTaskCount++, follower);
     handle.start(codeLoader, plugins);

@@ -28,6 +28,7 @@ final class TaskMailbox {
   private final AtomicLong pendingBytes = new AtomicLong();
 
   private List<HeldAction> heldActions = new ArrayList<>();
+  private volatile long tickIntervalNanos;
   private long heldBytes;
   private boolean isOpen;
   private long openNanos;
@@ -43,6 +44,7 @@ final class TaskMailbox {
     this.mainLoop = mainLoop;
     this.taskLoop = taskLoop;
     this.ticks = ticks;
+    tickIntervalNanos = ticks.intervalNanos();
     this.onTick = onTick;
     this.wakeUpBytes = wakeUpBytes;
   }
@@ -76,14 +78,15 @@ final class TaskMailbox {
     }
   }
 
-  /** Any thread may call it. */
+  /** Returns the latest tick's interval, with its extension. Any thread may call it. */
   long getTickIntervalNanos() {
-    return ticks.intervalNanos();
+    return tickIntervalNanos;
   }
 
   void scheduleTick() {
     if (isOpen && !isTickScheduled) {
       isTickScheduled = true;
+      tickIntervalNanos = ticks.getExtendedIntervalNanos();
       long nowNanos = mainLoop.nowNanos();
       mainLoop.schedule(ticks.getDelayNanos(nowNanos, nowNanos - openNanos), this::deliverTick);
     }

@@ -15,13 +15,17 @@ import java.util.function.LongSupplier;
 record TickSchedule(long intervalNanos, long wallClockOffsetNanos, LongSupplier intervalLimit) {
   private static final int FIRST_TICK_DIVISOR = 8;
 
+  long getExtendedIntervalNanos() {
+    return intervalNanos
+        * Math.max(1, Long.highestOneBit(intervalLimit.getAsLong() / intervalNanos));
+  }
+
   /**
    * Returns the time until the next tick. A task that has run for less than an interval gets
    * earlier ones at doubling distances, because its replayed input is late already.
    */
   long getDelayNanos(long nowNanos, long runningNanos) {
-    long factor = Long.highestOneBit(intervalLimit.getAsLong() / intervalNanos);
-    long extendedNanos = intervalNanos * Math.max(1, factor);
+    long extendedNanos = getExtendedIntervalNanos();
     return Math.min(
         extendedNanos - Math.floorMod(nowNanos + wallClockOffsetNanos, extendedNanos),
         Math.max(intervalNanos / FIRST_TICK_DIVISOR, runningNanos));

@@ -110,6 +110,11 @@ class UnkeyedRoutingTest implements ChannelContext {
   public void reportUnresponsive(TaskId receiver) {}
 
   @Override
+  public long getCheckpointIntervalNanos() {
+    return 0;
+  }
+
+  @Override
   public void requestCheckpoint() {}
 
   @Override

@@ -14,15 +14,14 @@ class ProducerBacklogTest {
   void limitsTheIntervalToAThirdOfTheBacklog() {
     receiveBatches(1000, SECONDS.toNanos(6), 0);
 
-    assertThat(backlog.getIntervalLimitNanos(true)).isEqualTo(SECONDS.toNanos(2));
-    assertThat(backlog.getIntervalLimitNanos(false)).isEqualTo(MILLISECONDS.toNanos(750));
+    assertThat(backlog.getIntervalLimitNanos()).isEqualTo(SECONDS.toNanos(2));
   }
 
   @Test
   void aSmallProducerCannotDelayTheOthers() {
     receiveBatches(10, Long.MAX_VALUE, 990);
 
-    assertThat(backlog.getIntervalLimitNanos(true)).isEqualTo(MILLISECONDS.toNanos(30));
+    assertThat(backlog.getIntervalLimitNanos()).isEqualTo(MILLISECONDS.toNanos(30));
   }
 
   @Test
@@ -30,17 +29,17 @@ class ProducerBacklogTest {
     receiveBatches(1000, SECONDS.toNanos(6), 0);
     receiveBatches(1000, 0, 0);
 
-    assertThat(backlog.getIntervalLimitNanos(true)).isZero();
+    assertThat(backlog.getIntervalLimitNanos()).isZero();
   }
 
   @Test
   void theLimitExpiresWithoutInput() {
     receiveBatches(1000, SECONDS.toNanos(6), 0);
     nowNanos += SECONDS.toNanos(4);
-    assertThat(backlog.getIntervalLimitNanos(true)).isZero();
+    assertThat(backlog.getIntervalLimitNanos()).isZero();
 
     backlog.recordBatch(1, 0);
-    assertThat(backlog.getIntervalLimitNanos(true)).isZero();
+    assertThat(backlog.getIntervalLimitNanos()).isZero();
   }
 
   /** Simulates 2 s of batches from one producer with a backlog and one without. */
