@@ -3,6 +3,7 @@ package dev.gtflow.runtime.checkpoint;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads a checkpoint log once, and hands each whole checkpoint's sections to their owners. */
@@ -12,7 +13,6 @@ public final class CheckpointReplay {
   private final Map<String, CheckpointParticipant> participants;
   private final SnapshotPolicy replayedCosts = new SnapshotPolicy(0);
   private final CheckpointDecoder decoder;
-  private final CompletableFuture<SnapshotPolicy> completion = new CompletableFuture<>();
   private long nextIndex;
 
   public CheckpointReplay(Map<String, CheckpointParticipant> participants) {
@@ -29,8 +29,9 @@ public final class CheckpointReplay {
   /** Applies the remaining entries of {@code log}, and returns the costs of all applied ones. */
   CompletableFuture<SnapshotPolicy> replayLog(TaskLog log) {
     nextIndex = Math.max(nextIndex, log.getFirstIndex());
-    continueReplay(log, startRead(log, nextIndex));
-    return completion;
+    return PageLoop.forEachPage(
+            startRead(log, nextIndex), read -> read.thenApply(entries -> applyPage(log, entries)))
+        .thenApply(ignored -> replayedCosts);
   }
 
   private static CompletableFuture<List<Bytes>> startRead(TaskLog log, long index) {
@@ -40,28 +41,18 @@ public final class CheckpointReplay {
   }
 
   /**
-   * Applies the result of {@code read} and the later entries, always with the next read in flight.
+   * Applies {@code entries} with the next read in flight, and returns that read; empty at the end.
    */
-  private void continueReplay(TaskLog log, CompletableFuture<List<Bytes>> read) {
-    long index = nextIndex;
-    if (index >= log.getEndIndex()) {
-      completion.complete(replayedCosts);
-      return;
+  private Optional<CompletableFuture<List<Bytes>>> applyPage(TaskLog log, List<Bytes> entries) {
+    if (nextIndex >= log.getEndIndex()) {
+      return Optional.empty();
     }
-    read.thenAccept(
-            entries -> {
-              if (entries.isEmpty()) {
-                throw new IllegalStateException("a later epoch has trimmed entry " + index);
-              }
-              CompletableFuture<List<Bytes>> nextRead = startRead(log, index + entries.size());
-              applyEntries(index, entries);
-              continueReplay(log, nextRead);
-            })
-        .exceptionally(
-            failure -> {
-              completion.completeExceptionally(failure);
-              return null;
-            });
+    if (entries.isEmpty()) {
+      throw new IllegalStateException("a later epoch has trimmed entry " + nextIndex);
+    }
+    CompletableFuture<List<Bytes>> nextRead = startRead(log, nextIndex + entries.size());
+    applyEntries(nextIndex, entries);
+    return Optional.of(nextRead);
   }
 
   private void applySection(String name, Bytes section) {

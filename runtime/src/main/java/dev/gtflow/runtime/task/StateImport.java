@@ -6,8 +6,10 @@ import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.runtime.checkpoint.CheckpointDecoder;
+import dev.gtflow.runtime.checkpoint.PageLoop;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -65,9 +67,7 @@ final class StateImport {
                     section, routingHash -> isOwnKey(routingHash, source, oldCount));
               }
             });
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    readPages(source, 0, decoder, result);
-    return result;
+    return PageLoop.forEachPage(0L, index -> importPage(source, index, decoder));
   }
 
   private boolean isOwnKey(int routingHash, TaskId source, int oldCount) {
@@ -82,25 +82,17 @@ final class StateImport {
         == spec.id().partition();
   }
 
-  private void readPages(
-      TaskId source, long fromIndex, CheckpointDecoder decoder, CompletableFuture<Void> result) {
-    loop.callMainLoop(
+  /** Returns the index of the next page, or empty after the last. */
+  private CompletableFuture<Optional<Long>> importPage(
+      TaskId source, long fromIndex, CheckpointDecoder decoder) {
+    return loop.callMainLoop(
             () ->
                 fetcher.apply(
                     new StateTransfer.ReadCheckpoints(source, spec.job().version(), fromIndex)))
-        .thenAccept(
+        .thenApply(
             page -> {
               page.entries().forEach(decoder::decodeEntry);
-              if (page.nextIndex() >= page.endIndex()) {
-                result.complete(null);
-              } else {
-                readPages(source, page.nextIndex(), decoder, result);
-              }
-            })
-        .exceptionally(
-            failure -> {
-              result.completeExceptionally(failure);
-              return null;
+              return Optional.of(page.nextIndex()).filter(index -> index < page.endIndex());
             });
   }
 }

@@ -15,8 +15,6 @@ import dev.gtflow.runtime.channel.ChannelContext;
 import dev.gtflow.runtime.channel.ForwardingCommitter;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
-import dev.gtflow.runtime.checkpoint.CheckpointReplay;
-import dev.gtflow.runtime.checkpoint.Checkpointer;
 import dev.gtflow.runtime.checkpoint.Committer;
 import dev.gtflow.runtime.checkpoint.TaskLog;
 import dev.gtflow.runtime.state.SpillFile;
@@ -283,58 +281,16 @@ final class Task implements TaskContext, ChannelContext {
               new ForwardingCommitter(
                   channels.getInboundChannels(), channels.getOutboundChannels()));
     }
-    CheckpointReplay replay = new CheckpointReplay(participants);
-    CompletableFuture<Void> copied = new CompletableFuture<>();
-    chainCreated.thenRun(
-        () -> copyCheckpoints(replay, loop.callMainLoop(handle::readCopiedPage), copied));
+    TaskRestorer restorer = new TaskRestorer(handle, loop, participants);
+    CompletableFuture<Void> copied =
+        chainCreated.thenCompose(ignored -> restorer.copyCheckpoints());
     return openLog(new LogId(spec.id(), LogId.Kind.CHECKPOINT))
         .thenCombine(copied, (log, ignored) -> log)
         .thenCompose(
             log -> {
               checkpointLog = log;
-              Checkpointer checkpointer =
-                  new Checkpointer(
-                      log,
-                      participants,
-                      spec.settings().checkpointLimits(),
-                      services.metrics(),
-                      "job",
-                      spec.job().name());
-              return restoreState(checkpointer, replay).thenApply(ignored -> checkpointer);
+              return restorer.restoreState(log, chain);
             });
-  }
-
-  /** Applies the previous owner's checkpoints for as long as this task is a {@link Standby}. */
-  private void copyCheckpoints(
-      CheckpointReplay replay,
-      CompletableFuture<Optional<StateTransfer.CheckpointPage>> read,
-      CompletableFuture<Void> copied) {
-    read.thenAccept(
-            page -> {
-              if (page.isEmpty()) {
-                copied.complete(null);
-                return;
-              }
-              var nextRead = loop.callMainLoop(handle::readCopiedPage);
-              loop.flushOutbox();
-              replay.applyEntries(page.get().getFirstIndex(), page.get().entries());
-              copyCheckpoints(replay, nextRead, copied);
-            })
-        .exceptionally(
-            failure -> {
-              copied.completeExceptionally(failure);
-              return null;
-            });
-  }
-
-  private CompletableFuture<Void> restoreState(Checkpointer checkpointer, CheckpointReplay replay) {
-    if (chain == null || !spec.isImporting()) {
-      return checkpointer.restore(replay);
-    }
-    // An earlier epoch may have logged part of a snapshot of the same state, which is ignored.
-    return new StateImport(handle, services, loop, chain.getStore())
-        .importState()
-        .thenCompose(imported -> checkpointer.writeSnapshot());
   }
 
   private CompletableFuture<TaskLog> openLog(LogId id) {

@@ -1,0 +1,70 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.CheckpointReplay;
+import dev.gtflow.runtime.checkpoint.Checkpointer;
+import dev.gtflow.runtime.checkpoint.Committer;
+import dev.gtflow.runtime.checkpoint.PageLoop;
+import dev.gtflow.runtime.checkpoint.TaskLog;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads the state of one epoch on the task's loop: from the previous owner while the task is a
+ * {@link Standby}, and then from its own log or, in a repartitioning, from the old partitions.
+ */
+final class TaskRestorer {
+  private final TaskHandle handle;
+  private final TaskSpec spec;
+  private final NodeServices services;
+  private final TaskLoop loop;
+  private final Map<String, CheckpointParticipant> participants;
+  private final CheckpointReplay replay;
+
+  TaskRestorer(TaskHandle handle, TaskLoop loop, Map<String, CheckpointParticipant> participants) {
+    this.handle = handle;
+    this.loop = loop;
+    this.participants = participants;
+    spec = handle.getSpec();
+    services = handle.getServices();
+    replay = new CheckpointReplay(participants);
+  }
+
+  /** Applies the previous owner's checkpoints for as long as the task is a standby. */
+  CompletableFuture<Void> copyCheckpoints() {
+    return PageLoop.forEachPage(
+        loop.callMainLoop(handle::readCopiedPage),
+        read -> read.thenApply(page -> page.map(this::applyCopiedPage)));
+  }
+
+  /** Loads the remaining state, and returns the committer that appends to {@code log}. */
+  CompletableFuture<Committer> restoreState(TaskLog log, @Nullable ChainDriver chain) {
+    Checkpointer checkpointer =
+        new Checkpointer(
+            log,
+            participants,
+            spec.settings().checkpointLimits(),
+            services.metrics(),
+            "job",
+            spec.job().name());
+    if (chain == null || !spec.isImporting()) {
+      return checkpointer.restore(replay).thenApply(ignored -> checkpointer);
+    }
+    // An earlier epoch may have logged part of a snapshot of the same state, which is ignored.
+    return new StateImport(handle, services, loop, chain.getStore())
+        .importState()
+        .thenCompose(imported -> checkpointer.writeSnapshot())
+        .thenApply(ignored -> checkpointer);
+  }
+
+  /** Applies {@code page} with the next read in flight, and returns that read. */
+  private CompletableFuture<Optional<StateTransfer.CheckpointPage>> applyCopiedPage(
+      StateTransfer.CheckpointPage page) {
+    var nextRead = loop.callMainLoop(handle::readCopiedPage);
+    loop.flushOutbox();
+    replay.applyEntries(page.getFirstIndex(), page.entries());
+    return nextRead;
+  }
+}
