@@ -50,7 +50,8 @@ public final class AccountsJob implements Job {
     Emitter<Payment> payments = context.getEmitter(PAYMENTS);
     return line -> {
       if (!fields.parseLine(line)) {
-        throw new IllegalArgumentException("expected account,amount");
+        throw new IllegalArgumentException(
+            "expected ACCOUNT,AMOUNT, with 1 to 32 of A-Z a-z 0-9 _ - and a decimal such as -2.50");
       }
       payments.emit(new Payment(fields.get(ACCOUNT_FIELD), fields.get(CENTS_FIELD)));
     };

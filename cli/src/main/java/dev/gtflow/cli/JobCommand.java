@@ -75,7 +75,8 @@ final class JobCommand {
       @Mixin ClientOptions client)
       throws IOException {
     if (partitions.findDefaultCount().isEmpty() && partitions.getStageCounts().isEmpty()) {
-      throw new ParameterException(command.commandLine(), "repartition needs --partitions");
+      throw new ParameterException(
+          command.subcommands().get("repartition"), "repartition needs --partitions");
     }
     client.callAdmin(
         admin ->

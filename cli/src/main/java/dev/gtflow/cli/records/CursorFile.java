@@ -1,6 +1,7 @@
 package dev.gtflow.cli.records;
 
 import dev.gtflow.client.Cursor;
+import dev.gtflow.client.config.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +12,7 @@ import java.nio.file.StandardOpenOption;
 record CursorFile(Path path) {
   Cursor readCursor() throws IOException {
     try {
-      return Cursor.decode(Files.readString(path));
+      return Cursor.decode(ConfigFile.readText(path));
     } catch (IllegalArgumentException e) {
       throw new IOException("cannot use the cursor file " + path + ": " + e.getMessage(), e);
     }

@@ -36,12 +36,17 @@ public final class ConfigFile {
 
   /** Reads the file; entries of {@code overrides} replace those of the file. */
   public static ConfigFile load(Path path, Map<String, String> overrides) throws IOException {
-    String text = new String(Files.readAllBytes(path), StandardCharsets.UTF_8);
     Properties properties = new Properties();
-    properties.load(new StringReader(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
+    properties.load(new StringReader(readText(path)));
     ConfigFile file = of(path, properties);
     overrides.forEach(file::putValue);
     return file;
+  }
+
+  /** Reads a UTF-8 file without its byte order mark. */
+  public static String readText(Path path) throws IOException {
+    String text = new String(Files.readAllBytes(path), StandardCharsets.UTF_8);
+    return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
   }
 
   /** Returns entries as if they had been read from {@code path}. */

@@ -5,6 +5,7 @@ import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
@@ -277,6 +278,13 @@ public final class SocketNetwork implements Network {
     }
   }
 
+  static SslHandler createTlsHandler(SslContext tls, ByteBufAllocator allocator) {
+    SslHandler handler = tls.newHandler(allocator);
+    // Connection's timer covers this handshake too, and reports the peer as unreachable.
+    handler.setHandshakeTimeoutMillis(0);
+    return handler;
+  }
+
   private ChannelInitializer<Channel> createInitializer(
       @Nullable SslContext tls, @Nullable PeerSession dialedSession) {
     return new ChannelInitializer<>() {
@@ -284,10 +292,7 @@ public final class SocketNetwork implements Network {
       protected void initChannel(Channel channel) {
         Sockets.configure(channel, readBuffers);
         if (tls != null) {
-          SslHandler handler = tls.newHandler(channel.alloc());
-          // Connection's timer covers this handshake too, and reports the peer as unreachable.
-          handler.setHandshakeTimeoutMillis(0);
-          channel.pipeline().addLast(handler);
+          channel.pipeline().addLast(createTlsHandler(tls, channel.alloc()));
         }
         channel.pipeline().addLast(new Connection(SocketNetwork.this, channel, dialedSession));
       }

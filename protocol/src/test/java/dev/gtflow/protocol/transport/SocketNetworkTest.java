@@ -11,6 +11,9 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.wire.Bytes;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -82,6 +85,17 @@ class SocketNetworkTest {
   void closeEnvironments() {
     environments.forEach(SystemEnvironment::close);
     assertThat(haltCauses).isEmpty();
+  }
+
+  // Netty's timer has the same duration as Connection's, so a test on sockets rarely sees it win.
+  @Test
+  void tlsHandlerHasNoTimerOfItsOwn() throws IOException {
+    SslContext tls = SslContextBuilder.forClient().build();
+
+    assertThat(
+            SocketNetwork.createTlsHandler(tls, ByteBufAllocator.DEFAULT)
+                .getHandshakeTimeoutMillis())
+        .isZero();
   }
 
   @Test

@@ -62,13 +62,13 @@ final class Deployment {
   static void checkRetention(ExecutionPlan plan, Map<String, Long> retentionMillis) {
     retentionMillis.forEach(
         (sink, millis) -> {
-          if (plan.findSink(sink).isEmpty() || millis <= 0) {
+          if (plan.findSink(sink).isEmpty()) {
             throw new IllegalArgumentException(
-                "retention "
-                    + sink
-                    + "="
-                    + millis
-                    + " ms must name a sink of the job and be positive");
+                "retention must name a sink of the job, got \"" + sink + "\"");
+          }
+          if (millis <= 0) {
+            throw new IllegalArgumentException(
+                "retention of sink \"" + sink + "\" must be positive, got " + millis + " ms");
           }
         });
   }

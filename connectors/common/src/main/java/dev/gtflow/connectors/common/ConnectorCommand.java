@@ -2,10 +2,10 @@ package dev.gtflow.connectors.common;
 
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.config.ConfigFile;
 import dev.gtflow.protocol.net.RequestException;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Properties;
@@ -82,7 +82,7 @@ public abstract class ConnectorCommand implements Callable<Integer> {
   public static Properties loadProperties(@Nullable Path file) throws IOException {
     Properties properties = new Properties();
     if (file != null) {
-      properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+      properties.load(new StringReader(ConfigFile.readText(file)));
     }
     return properties;
   }
