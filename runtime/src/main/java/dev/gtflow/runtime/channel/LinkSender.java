@@ -2,6 +2,7 @@ package dev.gtflow.runtime.channel;
 
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ final class LinkSender {
   private final TaskId receiver;
   private final ReplayBuffer buffer;
 
-  private @Nullable TaskLocation location;
+  private @Nullable Owner location;
   private long epochStart;
   private long released;
   private long sent;
@@ -71,7 +72,7 @@ final class LinkSender {
     sent = buffer.getStart();
   }
 
-  void setLocation(TaskLocation newLocation) {
+  void setLocation(Owner newLocation) {
     if (location != null && newLocation.epoch() <= location.epoch()) {
       return;
     }

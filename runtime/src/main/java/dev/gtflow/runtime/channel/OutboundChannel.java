@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.channel;
 
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
@@ -49,7 +50,7 @@ public final class OutboundChannel implements CheckpointParticipant {
   private final List<Link> links = new ArrayList<>();
   private final Deque<OutputBatch> sealedBatches = new ArrayDeque<>();
 
-  private List<TaskLocation> receivers = List.of();
+  private List<Owner> receivers = List.of();
   private OutputBatch openBatch = new OutputBatch();
   private long openBatchBytes;
   private long retainedBytes;
@@ -129,7 +130,7 @@ public final class OutboundChannel implements CheckpointParticipant {
   }
 
   /** Sets the owners of the receiving tasks, by partition. A new epoch starts a replay at once. */
-  public void setReceivers(List<TaskLocation> locations) {
+  public void setReceivers(List<Owner> locations) {
     receivers = locations;
     links.forEach(link -> link.sender().setLocation(locations.get(link.partition())));
   }

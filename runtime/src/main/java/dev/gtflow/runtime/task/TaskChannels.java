@@ -6,6 +6,7 @@ import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.runtime.channel.AckFrame;
 import dev.gtflow.runtime.channel.ChannelContext;
 import dev.gtflow.runtime.channel.ChannelDescriptor;
@@ -13,7 +14,6 @@ import dev.gtflow.runtime.channel.ChannelMetrics;
 import dev.gtflow.runtime.channel.DataFrame;
 import dev.gtflow.runtime.channel.InboundChannel;
 import dev.gtflow.runtime.channel.OutboundChannel;
-import dev.gtflow.runtime.channel.TaskLocation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -102,7 +102,7 @@ final class TaskChannels {
     outboundChannels.forEach(channel -> channel.onDisconnect(peer));
   }
 
-  void setReceivers(int groupId, List<TaskLocation> locations) {
+  void setReceivers(int groupId, List<Owner> locations) {
     for (OutboundChannel channel : outboundChannels) {
       if (channel.getDescriptor().receiverGroupId() == groupId) {
         channel.setReceivers(locations);

@@ -8,7 +8,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.runtime.channel.TaskLocation;
+import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.runtime.checkpoint.TaskLog;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
@@ -39,7 +39,7 @@ final class TaskHandle {
   private final List<LogId> logIds = new ArrayList<>();
   private final List<Log> openLogs = new ArrayList<>();
   private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
-  private final Map<Integer, List<TaskLocation>> receiversByGroup = new TreeMap<>();
+  private final Map<Integer, List<Owner>> receiversByGroup = new TreeMap<>();
   private final List<Cancellable> gauges = new ArrayList<>();
   private final long serialNumber;
 
@@ -214,7 +214,7 @@ final class TaskHandle {
   void updateReceivers() {
     for (ChannelPlan channel : isStopped() ? List.<ChannelPlan>of() : spec.getOutboundChannels()) {
       int groupId = channel.toGroupId();
-      List<TaskLocation> locations = findLocations(spec.plan().getChain(groupId));
+      List<Owner> locations = findLocations(spec.plan().getChain(groupId));
       if (!locations.isEmpty() && !locations.equals(receiversByGroup.put(groupId, locations))) {
         mailbox.add(
             () -> task.getChannels().setReceivers(groupId, locations), 0, /* isBatched= */ false);
@@ -252,15 +252,15 @@ final class TaskHandle {
   }
 
   /** Returns the owner of each partition, or nothing while one of them has never had an owner. */
-  private List<TaskLocation> findLocations(ChainPlan chain) {
-    List<TaskLocation> previous = receiversByGroup.get(chain.groupId());
-    List<TaskLocation> locations = new ArrayList<>(chain.partitionCount());
+  private List<Owner> findLocations(ChainPlan chain) {
+    List<Owner> previous = receiversByGroup.get(chain.groupId());
+    List<Owner> locations = new ArrayList<>(chain.partitionCount());
     for (int partition = 0; partition < chain.partitionCount(); partition++) {
       TaskId receiver = new TaskId(spec.id().jobId(), chain.groupId(), partition);
       Optional<Peer> address = services.cluster().findOwnerAddress(receiver);
       if (address.isPresent()) {
         long epoch = services.cluster().findAssignment(receiver).orElseThrow().epoch();
-        locations.add(new TaskLocation(address.get(), epoch));
+        locations.add(new Owner(address.get(), epoch));
       } else if (previous != null) {
         locations.add(previous.get(partition));
       } else {

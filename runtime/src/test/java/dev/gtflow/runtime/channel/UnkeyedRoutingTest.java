@@ -7,6 +7,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -35,8 +36,8 @@ class UnkeyedRoutingTest implements ChannelContext {
 
   @BeforeEach
   void setReceivers() {
-    TaskLocation remote = new TaskLocation(new Peer("remote", 1), 1);
-    channel.setReceivers(List.of(new TaskLocation(LOCAL, 1), remote, remote));
+    Owner remote = new Owner(new Peer("remote", 1), 1);
+    channel.setReceivers(List.of(new Owner(LOCAL, 1), remote, remote));
   }
 
   @Test
@@ -52,7 +53,7 @@ class UnkeyedRoutingTest implements ChannelContext {
   @Test
   void receiverLosesPreferenceWhenItMovesToAnotherNode() {
     assertThat(measureLocalShare(12, true)).isEqualTo(1);
-    TaskLocation remote = new TaskLocation(new Peer("remote", 1), 2);
+    Owner remote = new Owner(new Peer("remote", 1), 2);
     channel.setReceivers(List.of(remote, remote, remote));
 
     assertThat(measureLocalShare(1, true)).isBetween(0.3, 0.4);
