@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.gtflow.bench.check.OutputRecord.BillingLine;
 import dev.gtflow.bench.workload.LineConsumer;
 import dev.gtflow.bench.workload.Source;
-import dev.gtflow.client.SinkBatch;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -58,15 +57,12 @@ public final class OutputChecker {
 
   /** Checks the next record of a sink. */
   public void checkRecord(Sink sink, String json) {
-    matchRecords(sink, parseRecords(sink, List.of(json)));
+    checkJsonRecords(sink, List.of(json));
   }
 
-  /** Checks the next batch of a sink, and returns the expectations that its records meet. */
-  public List<ExpectedRecord> checkBatch(Sink sink, SinkBatch batch) {
-    // JSON costs several times more, but does not depend on the job's field order or type names.
-    boolean hasSameSchema = batch.schema().equals(sink.getCodec().getSchema());
-    return matchRecords(
-        sink, hasSameSchema ? batch.decode(sink.getCodec()) : parseRecords(sink, batch.toJson()));
+  /** Like {@link #checkRecords}, for the records' JSON form. */
+  public List<ExpectedRecord> checkJsonRecords(Sink sink, List<String> jsonRecords) {
+    return checkRecords(sink, parseRecords(sink, jsonRecords));
   }
 
   private List<OutputRecord> parseRecords(Sink sink, List<String> jsonRecords) {
@@ -82,7 +78,8 @@ public final class OutputChecker {
     return records;
   }
 
-  private List<ExpectedRecord> matchRecords(Sink sink, List<? extends OutputRecord> records) {
+  /** Checks consecutive records of a sink, and returns the expectations that they meet. */
+  public List<ExpectedRecord> checkRecords(Sink sink, List<? extends OutputRecord> records) {
     List<OutputRecord> ownRecords = new ArrayList<>();
     for (OutputRecord record : records) {
       if (record instanceof BillingLine line) {

@@ -4,8 +4,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.gtflow.api.codec.Codec;
-import dev.gtflow.api.codec.Codecs;
 import java.util.Locale;
 
 /** A sink of the fleet job. */
@@ -27,12 +25,8 @@ public enum Sink {
 
   private final Class<? extends OutputRecord> recordType;
 
-  @SuppressWarnings("ImmutableEnumChecker") // Codecs are stateless.
-  private final Codec<? extends OutputRecord> codec;
-
-  <T extends Record & OutputRecord> Sink(Class<T> recordType) {
+  Sink(Class<? extends OutputRecord> recordType) {
     this.recordType = recordType;
-    codec = Codecs.ofRecord(recordType);
   }
 
   /** Returns the sink's name in the job. */
@@ -40,8 +34,8 @@ public enum Sink {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  Codec<? extends OutputRecord> getCodec() {
-    return codec;
+  public Class<? extends OutputRecord> getRecordType() {
+    return recordType;
   }
 
   OutputRecord parseRecord(String json) throws JsonProcessingException {

@@ -59,7 +59,7 @@ public final class LoadRun implements AutoCloseable {
       addGateway(options, gatewayIndex, duration);
     }
     for (Sink sink : Sink.values()) {
-      addFollower(sink.getName(), batch -> checkBatch(sink, batch));
+      addFollower(sink.getName(), createBatchConsumer(sink));
     }
     if (options.hasArchive) {
       addFollower("archive", this::checkArchiveBatch);
@@ -190,9 +190,12 @@ public final class LoadRun implements AutoCloseable {
     followers.put(sinkName, new SinkFollower(job, sinkName, violations, consumer));
   }
 
-  private void checkBatch(Sink sink, SinkBatch batch) {
-    long receiveNanos = clock.getElapsedNanos();
-    latencies.recordOutputs(sink, checker.checkBatch(sink, batch), receiveNanos);
+  private Consumer<SinkBatch> createBatchConsumer(Sink sink) {
+    BatchChecker batchChecker = new BatchChecker(checker, sink);
+    return batch -> {
+      long receiveNanos = clock.getElapsedNanos();
+      latencies.recordOutputs(sink, batchChecker.checkBatch(batch), receiveNanos);
+    };
   }
 
   private void checkArchiveBatch(SinkBatch batch) {

@@ -3,16 +3,10 @@ package dev.gtflow.bench.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.gtflow.api.codec.Codec;
-import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.bench.workload.LineConsumer;
 import dev.gtflow.bench.workload.Source;
-import dev.gtflow.client.SinkBatch;
-import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -73,20 +67,6 @@ class OutputCheckerTest {
   }
 
   @Test
-  void matchesFieldsByNameIfSchemaDiffers() {
-    record Warning(String kind, int seq, String truckId) {}
-    record Alert(String truckId, long number, String kind) {}
-    OutputChecker checker = new OutputChecker(1000, false, true);
-    writeInput(checker.createInput());
-
-    SinkBatch reordered = createBatch(Warning.class, new Warning("speed", 1, "T1"));
-    assertThat(checker.checkBatch(Sink.ALERTS, reordered)).hasSize(1);
-    SinkBatch renamed = createBatch(Alert.class, new Alert("T1", 2, "speed"));
-    assertThat(checker.checkBatch(Sink.ALERTS, renamed)).isEmpty();
-    assertThat(checker.getViolations().getDescriptions()).hasSize(1);
-  }
-
-  @Test
   void checksArchiveContentAndOrderWithinEachKey() {
     assertThat(checkAlteredArchive(lines -> Collections.swap(lines, 3, 4))).isEmpty();
     assertThat(checkAlteredArchive(lines -> Collections.swap(lines, 0, 1))).isNotEmpty();
@@ -105,19 +85,8 @@ class OutputCheckerTest {
     return checkOutput(Sink.SEGMENTS, records -> {}, archive);
   }
 
-  /** Returns the violations, which must be the same for JSON and for encoded records. */
   private static List<String> checkOutput(
       Sink alteredSink, Consumer<List<ObjectNode>> alteration, List<String> archive) {
-    List<String> violations = checkOutput(alteredSink, alteration, archive, false);
-    assertThat(checkOutput(alteredSink, alteration, archive, true)).isEqualTo(violations);
-    return violations;
-  }
-
-  private static List<String> checkOutput(
-      Sink alteredSink,
-      Consumer<List<ObjectNode>> alteration,
-      List<String> archive,
-      boolean isEncoded) {
     OutputChecker checker = new OutputChecker(1000, true, true);
     writeInput(checker.createInput());
     for (Sink sink : Sink.values()) {
@@ -125,34 +94,11 @@ class OutputCheckerTest {
       if (sink == alteredSink) {
         alteration.accept(records);
       }
-      for (ObjectNode record : records) {
-        if (isEncoded) {
-          checkEncodedRecord(checker, sink, record.toString());
-        } else {
-          checker.checkRecord(sink, record.toString());
-        }
-      }
+      records.forEach(record -> checker.checkRecord(sink, record.toString()));
     }
     archive.forEach(line -> checker.addArchivedLine(line.getBytes(UTF_8), 0, line.length()));
     checker.checkCompleteness();
     return checker.getViolations().getDescriptions();
-  }
-
-  private static void checkEncodedRecord(OutputChecker checker, Sink sink, String json) {
-    try {
-      Record record = (Record) sink.parseRecord(json);
-      checker.checkBatch(sink, createBatch(record.getClass(), record));
-    } catch (JsonProcessingException e) {
-      // The sink's schema cannot express a missing or additional field.
-      checker.checkRecord(sink, json);
-    }
-  }
-
-  private static <T extends Record> SinkBatch createBatch(Class<T> type, Record record) {
-    Codec<T> codec = Codecs.ofRecord(type);
-    WireWriter writer = new WireWriter();
-    writer.writeBytes(Bytes.wrap(codec.encode(type.cast(record))));
-    return new SinkBatch(0, 0, 0, 1, writer.toBytes(), codec.getSchema());
   }
 
   private static List<ObjectNode> createCorrectRecords(Sink sink) {

@@ -1,7 +1,6 @@
 package dev.gtflow.runtime.checkpoint;
 
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireWriter;
 import java.util.List;
 
 /**
@@ -25,8 +24,6 @@ public record CheckpointSection(List<Bytes> parts, Runnable onDurable) {
    * Returns the content in a new array, as {@link CheckpointParticipant#restoreSection} gets it.
    */
   public Bytes copyData() {
-    WireWriter writer = new WireWriter(Math.toIntExact(Bytes.sumLengths(parts)));
-    parts.forEach(writer::writeRaw);
-    return writer.toBytes();
+    return Bytes.concatenate(parts);
   }
 }
