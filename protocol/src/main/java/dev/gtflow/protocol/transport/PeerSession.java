@@ -73,7 +73,7 @@ final class PeerSession {
     long writtenBytes = 0;
     while (queue.getByteCount() > 0 && channel.isWritable()) {
       int length = (int) Math.min(queue.getByteCount(), Sockets.TRANSFER_BYTES);
-      ByteBuf buffer = channel.alloc().directBuffer(length);
+      ByteBuf buffer = WriteBuffers.acquireBuffer(length);
       queue.drainTo(buffer, length);
       writtenBytes += length;
       channel.writeAndFlush(buffer, channel.voidPromise());

@@ -35,7 +35,7 @@ public final class Sockets {
   private static final int CLIENT_KEEPALIVE_SECONDS = 60;
 
   // One arena of 1 MiB chunks: buffers live only during a transfer, and nodes must stay small.
-  private static final ByteBufAllocator ALLOCATOR =
+  static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(true, 1, 1, 8192, 7, 16, 4, false);
 
   /**
