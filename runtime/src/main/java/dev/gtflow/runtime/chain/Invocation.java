@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
@@ -39,8 +40,9 @@ final class Invocation {
     return encodeKey(key, keyCodec, keyEncoder);
   }
 
+  @SuppressWarnings("ReferenceEquality") // Only this instance is known to copy the bytes unchanged.
   static Text encodeKey(Object key, Codec<Object> keyCodec, Encoder keyEncoder) {
-    if (key instanceof Text text) {
+    if (key instanceof Text text && Codecs.TEXT == (Codec<?>) keyCodec) {
       return text;
     }
     keyEncoder.reset();
