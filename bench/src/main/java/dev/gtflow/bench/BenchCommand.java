@@ -63,6 +63,9 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--no-fusion", description = "Run each stage as tasks of its own.")
   private boolean isFusionDisabled;
 
+  @Option(names = "--shuffle", description = "Connect every parse task to every join task.")
+  private boolean isShuffled;
+
   @Mixin private Benchmark benchmark;
 
   @Override
@@ -99,10 +102,14 @@ final class BenchCommand implements Callable<Integer> {
     try (JobHandle job = new JobHandle(configFile, jobName)) {
       if (!isDeployed) {
         long startNanos = System.nanoTime();
+        Map<String, String> parameters = new TreeMap<>(benchmark.getJobParameters());
+        if (isShuffled) {
+          parameters.put("shuffle", "true");
+        }
         job.deployJar(
             jar,
             new DeployOptions(
-                benchmark.getJobParameters(),
+                parameters,
                 Optional.ofNullable(partitionCount),
                 stagePartitionCounts,
                 !isFusionDisabled,

@@ -7,6 +7,7 @@ import dev.gtflow.bench.load.LoadOptions;
 import dev.gtflow.bench.load.LoadRun;
 import dev.gtflow.bench.measure.LatencyRecorder;
 import dev.gtflow.bench.measure.ResourceMeter;
+import dev.gtflow.bench.measure.ThreadTimes;
 import dev.gtflow.cli.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -137,9 +138,16 @@ final class Benchmark {
       lines.add("largest worker: " + (meter.getPeakWorkerResidentBytes() >> 20) + " MiB resident");
     }
     if (idleSeconds > 0) {
+      ThreadTimes firstTimes = meter.sampleThreadTimes();
       TimeUnit.SECONDS.sleep(idleSeconds);
-      double idleCores = Sample.takeSample(run, meter).computeClusterCores(first);
-      lines.add(String.format(Locale.ROOT, "idle: %.2f cores", idleCores));
+      Sample last = Sample.takeSample(run, meter);
+      long elapsedNanos = last.elapsedNanos() - first.elapsedNanos();
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "idle: %.2f cores; %s",
+              last.computeClusterCores(first),
+              meter.sampleThreadTimes().describeBusiest(firstTimes, elapsedNanos)));
     }
     return lines;
   }

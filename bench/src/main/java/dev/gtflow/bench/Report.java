@@ -25,11 +25,12 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
     Usage usage = last.cluster();
     if (hasClusterUsage()) {
       output.printf(
-          "; %.2f cores, %d MiB resident, %d MiB on disk, %d open files",
+          "; %.2f cores, %d MiB resident, %d MiB on disk, %d open files; steal %.1f cores",
           last.computeClusterCores(first),
           usage.residentBytes() >> 20,
           usage.storedBytes() >> 20,
-          usage.openFileCount());
+          usage.openFileCount(),
+          last.computeStealCores(first));
     }
     output.println();
   }
@@ -120,10 +121,11 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
     double clientCores = last.computeRate(first, Sample::clientCpuNanos) / 1e9;
     output.printf(
         Locale.ROOT,
-        "cores: cluster %.3f, producers and readers %.3f, generator and reference model %.3f%n",
+        "cores: cluster %.3f, producers and readers %.3f, generator and reference model %.3f, steal %.3f%n",
         clusterCores,
         clientCores,
-        last.computeRate(first, Sample::generatorCpuNanos) / 1e9);
+        last.computeRate(first, Sample::generatorCpuNanos) / 1e9,
+        last.computeStealCores(first));
     output.printf(
         "with producers and readers: %.0f events per CPU-second%n",
         computeEventRate() / (clusterCores + clientCores));

@@ -36,6 +36,10 @@ record Sample(
     return 1e9 * (double) increase / (double) (elapsedNanos - earlier.elapsedNanos);
   }
 
+  double computeStealCores(Sample earlier) {
+    return computeRate(earlier, sample -> sample.cluster.stealNanos()) / 1e9;
+  }
+
   double computeClusterCores(Sample earlier) {
     return computeRate(earlier, sample -> sample.cluster.cpuNanos()) / 1e9;
   }

@@ -163,11 +163,12 @@ final class BacklogFaults {
 
   private String describeBacklog(TaskSummary receiver) {
     List<TaskSummary> senders = listSenders(receiver);
-    return "%d KiB at %d senders, %d of them full"
+    return "%d KiB at %d senders, %d of them full; at most %d KiB at one"
         .formatted(
             senders.stream().mapToLong(TaskSummary::retainedOutputBytes).sum() >> 10,
             senders.stream().filter(sender -> sender.retainedOutputBytes() > 0).count(),
-            senders.stream().filter(BacklogFaults::isFull).count());
+            senders.stream().filter(BacklogFaults::isFull).count(),
+            senders.stream().mapToLong(TaskSummary::retainedOutputBytes).max().orElse(0) >> 10);
   }
 
   private void checkNotReplaced(TaskSummary receiver) {

@@ -18,10 +18,22 @@ import java.util.Map;
  * sample of each process that has exited.
  */
 public final class ResourceMeter {
-  /** The sums over all nodes; {@code cpuNanos} and {@code writtenBytes} are cumulative. */
+  private static final long NANOS_PER_CLOCK_TICK = 10_000_000;
+  private static final int STEAL_FIELD_INDEX = 8;
+
+  /**
+   * The sums over all nodes; the first three are cumulative.
+   *
+   * @param stealNanos the CPU time that the hypervisor has withheld from the whole machine
+   */
   public record Usage(
-      long cpuNanos, long writtenBytes, long residentBytes, long openFileCount, long storedBytes) {
-    public static final Usage UNKNOWN = new Usage(0, 0, 0, 0, 0);
+      long cpuNanos,
+      long stealNanos,
+      long writtenBytes,
+      long residentBytes,
+      long openFileCount,
+      long storedBytes) {
+    public static final Usage UNKNOWN = new Usage(0, 0, 0, 0, 0, 0);
   }
 
   private final LocalCluster cluster;
@@ -45,7 +57,7 @@ public final class ResourceMeter {
     for (LocalNode node : cluster.getNodes()) {
       storedBytes += sumFileSizes(node.dataDirectory().toFile());
       for (ProcessHandle process : cluster.findProcess(node).stream().toList()) {
-        Path directory = Path.of("/proc", Long.toString(process.pid()));
+        Path directory = resolveProcDirectory(process);
         cpuNanosByPid.merge(process.pid(), readCpuNanos(process), Math::max);
         writtenBytesByPid.merge(
             process.pid(), readField(directory.resolve("io"), "write_bytes:"), Math::max);
@@ -59,10 +71,21 @@ public final class ResourceMeter {
     }
     return new Usage(
         sumValues(cpuNanosByPid),
+        readStealNanos(),
         sumValues(writtenBytesByPid),
         residentBytes,
         openFileCount,
         storedBytes);
+  }
+
+  public ThreadTimes sampleThreadTimes() {
+    ThreadTimes times = new ThreadTimes();
+    for (LocalNode node : cluster.getNodes()) {
+      cluster
+          .findProcess(node)
+          .ifPresent(process -> times.addProcess(node.id(), resolveProcDirectory(process)));
+    }
+    return times;
   }
 
   public boolean hasWorkers() {
@@ -82,6 +105,20 @@ public final class ResourceMeter {
           NodeMetrics.fetchMetrics(node, token).sumSamples("gtflow_network_received_bytes");
     }
     return byteCount;
+  }
+
+  private static Path resolveProcDirectory(ProcessHandle process) {
+    return Path.of("/proc", Long.toString(process.pid()));
+  }
+
+  /** Returns 0 on a system without /proc. */
+  private static long readStealNanos() {
+    try {
+      String[] totals = Files.readAllLines(Path.of("/proc/stat")).get(0).split(" +", -1);
+      return Long.parseLong(totals[STEAL_FIELD_INDEX]) * NANOS_PER_CLOCK_TICK;
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   /** Returns a numeric field of a /proc file, or 0 if the process has exited. */

@@ -7,22 +7,33 @@ import dev.gtflow.api.Job;
 import dev.gtflow.api.JobParameters;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import java.util.Optional;
 
 /**
  * Turns truck telemetry and route plans into fuel-tax and billing records.
  *
  * <p>Parameters: {@code windowMs} (10000) is the longest segment; {@code archive} (false) also
- * stores every telemetry line.
+ * stores every telemetry line; {@code shuffle} (false) repartitions every event after parsing,
+ * which tests an all-to-all channel at the full rate and gives the same output.
  */
 public final class FleetJob implements Job {
   private static final Key<Text> TRUCK = Key.ofText("truckId");
   private static final Key<String> CUSTOMER = Key.ofString("customerId");
 
+  /** The truck identifier in another encoding, whose hash selects an unrelated partition. */
+  private static final Key<Text> SHUFFLED_TRUCK =
+      new Key<>(
+          "shuffledTruckId",
+          Codecs.ofConverted(Codecs.ofOptional(Codecs.TEXT), Optional::orElseThrow, Optional::of));
+
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
     long windowMs = parameters.getPositiveLong("windowMs", 10_000);
-    var byTruck = orderedBy(TRUCK).exactlyOnce();
+    boolean isShuffled = parameters.getBoolean("shuffle", false);
+    Key<Text> truck = isShuffled ? SHUFFLED_TRUCK : TRUCK;
+    var byTruck = orderedBy(truck).exactlyOnce();
     var byCustomer = orderedBy(CUSTOMER).exactlyOnce();
 
     var telemetryLines = pipeline.readLines("telemetry", TRUCK, ',', 0);
@@ -32,12 +43,16 @@ public final class FleetJob implements Job {
             "parse", TelemetryParser::new, Event.OUTPUT, Alert.OUTPUT, Reject.OUTPUT);
     var parsePlans = planLines.process("parse-plans", PlanParser::new, Plan.OUTPUT, Reject.OUTPUT);
 
-    var events = parse.get(Event.OUTPUT).keyBy(TRUCK, Event::truckId);
-    var plans = parsePlans.get(Plan.OUTPUT).keyBy(TRUCK, Plan::truckId);
+    var events = parse.get(Event.OUTPUT).keyBy(truck, Event::truckId);
+    var plans = parsePlans.get(Plan.OUTPUT).keyBy(truck, Plan::truckId);
+    if (isShuffled) {
+      events = events.commitArrivalOrder("merge-events");
+      plans = plans.commitArrivalOrder("merge-plans");
+    }
     var join = events.coProcess("join", plans, byTruck, PlanJoin::new, JoinedEvent.OUTPUT);
     var window =
         join.get(JoinedEvent.OUTPUT)
-            .keyBy(TRUCK, joined -> joined.event().truckId())
+            .keyBy(truck, joined -> joined.event().truckId())
             .process(
                 "window",
                 byTruck,
@@ -48,7 +63,7 @@ public final class FleetJob implements Job {
     var ledger =
         window
             .get(Charge.OUTPUT)
-            .declareChannel("charges", orderedBy(TRUCK, CUSTOMER).exactlyOnce())
+            .declareChannel("charges", orderedBy(truck, CUSTOMER).exactlyOnce())
             .keyBy(CUSTOMER, Charge::customerId)
             .commitArrivalOrder("merge-charges")
             .process("ledger", byCustomer, Ledger::new, BillingLine.OUTPUT);
@@ -60,7 +75,7 @@ public final class FleetJob implements Job {
     var rejects = parse.get(Reject.OUTPUT).merge(parsePlans.get(Reject.OUTPUT));
     rejects.writeTo("rejects", unordered().exactlyOnce());
     if (parameters.getBoolean("archive", false)) {
-      telemetryLines.writeTo("archive", byTruck);
+      telemetryLines.writeTo("archive", orderedBy(TRUCK).exactlyOnce());
     }
   }
 }

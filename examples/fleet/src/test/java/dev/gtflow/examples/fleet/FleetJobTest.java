@@ -202,6 +202,7 @@ class FleetJobTest {
 
   private static void runTest(Consumer<JobTester> test) {
     JobTester.forEachSeed(new FleetJob(), test);
+    JobTester.forEachSeed(new FleetJob(), Map.of("shuffle", "true"), test);
   }
 
   private static void sendEvent(
