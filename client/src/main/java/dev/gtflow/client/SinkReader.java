@@ -1,21 +1,31 @@
 package dev.gtflow.client;
 
 import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Reads the committed records of one sink, each key's in order. Use it from one thread at a time.
  */
 public final class SinkReader implements AutoCloseable {
+  /** The size at which {@link #transferBatches} stops taking batches. */
+  private static final int TRANSFER_BYTES = 256 << 10;
+
   private final LoopBridge bridge;
   private final EventLoop loop;
   private final AsyncReader reader;
+  private final Queue<SinkBatch> transferredBatches = new ConcurrentLinkedQueue<>();
   private volatile boolean isAtEnd;
+  private volatile boolean isClosed;
 
   SinkReader(LoopBridge bridge, EventLoop loop, AsyncReader reader) {
     this.bridge = bridge;
@@ -30,28 +40,15 @@ public final class SinkReader implements AutoCloseable {
    * @throws RequestException if the job was deleted or the cursor is invalid
    */
   public Optional<SinkBatch> poll(Duration timeout) {
-    long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
-    return bridge.await(
-        loop,
-        () -> {
-          CompletableFuture<Void> readable = reader.whenReadable();
-          Cancellable timer =
-              readable.isDone()
-                  ? Cancellable.NONE
-                  : loop.schedule(timeoutNanos, () -> readable.complete(null));
-          return readable.thenApply(
-              unused -> {
-                timer.cancel();
-                Optional<SinkBatch> batch = reader.pollBatch();
-                isAtEnd = reader.isAtEnd();
-                return batch;
-              });
-        });
+    if (transferredBatches.isEmpty() || isClosed) {
+      bridge.await(loop, () -> whenReadable(timeout).thenRun(this::transferBatches));
+    }
+    return Optional.ofNullable(transferredBatches.poll());
   }
 
   /** Returns whether a reader that does not follow has returned its last batch. */
   public boolean isAtEnd() {
-    return isAtEnd;
+    return isAtEnd && transferredBatches.isEmpty();
   }
 
   /**
@@ -59,11 +56,48 @@ public final class SinkReader implements AutoCloseable {
    * store it atomically with their effects.
    */
   public Cursor getCursor() {
-    return bridge.compute(loop, reader::getCursor);
+    return bridge.compute(loop, this::computeCursor);
   }
 
   @Override
   public void close() {
+    isClosed = true;
     loop.execute(reader::close);
+  }
+
+  private CompletableFuture<Void> whenReadable(Duration timeout) {
+    CompletableFuture<Void> readable = reader.whenReadable();
+    Cancellable timer =
+        readable.isDone()
+            ? Cancellable.NONE
+            : loop.schedule(TimeUnit.NANOSECONDS.convert(timeout), () -> readable.complete(null));
+    return readable.thenRun(timer::cancel);
+  }
+
+  /**
+   * Takes the batches of many partitions at once, because on a busy machine each switch between the
+   * loop and the caller's thread takes milliseconds.
+   */
+  private void transferBatches() {
+    for (int byteCount = 0; byteCount < TRANSFER_BYTES; ) {
+      Optional<SinkBatch> batch = reader.pollBatch();
+      if (batch.isEmpty()) {
+        break;
+      }
+      transferredBatches.add(batch.get());
+      byteCount += batch.get().records().length();
+    }
+    isAtEnd = reader.isAtEnd();
+  }
+
+  /** Moves the reader's cursor back to the batches that {@link #poll} has not returned yet. */
+  private Cursor computeCursor() {
+    Cursor cursor = reader.getCursor();
+    Map<TaskId, Long> offsets = new HashMap<>(cursor.offsets());
+    for (SinkBatch batch : transferredBatches) {
+      TaskId task = new TaskId(cursor.jobId(), batch.groupId(), batch.partition());
+      offsets.merge(task, batch.firstOffset(), Math::min);
+    }
+    return new Cursor(cursor.jobId(), cursor.sinkName(), offsets);
   }
 }

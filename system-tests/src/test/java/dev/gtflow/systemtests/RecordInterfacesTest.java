@@ -143,6 +143,29 @@ class RecordInterfacesTest {
   }
 
   @Test
+  void readerCursorCoversOnlyTheReturnedBatches() throws Exception {
+    product.runCommand("deploy --name wide gtflow/examples/fleet/target/fleet.jar");
+    List<String> lines = IntStream.range(0, 100).mapToObj(index -> "cursor" + index).toList();
+    List<String> records = new ArrayList<>();
+    try (GtflowClient client = GtflowClient.connect(ClientConfig.load(configFile))) {
+      try (Producer producer = client.openProducer("wide", "telemetry", ProducerOptions.DEFAULT)) {
+        lines.forEach(producer::sendLine);
+      }
+      ReaderOptions options = ReaderOptions.TO_END;
+      for (boolean isAtEnd = false; !isAtEnd; ) {
+        try (SinkReader reader = client.openReader("wide", "rejects", options)) {
+          // Lets several partitions answer, so that poll leaves batches behind.
+          Thread.sleep(100);
+          reader.poll(Duration.ofSeconds(5)).ifPresent(batch -> records.addAll(batch.toJson()));
+          options = options.withCursor(reader.getCursor());
+          isAtEnd = reader.isAtEnd();
+        }
+      }
+    }
+    assertThat(selectLines(records, "cursor")).containsExactlyInAnyOrderElementsOf(lines);
+  }
+
+  @Test
   void httpDeduplicatesAcrossNodesUntilTheProducerIsRetired() throws Exception {
     String path = SOURCE + "?producer=web&sequence=";
 
