@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogTest {
-  private static final LogId LOG_ID = new LogId(new TaskId(1, 0, 0), LogId.Kind.CHECKPOINT);
+  private LogId logId = new LogId(new TaskId(1, 0, 0), LogId.Kind.CHECKPOINT);
 
   private final List<Bytes> appendedEntries = new ArrayList<>();
   private final List<Long> fencedEpochs = new ArrayList<>();
@@ -57,6 +57,7 @@ class LogTest {
   @ParameterizedTest
   @CsvSource({"3,1,10", "9,1,10", "5,2,200", "9,4,200"})
   void continuesWithoutPausedMembers(int serverCount, int pausedCount, int maxStallMillis) {
+    logId = new LogId(logId.task(), LogId.Kind.OUTPUT);
     cluster = TestCluster.startCluster(1, serverCount, TestCluster.SMALL_FILES);
     Log log = openLog(0);
     appendEntries(log, 50);
@@ -70,6 +71,32 @@ class LogTest {
         () ->
             getSegmentList().segments().stream()
                 .allMatch(segment -> segment.members().size() == serverCount));
+    assertThat(readEntries(log)).isEqualTo(appendedEntries);
+  }
+
+  @Test
+  void publishesNothingAfterABriefStallUntilTheNextAppend() {
+    cluster = TestCluster.startCluster(1, 9, TestCluster.SMALL_FILES);
+    LogId idleId = new LogId(new TaskId(1, 0, 1), LogId.Kind.OUTPUT);
+    long epoch = cluster.controller.assignTask(idleId.task(), getServer(0).getId());
+    cluster.awaitResult(getServer(0).openLog(idleId, epoch, () -> {}));
+    Log log = openLog(0);
+    appendEntries(log, 50);
+
+    cluster.servers.subList(1, 5).forEach(server -> server.getProcess().pause());
+    assertThat(measureDuration(() -> appendEntries(log, 1))).isLessThan(Duration.ofMillis(200));
+    cluster.servers.forEach(server -> server.getProcess().resume());
+    cluster.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.controller.getSegmentList(idleId).version()).isEqualTo(1);
+    assertThat(getSegmentList().version()).isEqualTo(2);
+
+    appendEntries(log, 1);
+    cluster.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(getSegmentList().segments())
+        .extracting(segment -> segment.members().size())
+        .containsExactly(9, 5, 9);
     assertThat(readEntries(log)).isEqualTo(appendedEntries);
   }
 
@@ -127,7 +154,7 @@ class LogTest {
     assertThat(getServer(1).listJournalFiles()).hasSizeGreaterThan(15);
 
     if (isDeleted) {
-      cluster.controller.deleteTask(LOG_ID.task());
+      cluster.controller.deleteTask(logId.task());
     } else {
       log.trim(300);
     }
@@ -316,13 +343,13 @@ class LogTest {
   }
 
   private SegmentList getSegmentList() {
-    return cluster.controller.getSegmentList(LOG_ID);
+    return cluster.controller.getSegmentList(logId);
   }
 
   private Log openLog(int serverIndex) {
-    long epoch = cluster.controller.assignTask(LOG_ID.task(), getServer(serverIndex).getId());
+    long epoch = cluster.controller.assignTask(logId.task(), getServer(serverIndex).getId());
     return cluster.awaitResult(
-        getServer(serverIndex).openLog(LOG_ID, epoch, () -> fencedEpochs.add(epoch)));
+        getServer(serverIndex).openLog(logId, epoch, () -> fencedEpochs.add(epoch)));
   }
 
   private void appendEntries(Log log, int count) {

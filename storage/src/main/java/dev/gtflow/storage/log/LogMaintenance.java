@@ -1,5 +1,6 @@
 package dev.gtflow.storage.log;
 
+import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
@@ -35,6 +36,8 @@ final class LogMaintenance {
   private @Nullable SegmentRepair repair;
   private boolean isAuditing;
   private boolean isReviewScheduled;
+  private boolean isWideningPossible;
+  private long reviewedEndIndex;
 
   LogMaintenance(LogContext context, StripedLog log, OwnedSegments segmentList) {
     this.context = context;
@@ -59,6 +62,9 @@ final class LogMaintenance {
     if (repair != null) {
       repair.handleResult(sender, result);
     }
+    if (isWideningPossible) {
+      scheduleReview();
+    }
   }
 
   void cancelRepair() {
@@ -79,10 +85,13 @@ final class LogMaintenance {
     trackDegradedSegments(segments, members);
     auditNextSegment(segments);
     Segment open = segments.get(segments.size() - 1);
+    isWideningPossible = members.size() > open.members().size();
+    // A publication wakes every node, and an idle log gains nothing from more members.
+    boolean isWideningDue = isWideningPossible && log.getEndIndex() > reviewedEndIndex;
+    reviewedEndIndex = log.getEndIndex();
     if (segments.size() > 1 && segments.get(1).firstIndex() <= log.getFirstIndex()) {
       segmentList.publishTrim(log.getFirstIndex());
-    } else if (!members.isEmpty()
-        && (isRepairDue(open) || members.size() > open.members().size())) {
+    } else if (!members.isEmpty() && (isRepairDue(open) || isWideningDue)) {
       log.startSegment(members);
     } else if (!members.isEmpty()) {
       repairClosedSegments(segments, members);
@@ -102,8 +111,10 @@ final class LogMaintenance {
           segmentList.endsWith(segment.id())
               && members.size() == segment.members().size()
               && !members.equals(segment.members());
+      // The next snapshot frees a checkpoint segment's space without any copying.
       boolean isWasteful =
           !members.isEmpty()
+              && segment.id().log().kind() == LogId.Kind.OUTPUT
               && segment.dataShardCount()
                   < StripeShape.of(members.size(), selector.getTolerance()).dataShardCount();
       if (isOutsideGroup

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -299,9 +300,12 @@ final class StripedLog implements Log, SegmentWriter.Listener {
 
   private void replaceUnusableMembers() {
     List<Member> current = writer == null ? List.of() : writer.getSegment().members();
+    // A slow member delays no idle log, and each replacement costs a metadata commit.
+    boolean isIdle = pendingEntries.isEmpty() && confirmer.findDelay().isEmpty();
+    Predicate<Member> isUsable =
+        isIdle ? context.selector()::isAvailable : context.selector()::isPreferred;
     if (writer == null
-        || current.stream().filter(context.selector()::isPreferred).count()
-            < writer.getSegment().writeQuorum()) {
+        || current.stream().filter(isUsable).count() < writer.getSegment().writeQuorum()) {
       List<Member> members = context.selector().selectMembers();
       if (!members.isEmpty() && (writer == null || isImprovement(writer.getSegment(), members))) {
         startSegment(members);
