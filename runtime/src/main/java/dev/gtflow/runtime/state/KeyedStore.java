@@ -12,8 +12,10 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
@@ -34,6 +36,7 @@ public final class KeyedStore implements CheckpointParticipant {
   int currentRow;
   int currentSlot = -1;
 
+  private final List<ValueColumn<?>> valueColumns = new ArrayList<>();
   private final StateMemory memory;
   private final long hashSeed;
   private final int snapshotSliceBytes;
@@ -69,7 +72,9 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   public <T> ValueState<T> createValueState(String name, Codec<T> codec) {
-    return addColumn(name, new ValueColumn<>(this, codec));
+    ValueColumn<T> column = addColumn(name, new ValueColumn<>(this, codec));
+    valueColumns.add(column);
+    return column;
   }
 
   public <T> ListState<T> createListState(String name, Codec<T> codec) {
@@ -245,7 +250,7 @@ public final class KeyedStore implements CheckpointParticipant {
   private void createTable() {
     SplittableRandom random = new SplittableRandom(hashSeed);
     table = new KeyTable(rowLength, account, random);
-    prefetcher = new KeyPrefetcher(this, table);
+    prefetcher = new KeyPrefetcher(this, table, valueColumns);
     RowDeltas rowDeltas = new RowDeltas(table);
     writer = new SectionWriter(table, columns, rowDeltas, random.nextLong());
     reader = new SectionReader(this, table, columns, rowDeltas);
