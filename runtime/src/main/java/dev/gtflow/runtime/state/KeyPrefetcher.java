@@ -1,7 +1,5 @@
 package dev.gtflow.runtime.state;
 
-import java.util.List;
-
 /**
  * Looks up a batch of keys ahead of their use. Each step is a short loop of independent loads, so
  * the processor overlaps cache misses that a lookup per record would take one after another.
@@ -14,7 +12,6 @@ public final class KeyPrefetcher {
 
   private final KeyedStore store;
   private final KeyTable table;
-  private final List<ValueColumn<?>> valueColumns;
   private final long[] firstWords = new long[BATCH_SIZE];
   private final long[] secondWords = new long[BATCH_SIZE];
   private final int[] hashes = new int[BATCH_SIZE];
@@ -23,10 +20,9 @@ public final class KeyPrefetcher {
   @SuppressWarnings("UnusedVariable") // Java has no prefetch; this keeps the loads from removal.
   private long loadedBits;
 
-  KeyPrefetcher(KeyedStore store, KeyTable table, List<ValueColumn<?>> valueColumns) {
+  KeyPrefetcher(KeyedStore store, KeyTable table) {
     this.store = store;
     this.table = table;
-    this.valueColumns = valueColumns;
   }
 
   public void setKey(int index, byte[] key, int offset, int length) {
@@ -55,9 +51,6 @@ public final class KeyPrefetcher {
       for (int index = 0; index < keyCount; index++) {
         bits += table.loadLongKey(slots[index], secondWords[index]);
       }
-    }
-    for (ValueColumn<?> column : valueColumns) {
-      bits += column.prefetchValues(slots, keyCount);
     }
     loadedBits = bits;
   }

@@ -12,10 +12,8 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
@@ -36,7 +34,6 @@ public final class KeyedStore implements CheckpointParticipant {
   int currentRow;
   int currentSlot = -1;
 
-  private final List<ValueColumn<?>> valueColumns = new ArrayList<>();
   private final StateMemory memory;
   private final long hashSeed;
   private final int snapshotSliceBytes;
@@ -72,9 +69,7 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   public <T> ValueState<T> createValueState(String name, Codec<T> codec) {
-    ValueColumn<T> column = addColumn(name, new ValueColumn<>(this, codec));
-    valueColumns.add(column);
-    return column;
+    return addColumn(name, new ValueColumn<>(this, codec));
   }
 
   public <T> ListState<T> createListState(String name, Codec<T> codec) {
@@ -250,7 +245,7 @@ public final class KeyedStore implements CheckpointParticipant {
   private void createTable() {
     SplittableRandom random = new SplittableRandom(hashSeed);
     table = new KeyTable(rowLength, account, random);
-    prefetcher = new KeyPrefetcher(this, table, valueColumns);
+    prefetcher = new KeyPrefetcher(this, table);
     RowDeltas rowDeltas = new RowDeltas(table);
     writer = new SectionWriter(table, columns, rowDeltas, random.nextLong());
     reader = new SectionReader(this, table, columns, rowDeltas);

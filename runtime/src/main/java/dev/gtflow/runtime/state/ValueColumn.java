@@ -8,11 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Value state. Values are kept encoded, so that they pin no input batch and have a known size. */
 final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
-  /** A cache miss costs about as much as prefetching this many values. */
-  private static final int MAX_PREFETCHES_PER_READ = 4;
-
   private final Codec<T> codec;
-  private long readCount;
 
   ValueColumn(KeyedStore store, Codec<T> codec) {
     super(store);
@@ -21,7 +17,6 @@ final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
 
   @Override
   public @Nullable T get() {
-    readCount++;
     byte[] encoded = findCurrentCell();
     return encoded == null ? null : codec.decode(encoded, 0, encoded.length);
   }
@@ -51,19 +46,6 @@ final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
   @Override
   public void discard(int slot) {
     replace(slot, null);
-  }
-
-  /** Loads the values of a batch into the cache, if the previous batch read enough of its own. */
-  long prefetchValues(int[] slots, int slotCount) {
-    long bits = 0;
-    if (readCount * MAX_PREFETCHES_PER_READ >= slotCount) {
-      for (int index = 0; index < slotCount; index++) {
-        byte[] encoded = cells.get(slots[index]);
-        bits += encoded == null ? 0 : encoded.length;
-      }
-    }
-    readCount = 0;
-    return bits;
   }
 
   private void update(byte @Nullable [] encoded) {
