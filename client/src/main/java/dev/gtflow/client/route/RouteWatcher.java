@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,16 +102,31 @@ public final class RouteWatcher {
     }
     return Stream.concat(endpoints.sources().stream(), endpoints.sinks().stream())
             .anyMatch(endpoint -> endpoint.name().equals(name))
-        || searchesByName.computeIfAbsent(name, key -> new EndpointSearch(this)).isFinished();
+        || searchesByName.computeIfAbsent(name, this::startSearch).isConclusive();
   }
 
   /** Returns a future that completes when {@link #isResolved} is true. */
   public CompletableFuture<RouteWatcher> whenResolved() {
-    if (isResolved()) {
+    return whenSatisfied(this::isResolved);
+  }
+
+  /** Returns a future that completes when {@link #isEndpointResolved} is true. */
+  public CompletableFuture<RouteWatcher> whenEndpointResolved(String name) {
+    return whenSatisfied(() -> isEndpointResolved(name));
+  }
+
+  private CompletableFuture<RouteWatcher> whenSatisfied(BooleanSupplier condition) {
+    if (condition.getAsBoolean()) {
       return CompletableFuture.completedFuture(this);
     }
     CompletableFuture<RouteWatcher> resolved = new CompletableFuture<>();
-    Cancellable subscription = addListener(() -> resolved.complete(this));
+    Cancellable subscription =
+        addListener(
+            () -> {
+              if (condition.getAsBoolean()) {
+                resolved.complete(this);
+              }
+            });
     resolved.whenComplete((routes, cause) -> subscription.cancel());
     return resolved;
   }
@@ -334,13 +350,23 @@ public final class RouteWatcher {
     }
   }
 
+  /** Only the present listeners get the result, because an upgrade may add the name later. */
+  private EndpointSearch startSearch(String name) {
+    return new EndpointSearch(
+        this,
+        () -> {
+          notifyListeners();
+          searchesByName.remove(name);
+        });
+  }
+
   private void fail(RequestException cause) {
     failure = cause;
     isStopped = true;
     notifyListeners();
   }
 
-  void notifyListeners() {
+  private void notifyListeners() {
     for (Runnable listener : List.copyOf(listeners)) {
       if (listeners.contains(listener)) {
         listener.run();

@@ -173,6 +173,30 @@ class ReaderProtocolTest {
   }
 
   @Test
+  void reportsAnUnknownSinkWhileOnlyOneServerAnswers() {
+    cluster.repartitionJob(3);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    cluster.getOwner(0).kill();
+    cluster.getOwner(1).kill();
+
+    assertThat(
+            cluster.awaitErrorCode(client.createReader("other", ReaderOptions.TO_END).whenOpen()))
+        .isEqualTo(ReadRequest.UNKNOWN_SINK);
+  }
+
+  @Test
+  void asksTheServersAgainForEachReaderOfAnUnknownSink() {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      long frameCount = client.process().getFrameCount();
+
+      assertThat(
+              cluster.awaitErrorCode(client.createReader("other", ReaderOptions.TO_END).whenOpen()))
+          .isEqualTo(ReadRequest.UNKNOWN_SINK);
+      assertThat(client.process().getFrameCount() - frameCount).isGreaterThanOrEqualTo(2);
+    }
+  }
+
+  @Test
   void invalidCursorFailsOnlyItsReader() {
     cluster.sendLines(producer, createLines(0, 10));
     Cursor ofOtherSink =
