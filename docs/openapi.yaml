@@ -102,6 +102,7 @@ components:
         - 409: a sequence gap, or a producer id that was used with other input or through the Java client
         - 410: a cursor before the trimmed start, or a retired producer
         - 413: a body or line over its limit
+        - 415: a compressed or multipart body
         - 429: too many producers
         - 503: a temporary failure; repeat the same request, on any node
       content:

@@ -35,7 +35,7 @@ public record ProducerOptions(
           false);
 
   public ProducerOptions {
-    producerId.ifPresent(ProducerRequest::checkProducerId);
+    producerId.ifPresent(ProducerRequest::checkNewProducerId);
     if (bufferBytes <= 0 || linger.filter(Duration::isNegative).isPresent()) {
       throw new IllegalArgumentException(
           "bufferBytes " + bufferBytes + " must be positive and linger must not be negative");

@@ -202,6 +202,13 @@ class RecordInterfacesTest {
     assertThat(callApi(SOURCE + "?sequence=0", "a").describe()).isEqualTo("400 bad_request");
     assertThat(callApi(SOURCE + "?producer=p&sequence=-1", "a").describe())
         .isEqualTo("400 bad_request");
+    // Latin-1 "ä" and "ö" would both decode to U+FFFD, and so name one producer.
+    assertThat(callApi(SOURCE + "?producer=%E4&sequence=0", "a").describe())
+        .isEqualTo("400 bad_request");
+    assertThatThrownBy(() -> ProducerOptions.DEFAULT.withProducerId("\uFFFD"))
+        .hasMessageContaining("not valid UTF-8");
+    assertThat(callApi("fleet/sources/other/records?producer=p&sequence=0", "a").describe())
+        .isEqualTo("404 unknown_source");
     assertThat(callApi(SINK + "?cursor=abc", "").describe()).isEqualTo("400 invalid_cursor");
     assertThat(callApi("fleet/sinks/other/records", "").describe()).isEqualTo("404 unknown_sink");
     assertThat(callApi("other/sinks/rejects/records", "").describe()).isEqualTo("404 unknown_job");

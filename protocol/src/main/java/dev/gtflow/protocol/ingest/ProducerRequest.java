@@ -3,6 +3,7 @@ package dev.gtflow.protocol.ingest;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.route.TaskResponse;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Reads or changes a producer's registration at one partition.
@@ -55,6 +56,18 @@ public record ProducerRequest(
     if (producerId.isEmpty() || producerId.length() > MAX_ID_LENGTH) {
       throw new IllegalArgumentException(
           "a producer id needs 1 to " + MAX_ID_LENGTH + " characters, got " + producerId.length());
+    }
+  }
+
+  /** Also refuses an id whose decoding lost characters, since it may equal another producer's. */
+  public static void checkNewProducerId(String producerId) {
+    checkProducerId(producerId);
+    if (producerId.indexOf('\uFFFD') >= 0
+        || !StandardCharsets.UTF_8.newEncoder().canEncode(producerId)) {
+      throw new IllegalArgumentException(
+          "producer id \""
+              + producerId
+              + "\" is not valid UTF-8; check the encoding of the URL or the locale");
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.gtflow.server.http;
 
 import dev.gtflow.protocol.wire.Bytes;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,7 +13,7 @@ import java.util.concurrent.Executor;
  */
 public record HttpCall(
     Map<String, String> pathParameters,
-    Map<String, List<String>> queryParameters,
+    Map<String, String> queryParameters,
     Bytes body,
     Executor executor) {
 
@@ -24,6 +23,6 @@ public record HttpCall(
   }
 
   public Optional<String> findQueryParameter(String name) {
-    return queryParameters.getOrDefault(name, List.of()).stream().findFirst();
+    return Optional.ofNullable(queryParameters.get(name));
   }
 }

@@ -8,8 +8,10 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -24,9 +26,7 @@ final class HttpRouter {
 
   /** An authorized request that awaits its body. */
   record Match(
-      HttpRoute route,
-      Map<String, String> pathParameters,
-      Map<String, List<String>> queryParameters) {
+      HttpRoute route, Map<String, String> pathParameters, Map<String, String> queryParameters) {
 
     /** Runs the handler; a failure becomes an error reply. */
     CompletableFuture<HttpReply> invokeHandler(Bytes body, Executor executor) {
@@ -59,7 +59,8 @@ final class HttpRouter {
         }
         if (route.method().equals(request.method().name())) {
           authorizeRequest(request, route.permission());
-          return new Match(route, parameters.get(), uri.parameters());
+          requirePlainBody(request);
+          return new Match(route, parameters.get(), collectParameters(uri));
         }
         allowedMethods.add(route.method());
       }
@@ -71,6 +72,36 @@ final class HttpRouter {
     }
     throw new HttpException(
         405, "method_not_allowed", uri.rawPath() + " supports only " + allowedMethods);
+  }
+
+  /** Returns the query's values by name, in any letter case. */
+  private static Map<String, String> collectParameters(QueryStringDecoder uri) {
+    Map<String, String> parameters = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    uri.parameters()
+        .forEach(
+            (name, values) -> {
+              for (String value : values) {
+                if (!parameters.computeIfAbsent(name, key -> value).equals(value)) {
+                  throw new IllegalArgumentException(
+                      "query parameter " + name + " has several values");
+                }
+              }
+            });
+    return parameters;
+  }
+
+  /** Refuses a body that would be acknowledged although its lines are not the sender's records. */
+  private static void requirePlainBody(HttpRequest request) {
+    String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
+    String type = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
+    boolean isMultipart = type.toLowerCase(Locale.ROOT).startsWith("multipart/");
+    if (isMultipart || !encoding.equalsIgnoreCase("identity")) {
+      throw new HttpException(
+          415,
+          "unsupported_body",
+          "the body must be plain lines, not "
+              + (isMultipart ? "multipart" : "Content-Encoding " + encoding));
+    }
   }
 
   private void authorizeRequest(HttpRequest request, @Nullable Permission required) {

@@ -87,13 +87,14 @@ public final class RecordEndpoints {
         findNumber(call, "sequence")
             .orElseThrow(() -> createBadRequest("the query parameter sequence is required"));
     try {
-      ProducerRequest.checkProducerId(producerId);
+      ProducerRequest.checkNewProducerId(producerId);
     } catch (IllegalArgumentException e) {
       throw createBadRequest(requireNonNull(e.getMessage()));
     }
     RecordBuffer lines = splitBody(call.body());
     return callWithRoutes(
             call,
+            call.getPathParameter("source"),
             routes -> {
               JobEndpoints.Endpoint source = routes.getSource(call.getPathParameter("source"));
               if (!source.acceptsLines()) {
@@ -129,11 +130,12 @@ public final class RecordEndpoints {
     }
     return callWithRoutes(
             call,
+            call.getPathParameter("sink"),
             routes ->
                 SinkPage.read(
                     connection,
                     call.getPathParameter("job"),
-                    call.getPathParameter("sink"),
+                    routes.getSink(call.getPathParameter("sink")).name(),
                     cursor,
                     waitMillis))
         .thenApplyAsync(page -> new HttpReply(200, HttpReply.JSON, page.toJson()), jsonLoop);
@@ -141,10 +143,11 @@ public final class RecordEndpoints {
 
   /** Runs {@code action} on the main loop once the job's routes are known, with a timeout. */
   private <T> CompletableFuture<T> callWithRoutes(
-      HttpCall call, Function<RouteWatcher, CompletableFuture<T>> action) {
+      HttpCall call, String endpointName, Function<RouteWatcher, CompletableFuture<T>> action) {
     return CompletableFuture.completedFuture(call.getPathParameter("job"))
         .thenComposeAsync(
-            jobName -> addTimeout(connection.watchRoutes(jobName).whenResolved()),
+            jobName ->
+                addTimeout(connection.watchRoutes(jobName).whenEndpointResolved(endpointName)),
             connection.getLoop())
         .thenComposeAsync(routes -> addTimeout(action.apply(routes)), connection.getLoop())
         .exceptionally(

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpServerTest {
   private static final Map<String, Permission> TOKENS =
@@ -85,6 +86,7 @@ class HttpServerTest {
     "POST /echo/a, Bearer unknown, 401, unauthenticated",
     "POST /echo/a, bearer reader, 403, forbidden",
     "POST /echo/%zz, Bearer producer, 400, bad_request",
+    "POST /echo/a?q=1&Q=2, Bearer producer, 400, bad_request",
     "GET /echo/a, Bearer producer, 405, method_not_allowed",
     "GET /missing, Bearer producer, 404, not_found",
     "GET /starting, '', 503, unavailable"
@@ -96,6 +98,23 @@ class HttpServerTest {
             target + " HTTP/1.1\r\nAuthorization: " + authorization + "\r\n\r\n" + FINAL_REQUEST);
 
     assertThat(response).startsWith("HTTP/1.1 " + status).contains("{\"code\":\"" + code + "\"");
+  }
+
+  @Test
+  void ignoresTheLetterCaseOfQueryParameterNames() throws IOException {
+    assertThat(exchangeText(AUTHORIZED_POST.replace("/a", "/a?Q=x") + "\r\n" + FINAL_REQUEST))
+        .contains("[\"a\",\"x\",\"\"]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Content-Encoding: gzip", "Content-Type: multipart/form-data; boundary=b"})
+  void refusesABodyThatIsNotPlainLines(String header) throws IOException {
+    String request = AUTHORIZED_POST + header + "\r\nContent-Length: 1\r\n\r\na";
+
+    assertThat(exchangeText(request + FINAL_REQUEST))
+        .startsWith("HTTP/1.1 415")
+        .contains("unsupported_body");
   }
 
   @Test
