@@ -103,6 +103,16 @@ final class DeclarationContext implements KeyedContext<Object> {
   }
 
   @Override
+  public boolean hasTimer() {
+    throw createUsageException("hasTimer");
+  }
+
+  @Override
+  public boolean isResumePending() {
+    throw createUsageException("isResumePending");
+  }
+
+  @Override
   public boolean shouldYield() {
     throw createUsageException("shouldYield");
   }

@@ -20,12 +20,14 @@ import dev.gtflow.api.library.StateExpiry;
 import dev.gtflow.api.library.Window;
 import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.api.library.Windows;
+import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.TwoInputOperator;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.testkit.TestJobs.Item;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -91,6 +93,24 @@ class LibraryOperatorsTest {
           assertThat(tester.readSink("out", Count.class))
               .containsExactly(
                   new Count(31, 41, LATE_RECORD, 1), new Count(41, 69, LATER_RECORD, 3));
+        });
+  }
+
+  @Test
+  void aWindowStillTimesOutAfterItsTimerWasDeadLettered() {
+    WindowAggregate<String, Item, Long, Long> aggregate =
+        WindowAggregate.ofCount(Codecs.LONG, (key, window, count) -> count / (count - 1));
+    Windows<Item> windows = Windows.ofTumbling(Item::value, ofMillis(10), ofMillis(100));
+    JobTester.forEachSeed(
+        createJob(items -> items.aggregateWindows("count", windows, aggregate)),
+        Map.of(DeadLetter.PARAMETER_PREFIX + "count", "true"),
+        tester -> {
+          for (long value : new long[] {1, 2}) {
+            sendValues(tester, value);
+            tester.advanceTime(ofMillis(100));
+          }
+          assertThat(tester.readSink("count-dead-letters", DeadLetter.class)).hasSize(1);
+          assertThat(tester.readSink("out", Codecs.LONG)).containsExactly(2L);
         });
   }
 

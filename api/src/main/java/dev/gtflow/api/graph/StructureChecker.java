@@ -61,6 +61,17 @@ final class StructureChecker {
         stage.outputs().stream().map(Stage.OutputPort::name).toList());
     checkNames(
         "in " + subject + ", state name", stage.states().stream().map(StateSpec::name).toList());
+    stage
+        .key()
+        .ifPresent(
+            key -> checkKey("key \"%s\" of %s".formatted(key.name(), subject), key.schema()));
+    for (StateSpec state : stage.states()) {
+      if (state.kind() == StateSpec.Kind.MAP) {
+        checkKey(
+            "the key of state \"%s\" of %s".formatted(state.name(), subject),
+            state.schemas().get(0));
+      }
+    }
     if (!hasValidShape(stage)) {
       violations.add(
           "%s has %d inputs, %d outputs and %s, which is invalid for kind %s"
@@ -91,6 +102,19 @@ final class StructureChecker {
         violations.add("input %d of %s has no channel; connect it".formatted(inputIndex, subject));
       }
     }
+  }
+
+  /** Keys are compared by their bytes, and a map is encoded in its iteration order. */
+  private void checkKey(String subject, Schema schema) {
+    if (containsMap(schema)) {
+      violations.add(
+          subject + " contains a Map, so equal keys could get separate state; use a sorted List");
+    }
+  }
+
+  private static boolean containsMap(Schema schema) {
+    return schema.kind() == Schema.Kind.MAP
+        || schema.fields().stream().anyMatch(field -> containsMap(field.schema()));
   }
 
   private static boolean hasValidShape(Stage stage) {

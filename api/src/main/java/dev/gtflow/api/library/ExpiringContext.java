@@ -19,6 +19,7 @@ final class ExpiringContext<K> implements KeyedContext<K> {
   private enum Field {
     EXPIRY_MILLIS,
     HAS_USER_TIMER,
+    /** Unused, but part of the stored rows. */
     IS_RESUME_PENDING
   }
 
@@ -34,26 +35,29 @@ final class ExpiringContext<K> implements KeyedContext<K> {
   }
 
   void extendLifetime() {
-    boolean isNewKey = row.get(Field.EXPIRY_MILLIS) == 0;
+    boolean hasNoLifetime = row.get(Field.EXPIRY_MILLIS) == 0;
     row.set(Field.EXPIRY_MILLIS, Math.addExact(getCurrentTimeMillis(), timeToLiveMillis));
-    if (isNewKey) {
-      scheduleTimer();
+    if (!delegate.hasTimer()) {
+      cancelTimer();
+    } else if (hasNoLifetime) {
+      // The operator set it before an upgrade added expiry.
+      row.set(Field.HAS_USER_TIMER, 1);
     }
   }
 
   void handleTimer(Operator operator, long timeMillis) {
-    if (row.get(Field.HAS_USER_TIMER) != 0) {
+    if (startMissingLifetime() || row.get(Field.HAS_USER_TIMER) != 0) {
       cancelTimer();
       operator.onTimer(timeMillis);
     } else if (timeMillis < row.get(Field.EXPIRY_MILLIS)) {
       scheduleTimer();
-    } else if (row.get(Field.IS_RESUME_PENDING) == 0) {
+    } else if (!isResumePending()) {
       states.forEach(KeyedState::clear);
     }
   }
 
   void handleResume(Operator operator) {
-    row.set(Field.IS_RESUME_PENDING, 0);
+    startMissingLifetime();
     operator.onResume();
     scheduleTimer();
   }
@@ -72,7 +76,6 @@ final class ExpiringContext<K> implements KeyedContext<K> {
 
   @Override
   public void resumeLater() {
-    row.set(Field.IS_RESUME_PENDING, 1);
     delegate.resumeLater();
   }
 
@@ -107,6 +110,16 @@ final class ExpiringContext<K> implements KeyedContext<K> {
   }
 
   @Override
+  public boolean hasTimer() {
+    return row.get(Field.HAS_USER_TIMER) != 0 && delegate.hasTimer();
+  }
+
+  @Override
+  public boolean isResumePending() {
+    return delegate.isResumePending();
+  }
+
+  @Override
   public boolean shouldYield() {
     return delegate.shouldYield();
   }
@@ -119,6 +132,15 @@ final class ExpiringContext<K> implements KeyedContext<K> {
   @Override
   public MetricCounter getCounter(String name) {
     return delegate.getCounter(name);
+  }
+
+  /** Returns whether the key's state was from before an upgrade added expiry. */
+  private boolean startMissingLifetime() {
+    boolean hasNoLifetime = row.get(Field.EXPIRY_MILLIS) == 0;
+    if (hasNoLifetime) {
+      extendLifetime();
+    }
+    return hasNoLifetime;
   }
 
   /** Uses the timer for expiry, unless the operator is using it. */

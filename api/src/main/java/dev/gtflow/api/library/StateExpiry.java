@@ -53,14 +53,14 @@ public final class StateExpiry {
 
     @Override
     public void processFirst(A record) {
-      firstInput.accept(record);
       context.extendLifetime();
+      firstInput.accept(record);
     }
 
     @Override
     public void processSecond(B record) {
-      secondInput.accept(record);
       context.extendLifetime();
+      secondInput.accept(record);
     }
 
     @Override

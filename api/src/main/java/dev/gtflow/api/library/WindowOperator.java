@@ -49,8 +49,11 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
     }
     long idleDeadlineMillis =
         Math.addExact(context.getCurrentTimeMillis(), windows.getIdleTimeoutMillis());
-    if (value == null) {
+    // A dead-lettered timer leaves an open window without one.
+    if (!context.hasTimer()) {
       context.setTimer(idleDeadlineMillis);
+    }
+    if (value == null) {
       value = aggregate.initialValue();
     } else if (startMillis >= window.get(Field.END_MILLIS)) {
       emitOpenWindow(Window.Trigger.LATER_RECORD, value);

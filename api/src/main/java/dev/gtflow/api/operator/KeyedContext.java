@@ -31,6 +31,9 @@ public interface KeyedContext<K> extends StageContext {
 
   void cancelTimer();
 
+  /** Returns whether the current key has a timer that has not fired. */
+  boolean hasTimer();
+
   /** Returns whether a long loop should call {@link #resumeLater} and return. */
   boolean shouldYield();
 
@@ -39,4 +42,7 @@ public interface KeyedContext<K> extends StageContext {
    * waits for it. More input for the key may be processed first.
    */
   void resumeLater();
+
+  /** Returns whether the current key waits for {@link Operator#onResume}. */
+  boolean isResumePending();
 }

@@ -12,6 +12,7 @@ import static dev.gtflow.api.TestPipelines.buildGraph;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.api.Key;
 import dev.gtflow.api.TestPipelines.Order;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.operator.DeadLetter;
@@ -32,6 +33,29 @@ class TypeCheckerTest {
                 + " (in -> fold) is <Order, key-ordered(item, user), exactly-once>; after"
                 + " keyBy(item), add reorder to restore a sequence or commitArrivalOrder to fix"
                 + " the order of arrival");
+  }
+
+  @Test
+  void rejectsKeysThatContainAMap() {
+    var codec = Codecs.ofList(Codecs.ofMap(Codecs.STRING, Codecs.LONG));
+    JobGraph graph =
+        buildGraph(
+            input ->
+                input
+                    .keyBy(new Key<>("labels", codec), order -> List.of())
+                    .process(
+                        "fold",
+                        BY_USER,
+                        context -> {
+                          context.getMapState("by-labels", codec, Codecs.LONG);
+                          context.getMapState("by-id", Codecs.LONG, codec);
+                          return order -> {};
+                        }));
+    assertRejected(graph)
+        .hasMessageContainingAll(
+            "key \"labels\" of stage \"fold\" contains a Map",
+            "the key of state \"by-labels\" of stage \"fold\" contains a Map")
+        .hasMessageNotContaining("by-id");
   }
 
   @Test

@@ -146,6 +146,16 @@ final class StageRunner implements KeyedContext<Object> {
   }
 
   @Override
+  public boolean hasTimer() {
+    return Objects.requireNonNull(timers).isSet();
+  }
+
+  @Override
+  public boolean isResumePending() {
+    return Objects.requireNonNull(resumptions).isSet();
+  }
+
+  @Override
   public boolean shouldYield() {
     return invocation.shouldYield();
   }

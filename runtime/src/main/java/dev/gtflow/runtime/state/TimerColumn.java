@@ -30,6 +30,10 @@ public final class TimerColumn extends CellColumn<TimerColumn.Timer> {
     set(queue.isEmpty() ? 0 : queue.last().deadline() + 1);
   }
 
+  public boolean isSet() {
+    return findCurrentCell() != null;
+  }
+
   public void cancel() {
     update(null);
   }

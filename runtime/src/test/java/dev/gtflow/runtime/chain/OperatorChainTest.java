@@ -18,6 +18,7 @@ import dev.gtflow.api.Unordered;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.library.StateExpiry;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
@@ -32,17 +33,22 @@ import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.api.plan.PlanOptions;
 import dev.gtflow.api.plan.Planner;
 import dev.gtflow.api.state.ValueState;
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.state.KeyPrefetcher;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a fused chain that splits the lines of two sources into words and counts each word. */
 class OperatorChainTest {
@@ -51,7 +57,11 @@ class OperatorChainTest {
   private static final Guarantee<Unordered, ExactlyOnce> ANY_ORDER =
       Guarantee.unordered().exactlyOnce();
 
+  private static final long TIMER_MILLIS = 50;
+
   private final Sink sink = new Sink();
+  private Function<KeyedContext<String>, TwoInputOperator<String, String>> counterFactory =
+      WordCounter::new;
 
   @Test
   void keepsOrderAndStateAcrossPrefetchBatchesAndTableGrowth() {
@@ -114,10 +124,7 @@ class OperatorChainTest {
     OperatorChain chain = createChain(false, store);
     sendLines(chain.getSourceInput("first"), List.of("repeat-a repeat-b"));
     chain.runResumptions();
-    KeyedStore restoredStore = createStore();
-    OperatorChain restoredChain = createChain(false, restoredStore);
-    restoredStore.restoreSection(store.writeSection().copyData());
-    restoredStore.finishReplay();
+    OperatorChain restoredChain = restoreChain(store);
     int previousCount = sink.records.size();
 
     restoredChain.runResumptions();
@@ -127,6 +134,47 @@ class OperatorChainTest {
       String key = index % 2 == 0 ? "repeat-a" : "repeat-b";
       assertThat(sink.records.get(index)).isEqualTo(key + "=" + (index / 2 + 1));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTimerFromBeforeAnUpgradeToExpiryFires(boolean hasLaterRecord) {
+    KeyedStore store = createStore();
+    sendLines(createChain(false, store).getSourceInput("first"), List.of("timer"));
+    counterFactory = new StateExpiry(Duration.ofMillis(10)).wrapTwoInput(counterFactory);
+    OperatorChain chain = restoreChain(store);
+    sendLines(chain.getSourceInput("first"), hasLaterRecord ? List.of("timer") : List.of());
+
+    sink.timeMillis = TIMER_MILLIS;
+    chain.runTimers();
+    assertThat(sink.records).endsWith(hasLaterRecord ? "fired=2" : "fired=1");
+
+    sink.timeMillis += 10;
+    chain.runTimers();
+    sendLines(chain.getSourceInput("first"), List.of("timer"));
+    assertThat(sink.records).endsWith("timer=1");
+  }
+
+  @Test
+  void aResumptionFromBeforeAnUpgradeToExpiryKeepsItsState() {
+    KeyedStore store = createStore();
+    sendLines(createChain(false, store).getSourceInput("first"), List.of("yield"));
+    counterFactory = new StateExpiry(Duration.ofMillis(10)).wrapTwoInput(counterFactory);
+    OperatorChain chain = restoreChain(store);
+
+    chain.runResumptions();
+    chain.runTimers();
+    sendLines(chain.getSourceInput("first"), List.of("yield"));
+
+    assertThat(sink.records).containsExactly("yield=1", "yield=2", "yield=3");
+  }
+
+  private OperatorChain restoreChain(KeyedStore previousStore) {
+    KeyedStore store = createStore();
+    OperatorChain chain = createChain(false, store);
+    store.restoreSection(Bytes.concatenate(previousStore.writeSection().parts()));
+    store.finishReplay();
+    return chain;
   }
 
   private static List<String> listDistinctWords() {
@@ -158,7 +206,7 @@ class OperatorChainTest {
     return new OperatorChain(plan, plan.chains().get(0).groupId(), 0, loaded, sink, store);
   }
 
-  private static void defineJob(Pipeline pipeline, boolean hasDeadLetters) {
+  private void defineJob(Pipeline pipeline, boolean hasDeadLetters) {
     Output<?>[] outputs =
         hasDeadLetters ? new Output<?>[] {WORDS, DeadLetter.OUTPUT} : new Output<?>[] {WORDS};
     StageOutputs<KeyOrdered, ExactlyOnce> count =
@@ -167,7 +215,7 @@ class OperatorChainTest {
                 "count",
                 readWords(pipeline, "second"),
                 Guarantee.orderedBy(KEY).exactlyOnce(),
-                WordCounter::new,
+                counterFactory,
                 outputs);
     count.get(WORDS).writeTo("counts", ANY_ORDER);
     if (hasDeadLetters) {
@@ -215,9 +263,18 @@ class OperatorChainTest {
       if (word.equals("invalid")) {
         throw new IllegalArgumentException("count " + count.get());
       }
-      if (word.startsWith("repeat")) {
+      boolean isFirst = count.getOrDefault(0L) == 1;
+      if (word.startsWith("repeat") || (word.equals("yield") && isFirst)) {
         context.resumeLater();
       }
+      if (word.equals("timer") && isFirst) {
+        context.setTimer(TIMER_MILLIS);
+      }
+    }
+
+    @Override
+    public void onTimer(long timeMillis) {
+      output.emit("fired=" + count.get());
     }
 
     @Override
@@ -235,6 +292,7 @@ class OperatorChainTest {
   private static final class Sink implements ChainEnvironment, ChainOutput {
     final List<String> records = new ArrayList<>();
     int capacity = Integer.MAX_VALUE;
+    long timeMillis;
 
     @Override
     public ChainOutput getChannelOutput(ChannelPlan channel) {
@@ -248,7 +306,7 @@ class OperatorChainTest {
 
     @Override
     public long getCurrentTimeMillis() {
-      return 0;
+      return timeMillis;
     }
 
     @Override
