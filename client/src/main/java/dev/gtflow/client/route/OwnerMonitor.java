@@ -19,7 +19,7 @@ import java.util.Set;
  */
 final class OwnerMonitor {
   private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
-  private static final long REPORT_DELAY_NANOS = SECONDS.toNanos(6);
+  private static final int PROBES_BEFORE_REPORT = 3;
 
   private final RouteWatcher routes;
   private final List<Peer> servers;
@@ -47,18 +47,20 @@ final class OwnerMonitor {
       suspects.remove(owner);
       return;
     }
+    // An overloaded node takes seconds to serve each of thousands of clients once.
+    long intervalNanos = Math.max(PROBE_INTERVAL_NANOS, routes.getRetryNanos());
     // A client that reaches few nodes has a problem of its own.
     boolean isCredible = suspects.size() <= Math.max(1, routes.getNodeCount() / 2);
     Peer localPeer = messenger.getLocalPeer();
     if (!localPeer.isClient()) {
       // The faulty end may be this node, so it reports the link and not the owner.
       messenger.send(localPeer, new UnreachableOwnerReport(owner));
-    } else if (isCredible && loop.nowNanos() - startNanos >= REPORT_DELAY_NANOS) {
+    } else if (isCredible && loop.nowNanos() - startNanos >= PROBES_BEFORE_REPORT * intervalNanos) {
       Peer server =
           Collections.max(servers, Comparator.comparingLong(messenger::getLastReceiveNanos));
       messenger.send(server, new UnreachableOwnerReport(owner));
     }
     routes.requestRoutes(owner, 0);
-    loop.schedule(PROBE_INTERVAL_NANOS, () -> probeOwner(owner, startNanos));
+    loop.schedule(intervalNanos, () -> probeOwner(owner, startNanos));
   }
 }

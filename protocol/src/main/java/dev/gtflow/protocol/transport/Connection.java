@@ -81,6 +81,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (session != null && session.getPeer().isClient()) {
+      network.getClientThrottle().recordRead(channel);
+    }
+  }
+
+  @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (session != null && channel.isWritable()) {
       network.scheduleFlush(session);

@@ -39,9 +39,6 @@ public final class SocketNetwork implements Network {
   private static final long REFUSAL_LOG_INTERVAL_SECONDS = 10;
   private static final long REDIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Thousands of acknowledgments would otherwise delay replication and heartbeats. */
-  private static final int MAX_CLIENT_WRITES_PER_PASS = 128;
-
   // A last resort: the protocols above bound their own unacknowledged bytes.
   private static final long MAX_QUEUED_BYTES =
       Math.max(2L * MAX_FRAME_BYTES, Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 3));
@@ -54,6 +51,7 @@ public final class SocketNetwork implements Network {
   private final long instanceId = Handshake.createInstanceId();
   private final Executor resolver = createResolver();
   private final RecvByteBufAllocator readBuffers;
+  private final ClientReadThrottle clientThrottle;
   private final Map<Peer, PeerSession> sessions = new HashMap<>();
   private final Set<PeerSession> unflushedNodes = new LinkedHashSet<>();
   private final Set<PeerSession> unflushedClients = new LinkedHashSet<>();
@@ -77,6 +75,7 @@ public final class SocketNetwork implements Network {
     this.loop = loop;
     this.haltHandler = haltHandler;
     clientTls = settings.tls() == null ? null : settings.tls().createClientContext();
+    clientThrottle = new ClientReadThrottle(loop);
     readBuffers = Sockets.createReadBuffers(clientTls != null);
   }
 
@@ -133,6 +132,10 @@ public final class SocketNetwork implements Network {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  ClientReadThrottle getClientThrottle() {
+    return clientThrottle;
   }
 
   boolean usesTls() {
@@ -220,13 +223,13 @@ public final class SocketNetwork implements Network {
   }
 
   private void flushSessions() {
-    isFlushScheduled = unflushedClients.size() > MAX_CLIENT_WRITES_PER_PASS;
+    isFlushScheduled = unflushedClients.size() > Sockets.CLIENTS_PER_PASS;
     if (isFlushScheduled) {
       // Unlike a submitted action, a timer lets the loop poll its sockets first.
       loop.schedule(0, this::flushSessions);
     }
     flushFirstSessions(unflushedNodes, Integer.MAX_VALUE);
-    flushFirstSessions(unflushedClients, MAX_CLIENT_WRITES_PER_PASS);
+    flushFirstSessions(unflushedClients, Sockets.CLIENTS_PER_PASS);
     while (queuedBytes > MAX_QUEUED_BYTES) {
       PeerSession longest =
           Collections.max(

@@ -32,6 +32,9 @@ public final class Sockets {
   /** Bounds connecting, the handshake, and how long sent data may stay unacknowledged. */
   static final int TIMEOUT_MILLIS = 10_000;
 
+  /** Serving thousands of clients between two polls would delay replication and heartbeats. */
+  static final int CLIENTS_PER_PASS = 128;
+
   private static final int CLIENT_KEEPALIVE_SECONDS = 60;
 
   // One arena of 1 MiB chunks: buffers live only during a transfer, and nodes must stay small.
