@@ -20,6 +20,9 @@ final class Invocation {
   /** The key of the keyed stage that is on the call stack, if any. */
   @Nullable Object activeKey;
 
+  /** The codec of {@link #activeKey}. Later stages may represent the same key by another type. */
+  @Nullable Codec<Object> activeKeyCodec;
+
   long processedRecordCount;
 
   private final int partition;

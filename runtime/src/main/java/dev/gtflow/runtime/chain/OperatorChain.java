@@ -63,7 +63,9 @@ public final class OperatorChain {
     }
     for (ChannelPlan inbound : chain.inboundChannels()) {
       Channel channel = inbound.channel();
-      Codec<Object> codec = job.getCode(channel.toStage()).inputCodecs().get(channel.inputIndex());
+      // Merged channels share an input and a schema, but each has its sender's codec.
+      Codec<Object> codec =
+          job.getCode(channel.fromStage()).outputCodecs().get(channel.outputIndex());
       channelInputs.put(
           inbound.id(), createInput(channel.toStage(), codec, createReceiver(channel)));
     }

@@ -93,6 +93,7 @@ final class StageInput implements BufferedEmitter {
   }
 
   private void processRecords(int count, Codec<Object> codec, KeyPrefetcher prefetcher) {
+    invocation.activeKeyCodec = codec;
     for (int index = 0; index < count; index++) {
       try {
         invocation.activeKey = keys[index];

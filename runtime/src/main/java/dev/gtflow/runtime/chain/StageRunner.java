@@ -126,8 +126,11 @@ final class StageRunner implements KeyedContext<Object> {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // An equal codec merely costs a decoding.
   public Object getKey() {
-    return Objects.requireNonNull(invocation.activeKey, "there is no key outside an invocation");
+    Object key =
+        Objects.requireNonNull(invocation.activeKey, "there is no key outside an invocation");
+    return invocation.activeKeyCodec == code.keyCodec() ? key : decodeKey();
   }
 
   @Override
@@ -167,9 +170,9 @@ final class StageRunner implements KeyedContext<Object> {
 
   private void runNextCallback(TimerColumn queue, OneInputOperator<Object> callback) {
     queue.selectNextKey();
-    byte[] encodedKey = invocation.store.copyCurrentKey();
-    Object key = Objects.requireNonNull(code.keyCodec()).decode(encodedKey, 0, encodedKey.length);
+    Object key = decodeKey();
     invocation.activeKey = key;
+    invocation.activeKeyCodec = code.keyCodec();
     try {
       applyGuard(callback).process(key);
     } catch (RuntimeException | Error e) {
@@ -177,6 +180,11 @@ final class StageRunner implements KeyedContext<Object> {
     }
     invocation.activeKey = null;
     invocation.throwIfFailed();
+  }
+
+  private Object decodeKey() {
+    byte[] encodedKey = invocation.store.copyCurrentKey();
+    return Objects.requireNonNull(code.keyCodec()).decode(encodedKey, 0, encodedKey.length);
   }
 
   private OneInputOperator<Object> applyGuard(OneInputOperator<Object> input) {
