@@ -1,12 +1,12 @@
 package dev.gtflow.connectors.kafka;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.connectors.common.ConnectorException;
+import dev.gtflow.connectors.common.RecordJson;
 import dev.gtflow.connectors.common.SinkCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +28,6 @@ import picocli.CommandLine.Option;
         "Copies a sink's records to a Kafka topic as JSON, exactly once for read_committed consumers.")
 final class KafkaSinkCommand extends SinkCommand {
   private static final String CURSOR_KEY = "cursor";
-  private static final JsonFactory JSON = new JsonFactory();
 
   private final KafkaInstance instance = new KafkaInstance();
 
@@ -61,18 +60,20 @@ final class KafkaSinkCommand extends SinkCommand {
       SinkBatch batch, TopicDescription topic) {
     Integer partition = keyField == null ? batch.partition() % topic.partitions().size() : null;
     return batch.toJson().stream()
-        .map(json -> json.getBytes(StandardCharsets.UTF_8))
         .map(
             json ->
                 new ProducerRecord<>(
-                    topic.name(), partition, extractKey(json, batch.schema()), json));
+                    topic.name(),
+                    partition,
+                    extractKey(json, batch.schema()),
+                    json.getBytes(StandardCharsets.UTF_8)));
   }
 
-  private @Nullable String extractKey(byte[] json, Schema schema) {
+  private @Nullable String extractKey(String json, Schema schema) {
     if (keyField == null) {
       return null;
     }
-    try (JsonParser parser = JSON.createParser(json)) {
+    try (JsonParser parser = RecordJson.createParser(json)) {
       parser.nextToken();
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
         if (parser.nextToken().isScalarValue() && field.equals(keyField)) {

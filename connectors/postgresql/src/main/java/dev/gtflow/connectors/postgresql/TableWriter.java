@@ -1,11 +1,11 @@
 package dev.gtflow.connectors.postgresql;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.connectors.common.RecordJson;
 import dev.gtflow.connectors.common.SinkCommand;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends batches as one array for each column, which the server expands into rows. */
 final class TableWriter {
-  private static final JsonFactory JSON = new JsonFactory();
   private static final String SCALAR_FIELD = "value";
 
   /** An escaped backslash is matched too, so that the text after it is not taken for an escape. */
@@ -69,7 +68,7 @@ final class TableWriter {
 
   private void addRows(SinkBatch batch, List<ColumnArray> columns) {
     boolean hasFields = batch.schema().kind() == Schema.Kind.RECORD;
-    try (JsonParser parser = JSON.createParser(formatJson(batch))) {
+    try (JsonParser parser = RecordJson.createParser(formatJson(batch))) {
       while (parser.nextToken() != null) {
         if (hasFields) {
           for (int index = 0; parser.nextValue() != JsonToken.END_OBJECT; index++) {

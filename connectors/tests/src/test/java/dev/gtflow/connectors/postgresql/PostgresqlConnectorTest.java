@@ -205,6 +205,16 @@ class PostgresqlConnectorTest {
   }
 
   @Test
+  void insertsAMapWithALongKey() throws SQLException {
+    String key = "k".repeat(100_000);
+
+    writeRecord("maps", false, Codecs.ofMap(Codecs.STRING, Codecs.INT), Map.of(key, 1));
+
+    assertThat(server.executeStatement("SELECT jsonb_object_keys(value) FROM maps"))
+        .containsExactly(List.of(key));
+  }
+
+  @Test
   void convertsFieldsToTheTypesOfExistingColumns() throws SQLException {
     server.executeStatement(
         """
