@@ -79,6 +79,8 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
    * Makes any flow key-ordered and exactly-once, by emitting each key's records in the order of a
    * sequence without gaps. A missing number blocks its key, whose later records are stored.
    *
+   * @param firstSequence each key's first number. If an upgrade changes it, a key that has emitted
+   *     a non-negative number keeps its position
    * @param maxLookahead how far a record may be ahead of the next expected one before the stage
    *     throws; this bounds the records stored for each key
    */

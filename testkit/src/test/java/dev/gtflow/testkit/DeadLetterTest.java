@@ -102,6 +102,32 @@ class DeadLetterTest {
         });
   }
 
+  @SuppressWarnings("ArrayRecordComponent") // The component type is under test.
+  record Packet(int id, byte[] payload) {}
+
+  @Test
+  void aRecordWithAByteArrayKeepsItsBytes() {
+    Codec<Packet> codec = Codecs.ofRecord(Packet.class);
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readRecords("packets", codec)
+                .keyBy(KEY, packet -> requireValid(packet.id() == 1 ? "invalid" : "a"))
+                .reorder("sort", Packet::id, 10, 10)
+                .writeTo("output", Guarantee.unordered().exactlyOnce());
+    JobTester.forEachSeed(
+        job,
+        enableStages("packets", "sort"),
+        tester -> {
+          tester.sendRecord("packets", codec, new Packet(1, new byte[] {0x12}));
+          tester.sendRecord("packets", codec, new Packet(2, new byte[] {0x34}));
+          tester.flush();
+          assertThat(readDeadLetters(tester, "packets", "sort"))
+              .extracting(DeadLetter::record)
+              .containsOnly("0x020112", "0x040134");
+        });
+  }
+
   @Test
   void aDisabledSinkStaysAndTheStageFailsAgain() {
     JobTester tester =

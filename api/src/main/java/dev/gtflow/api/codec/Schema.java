@@ -51,6 +51,12 @@ public record Schema(Kind kind, String name, List<Field> fields, List<String> co
     return new Schema(kind, kind.name().toLowerCase(Locale.ROOT), List.of(), List.of());
   }
 
+  /** Returns whether this schema or one nested in it has {@code expectedKind}. */
+  public boolean containsKind(Kind expectedKind) {
+    return kind == expectedKind
+        || fields.stream().anyMatch(field -> field.schema().containsKind(expectedKind));
+  }
+
   /** Returns the whole structure, such as {@code Alert(truckId: string, seq: long)}. */
   public String describeStructure() {
     return switch (kind) {

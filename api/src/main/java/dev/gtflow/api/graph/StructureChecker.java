@@ -106,15 +106,10 @@ final class StructureChecker {
 
   /** Keys are compared by their bytes, and a map is encoded in its iteration order. */
   private void checkKey(String subject, Schema schema) {
-    if (containsMap(schema)) {
+    if (schema.containsKind(Schema.Kind.MAP)) {
       violations.add(
           subject + " contains a Map, so equal keys could get separate state; use a sorted List");
     }
-  }
-
-  private static boolean containsMap(Schema schema) {
-    return schema.kind() == Schema.Kind.MAP
-        || schema.fields().stream().anyMatch(field -> containsMap(field.schema()));
   }
 
   private static boolean hasValidShape(Stage stage) {

@@ -35,13 +35,16 @@ final class ExpiringContext<K> implements KeyedContext<K> {
   }
 
   void extendLifetime() {
-    boolean hasNoLifetime = row.get(Field.EXPIRY_MILLIS) == 0;
+    long previousExpiryMillis = row.get(Field.EXPIRY_MILLIS);
     row.set(Field.EXPIRY_MILLIS, Math.addExact(getCurrentTimeMillis(), timeToLiveMillis));
     if (!delegate.hasTimer()) {
       cancelTimer();
-    } else if (hasNoLifetime) {
+    } else if (previousExpiryMillis == 0) {
       // The operator set it before an upgrade added expiry.
       row.set(Field.HAS_USER_TIMER, 1);
+    } else if (row.get(Field.EXPIRY_MILLIS) < previousExpiryMillis) {
+      // An upgrade has shortened the time to live.
+      scheduleTimer();
     }
   }
 

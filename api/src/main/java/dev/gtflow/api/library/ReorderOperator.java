@@ -12,6 +12,11 @@ import java.util.function.ToLongFunction;
 /** Emits each key's records once, in the order of a sequence without gaps. */
 public final class ReorderOperator<T> implements OneInputOperator<T> {
   private enum Field {
+    /**
+     * If negative, the complement of the next sequence, which an upgrade that changes firstSequence
+     * cannot shift. Otherwise its distance from firstSequence: for new keys, negative sequences and
+     * rows of release 0.1.0. The name is part of the stored schema.
+     */
     EMITTED_COUNT
   }
 
@@ -75,11 +80,14 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
   }
 
   private long getNextSequence() {
-    return firstSequence + progress.get(Field.EMITTED_COUNT);
+    long stored = progress.get(Field.EMITTED_COUNT);
+    return stored < 0 ? ~stored : firstSequence + stored;
   }
 
   private void emitNext(T record) {
-    progress.add(Field.EMITTED_COUNT, 1);
+    long nextSequence = getNextSequence() + 1;
+    progress.set(
+        Field.EMITTED_COUNT, nextSequence < 0 ? nextSequence - firstSequence : ~nextSequence);
     emitter.emit(record);
   }
 }

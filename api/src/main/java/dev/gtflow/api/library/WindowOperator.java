@@ -49,8 +49,8 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
     }
     long idleDeadlineMillis =
         Math.addExact(context.getCurrentTimeMillis(), windows.getIdleTimeoutMillis());
-    // A dead-lettered timer leaves an open window without one.
-    if (!context.hasTimer()) {
+    // A dead-lettered timer leaves an open window without one. An upgrade may shorten the timeout.
+    if (!context.hasTimer() || idleDeadlineMillis < window.get(Field.IDLE_DEADLINE_MILLIS)) {
       context.setTimer(idleDeadlineMillis);
     }
     if (value == null) {

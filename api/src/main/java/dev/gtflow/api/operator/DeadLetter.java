@@ -5,7 +5,7 @@ package dev.gtflow.api.operator;
  *
  * @param error the exception's class and message
  * @param record the input record as text, or the key for a timer or resumption; hexadecimal bytes
- *     if a source of encoded records failed
+ *     if a source of encoded records failed, or if the type contains a {@code byte[]}
  */
 public record DeadLetter(String stage, String error, String record) {
   /** The output that a stage has if it declares a dead-letter channel. */

@@ -58,7 +58,7 @@ final class DeadLetterGuard {
     Function<Object, String> formatter =
         codec.getSchema().kind() == Schema.Kind.STRING
             ? Object::toString
-            : record -> "0x" + HexFormat.of().formatHex(((Text) record).toByteArray());
+            : record -> formatBytes(((Text) record).toByteArray());
     return record -> invoke(decoder, record, formatter);
   }
 
@@ -75,7 +75,7 @@ final class DeadLetterGuard {
         keyEncoder.reset();
         keyCodec.writeRecord(keyEncoder, keySelector.apply(record));
       } catch (RuntimeException e) {
-        emitDeadLetter(e, String.valueOf(record));
+        emitDeadLetter(e, formatRecord(code.inputCodecs().get(inputIndex), record));
         return;
       }
       input.emit(record);
@@ -86,8 +86,10 @@ final class DeadLetterGuard {
     return record -> emissions.add(new Emission(target, record));
   }
 
-  void invoke(OneInputOperator<Object> operator, Object record) {
-    invoke(operator, record, String::valueOf);
+  /** Returns an operator whose invocations are atomic. {@code codec} is that of its input. */
+  OneInputOperator<Object> wrapOperator(OneInputOperator<Object> operator, Codec<Object> codec) {
+    Function<Object, String> formatter = record -> formatRecord(codec, record);
+    return record -> invoke(operator, record, formatter);
   }
 
   private void invoke(
@@ -110,6 +112,23 @@ final class DeadLetterGuard {
       emission.target().emit(emission.record());
     }
     emissions.clear();
+  }
+
+  /** Uses the encoding of a record with a byte array, whose {@code toString} omits the content. */
+  private static String formatRecord(Codec<Object> codec, Object record) {
+    if (!codec.getSchema().containsKind(Schema.Kind.BYTES)) {
+      return String.valueOf(record);
+    }
+    try {
+      return formatBytes(codec.encode(record));
+    } catch (RuntimeException e) {
+      // A fused stage may pass on a record that cannot be encoded.
+      return String.valueOf(record);
+    }
+  }
+
+  private static String formatBytes(byte[] bytes) {
+    return "0x" + HexFormat.of().formatHex(bytes);
   }
 
   private void emitDeadLetter(RuntimeException failure, String record) {

@@ -64,7 +64,12 @@ final class StageRunner implements KeyedContext<Object> {
     }
     BufferedEmitter emitter =
         StageInputFactory.forOperator(operator.getClass())
-            .createInput(stage.name(), invocation, applyGuard(input), code, inputIndex);
+            .createInput(
+                stage.name(),
+                invocation,
+                applyGuard(input, code.inputCodecs().get(inputIndex)),
+                code,
+                inputIndex);
     if (stage.key().isPresent()) {
       invocation.addBufferedInput(emitter);
     }
@@ -174,7 +179,7 @@ final class StageRunner implements KeyedContext<Object> {
     invocation.activeKey = key;
     invocation.activeKeyCodec = code.keyCodec();
     try {
-      applyGuard(callback).process(key);
+      applyGuard(callback, Objects.requireNonNull(code.keyCodec())).process(key);
     } catch (RuntimeException | Error e) {
       throw invocation.recordFailure(stage.name(), "(none, in a callback for key " + key + ")", e);
     }
@@ -187,9 +192,8 @@ final class StageRunner implements KeyedContext<Object> {
     return Objects.requireNonNull(code.keyCodec()).decode(encodedKey, 0, encodedKey.length);
   }
 
-  private OneInputOperator<Object> applyGuard(OneInputOperator<Object> input) {
-    DeadLetterGuard presentGuard = guard;
-    return presentGuard == null ? input : record -> presentGuard.invoke(input, record);
+  private OneInputOperator<Object> applyGuard(OneInputOperator<Object> input, Codec<Object> codec) {
+    return guard == null ? input : guard.wrapOperator(input, codec);
   }
 
   private String qualifyName(String stateName) {

@@ -19,6 +19,8 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.library.StateExpiry;
+import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.api.library.Windows;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
@@ -169,9 +171,90 @@ class OperatorChainTest {
     assertThat(sink.records).containsExactly("yield=1", "yield=2", "yield=3");
   }
 
-  private OperatorChain restoreChain(KeyedStore previousStore) {
+  @Test
+  void aShorterTimeToLiveAppliesFromTheNextRecord() {
     KeyedStore store = createStore();
-    OperatorChain chain = createChain(false, store);
+    counterFactory = new StateExpiry(Duration.ofDays(30)).wrapTwoInput(WordCounter::new);
+    sendLines(createChain(false, store).getSourceInput("first"), List.of("a"));
+    counterFactory = new StateExpiry(Duration.ofMillis(10)).wrapTwoInput(WordCounter::new);
+    OperatorChain chain = restoreChain(store);
+    sendLines(chain.getSourceInput("first"), List.of("a"));
+
+    sink.timeMillis = 10;
+    chain.runTimers();
+    sendLines(chain.getSourceInput("first"), List.of("a"));
+
+    assertThat(sink.records).containsExactly("a=1", "a=2", "a=1");
+  }
+
+  @Test
+  void aShorterIdleTimeoutAppliesFromTheNextRecord() {
+    KeyedStore store = createStore();
+    OperatorChain oldChain = createChain(createWindowJob(Duration.ofDays(30)), store);
+    sendLines(oldChain.getSourceInput("first"), List.of("a"));
+    OperatorChain chain = restoreChain(createWindowJob(Duration.ofMillis(10)), store);
+    sendLines(chain.getSourceInput("first"), List.of("a"));
+
+    sink.timeMillis = 10;
+    chain.runTimers();
+
+    assertThat(sink.records).containsExactly("a=2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 0, 2})
+  void aChangedFirstSequenceKeepsTheProgressOfExistingKeys(long firstSequence) {
+    KeyedStore store = createStore();
+    OperatorChain oldChain = createChain(createReorderJob(1), store);
+    sendLines(oldChain.getSourceInput("first"), List.of("a,1", "a,2", "a,4"));
+    OperatorChain chain = restoreChain(createReorderJob(firstSequence), store);
+
+    sendLines(chain.getSourceInput("first"), List.of("a,2", "a,3", "b," + firstSequence));
+
+    assertThat(sink.records).containsExactly("a,1", "a,2", "a,3", "a,4", "b," + firstSequence);
+  }
+
+  @Test
+  void reorderContinuesFromNegativeToPositiveSequences() {
+    ChainInput input = createChain(createReorderJob(-2), createStore()).getSourceInput("first");
+
+    sendLines(input, List.of("a,1", "a,-2", "a,-2", "a,0", "a,-1", "a,-1"));
+
+    assertThat(sink.records).containsExactly("a,-2", "a,-1", "a,0", "a,1");
+  }
+
+  private static Job createWindowJob(Duration idleTimeout) {
+    WindowAggregate<String, String, Long, String> count =
+        new WindowAggregate<>(
+            Codecs.LONG,
+            0L,
+            (sum, word) -> sum + 1,
+            Codecs.STRING,
+            (key, window, sum) -> key + "=" + sum);
+    return (pipeline, parameters) ->
+        readWords(pipeline, "first")
+            .aggregateWindows(
+                "count", Windows.ofTumbling(word -> 0, Duration.ofDays(1), idleTimeout), count)
+            .writeTo("counts", ANY_ORDER);
+  }
+
+  private static Job createReorderJob(long firstSequence) {
+    return (pipeline, parameters) ->
+        pipeline
+            .readLines("first", KEY, ',', 0)
+            .map("decode", Codecs.STRING, Text::toString)
+            .keyBy(KEY, line -> line.substring(0, 1))
+            .reorder("sort", line -> Long.parseLong(line.substring(2)), firstSequence, 100)
+            .writeTo("sorted", ANY_ORDER);
+  }
+
+  private OperatorChain restoreChain(KeyedStore previousStore) {
+    return restoreChain((pipeline, parameters) -> defineJob(pipeline, false), previousStore);
+  }
+
+  private OperatorChain restoreChain(Job job, KeyedStore previousStore) {
+    KeyedStore store = createStore();
+    OperatorChain chain = createChain(job, store);
     store.restoreSection(Bytes.concatenate(previousStore.writeSection().parts()));
     store.finishReplay();
     return chain;
@@ -198,7 +281,10 @@ class OperatorChainTest {
   }
 
   private OperatorChain createChain(boolean hasDeadLetters, KeyedStore store) {
-    Job job = (pipeline, parameters) -> defineJob(pipeline, hasDeadLetters);
+    return createChain((pipeline, parameters) -> defineJob(pipeline, hasDeadLetters), store);
+  }
+
+  private OperatorChain createChain(Job job, KeyedStore store) {
     LoadedJob loaded = Jobs.build(job, Map.of());
     ExecutionPlan plan =
         assertDoesNotThrow(() -> Planner.createPlan(loaded.graph(), PlanOptions.of(1, true)));
