@@ -10,9 +10,11 @@ import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.operator.DeadLetter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +79,54 @@ class DeadLetterTest {
               .extracting(DeadLetter::record)
               .containsExactly("a");
         });
+  }
+
+  @Test
+  void aRecordWithAnotherPartitionsKeyIsADeadLetter() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("lines", KEY, ',', 0)
+                .map("parse", Codecs.STRING, Object::toString)
+                .keyBy(KEY, line -> line.substring(2))
+                .reduceCommutative("concatenate", String::concat)
+                .writeTo("output", Guarantee.unordered().exactlyOnce());
+    String[] lines = IntStream.range(0, 20).mapToObj(index -> "a," + index).toArray(String[]::new);
+    List<DeadLetter> allLetters = new ArrayList<>();
+    JobTester.forEachSeed(
+        job,
+        enableStages("concatenate"),
+        tester -> {
+          tester.sendLines("lines", lines);
+          tester.flush();
+          List<String> records = new ArrayList<>(tester.readSink("output", Codecs.STRING));
+          List<DeadLetter> letters = readDeadLetters(tester, "concatenate");
+          letters.forEach(letter -> records.add(letter.record()));
+          assertThat(records).containsExactlyInAnyOrder(lines);
+          allLetters.addAll(letters);
+        });
+    assertThat(allLetters)
+        .isNotEmpty()
+        .allMatch(letter -> letter.error().contains("does not belong to partition"));
+  }
+
+  @Test
+  void aRecordWithoutATextFormIsKeptAsItsEncoding() {
+    Codec<long[]> codec =
+        Codecs.ofConverted(Codecs.LONG, value -> new long[] {value}, array -> array[0]);
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readRecords("numbers", codec)
+                .map("select", Codecs.LONG, array -> array[1])
+                .writeTo("output", Guarantee.unordered().exactlyOnce());
+    JobTester tester = new JobTester(job, enableStages("select"), 0);
+    tester.sendRecord("numbers", codec, new long[] {3});
+    tester.flush();
+
+    assertThat(readDeadLetters(tester, "select"))
+        .extracting(DeadLetter::record)
+        .containsExactly("0x06");
   }
 
   @Test

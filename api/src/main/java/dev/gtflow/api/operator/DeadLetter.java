@@ -5,7 +5,8 @@ package dev.gtflow.api.operator;
  *
  * @param error the exception's class and message
  * @param record the input record as text, or the key for a timer or resumption; hexadecimal bytes
- *     if a source of encoded records failed, or if the type contains a {@code byte[]}
+ *     if a source of encoded records failed, or if the type contains a {@code byte[]} or lacks
+ *     {@code toString}
  */
 public record DeadLetter(String stage, String error, String record) {
   /** The output that a stage has if it declares a dead-letter channel. */

@@ -2,7 +2,6 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.graph.Stage;
@@ -15,6 +14,7 @@ import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -63,17 +63,16 @@ final class DeadLetterGuard {
   }
 
   /** Returns an emitter that turns a record without a valid key into a dead letter. */
-  Emitter<Object> wrapInput(StageCode code, int inputIndex, Emitter<Object> input) {
+  Emitter<Object> wrapInput(
+      Invocation invocation, StageCode code, int inputIndex, Emitter<Object> input) {
     Codec<Object> keyCodec = code.keyCodec();
     if (keyCodec == null) {
       return input;
     }
     Function<Object, Object> keySelector = code.keySelectors().get(inputIndex);
-    Encoder keyEncoder = new Encoder();
     return record -> {
       try {
-        keyEncoder.reset();
-        keyCodec.writeRecord(keyEncoder, keySelector.apply(record));
+        invocation.checkKey(keySelector.apply(record), keyCodec);
       } catch (RuntimeException e) {
         emitDeadLetter(e, formatRecord(code.inputCodecs().get(inputIndex), record));
         return;
@@ -114,16 +113,18 @@ final class DeadLetterGuard {
     emissions.clear();
   }
 
-  /** Uses the encoding of a record with a byte array, whose {@code toString} omits the content. */
+  /** Uses the encoding of a record whose {@code toString} omits content. */
   private static String formatRecord(Codec<Object> codec, Object record) {
-    if (!codec.getSchema().containsKind(Schema.Kind.BYTES)) {
-      return String.valueOf(record);
+    String text = String.valueOf(record);
+    boolean isDefaultText = text.endsWith("@" + Integer.toHexString(Objects.hashCode(record)));
+    if (!isDefaultText && !codec.getSchema().containsKind(Schema.Kind.BYTES)) {
+      return text;
     }
     try {
       return formatBytes(codec.encode(record));
     } catch (RuntimeException e) {
       // A fused stage may pass on a record that cannot be encoded.
-      return String.valueOf(record);
+      return text;
     }
   }
 

@@ -95,14 +95,28 @@ final class Invocation {
 
   /** Selects the state of the active key. */
   void selectKey(Text encodedKey) {
-    byte[] array = encodedKey.getArray();
-    int offset = encodedKey.getOffset();
-    int length = encodedKey.getLength();
-    if (store.selectKey(array, offset, length)
-        && Partitioner.computePartition(array, offset, length, partitionCount) != partition) {
+    if (store.selectKey(encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength())) {
+      requireLocalKey(activeKey, encodedKey);
+    }
+  }
+
+  /** Throws, without any effect, if a stage could not process a record with {@code key} now. */
+  void checkKey(Object key, Codec<Object> keyCodec) {
+    if (activeKey == null) {
+      requireLocalKey(key, encodeKey(key, keyCodec));
+    } else {
+      requireActiveKey(key, keyCodec);
+    }
+  }
+
+  private void requireLocalKey(@Nullable Object key, Text encodedKey) {
+    int keyPartition =
+        Partitioner.computePartition(
+            encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength(), partitionCount);
+    if (keyPartition != partition) {
       throw new IllegalStateException(
           "key "
-              + activeKey
+              + key
               + " does not belong to partition "
               + partition
               + "; a key selector must return the key by which its input was partitioned");

@@ -73,7 +73,7 @@ final class StageRunner implements KeyedContext<Object> {
     if (stage.key().isPresent()) {
       invocation.addBufferedInput(emitter);
     }
-    return guard == null ? emitter : guard.wrapInput(code, inputIndex, emitter);
+    return guard == null ? emitter : guard.wrapInput(invocation, code, inputIndex, emitter);
   }
 
   long getNextTimerMillis() {
