@@ -39,6 +39,8 @@ public final class SocketNetwork implements Network {
   private static final long REFUSAL_LOG_INTERVAL_SECONDS = 10;
   private static final long REDIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final Executor RESOLVER = createResolver();
+
   // A last resort: the protocols above bound their own unacknowledged bytes.
   private static final long MAX_QUEUED_BYTES =
       Math.max(2L * MAX_FRAME_BYTES, Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 3));
@@ -49,7 +51,6 @@ public final class SocketNetwork implements Network {
   private final Consumer<Throwable> haltHandler;
   private final @Nullable SslContext clientTls;
   private final long instanceId = Handshake.createInstanceId();
-  private final Executor resolver = createResolver();
   private final RecvByteBufAllocator readBuffers;
   private final ClientReadThrottle clientThrottle;
   private final Map<Peer, PeerSession> sessions = new HashMap<>();
@@ -256,7 +257,7 @@ public final class SocketNetwork implements Network {
           };
       loop.schedule(
           recentlyFailedPeers.contains(peer) ? REDIAL_DELAY_NANOS : 0,
-          () -> resolver.execute(resolve));
+          () -> RESOLVER.execute(resolve));
     }
     return session;
   }
