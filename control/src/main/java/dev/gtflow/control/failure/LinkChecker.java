@@ -1,17 +1,24 @@
 package dev.gtflow.control.failure;
 
 import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Permission;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
 /**
- * Has the target of a planned move open the connections that the task may need: those to the owners
- * of the job's other groups. The {@link ReachabilityTracker} reports the ones that fail.
+ * Tests links before tasks need them; the {@link ReachabilityTracker} reports the ones that fail.
+ *
+ * <p>The target of a planned move connects to the owners of the job's other groups. In a large
+ * cluster, each node with tasks also probes one random owner per heartbeat. A stalled stage sends
+ * nothing, so each later stage's faults would otherwise cost a detection delay of their own.
  */
 public final class LinkChecker {
   /** Gets its response when every such owner has answered a probe or is down. */
@@ -23,16 +30,40 @@ public final class LinkChecker {
 
   private final ControlContext context;
   private final ReachabilityTracker reachability;
+  private final RandomGenerator random;
+  private boolean isSampling;
 
   public LinkChecker(ControlContext context, ReachabilityTracker reachability) {
     this.context = context;
     this.reachability = reachability;
+    random = new SplittableRandom(context.replica().getLocalStartId());
   }
 
   public void start() {
     context
         .messenger()
         .serve(CheckLinks.class, Permission.NODE, (leader, request) -> checkLinks(request.task()));
+    context.replica().addListener(this::scheduleSample);
+  }
+
+  private void scheduleSample() {
+    ClusterView view = context.replica();
+    if (!isSampling
+        && view.getServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT
+        && !view.getLocalAssignments().isEmpty()) {
+      isSampling = true;
+      context.getLoop().schedule(context.timeouts().getHeartbeatNanos(), this::probeRandomOwner);
+    }
+  }
+
+  private void probeRandomOwner() {
+    isSampling = false;
+    List<TaskAssignment> owners =
+        List.copyOf(context.replica().getMetadata().getJobTable().getAssignments());
+    if (!owners.isEmpty()) {
+      reachability.reportUnresponsive(owners.get(random.nextInt(owners.size())).nodeId());
+    }
+    scheduleSample();
   }
 
   private CompletableFuture<LinksChecked> checkLinks(TaskId movingTask) {

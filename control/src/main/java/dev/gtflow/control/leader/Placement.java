@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -46,8 +47,11 @@ final class Placement {
       Comparator.<NodeLoad, NodeRole>comparing(load -> load.node.role())
           .thenComparing(LIGHTEST_FIRST);
 
-  /** A failover prefers a node only up to this multiple of an even share of the tasks. */
-  private static final int MAX_FAILOVER_SHARES = 2;
+  /**
+   * A failover prefers a node only up to this multiple of an even share of the tasks. Losing half
+   * of the nodes takes two shares, and earlier failovers may not be rebalanced yet.
+   */
+  private static final int MAX_FAILOVER_SHARES = 3;
 
   private static final class MachineLoad {
     int chainTaskCount;
@@ -134,13 +138,14 @@ final class Placement {
             .findAssignment(task)
             .filter(owner -> metadata.getNodeTable().isRunning(owner.nodeId(), owner.startId()))
             .map(owner -> loads.get(owner.nodeId()))
-            .ifPresent(
-                load -> {
-                  setOwner(group, task, load);
-                  group.groupHosts().add(load);
-                });
+            .ifPresent(load -> setOwner(group, task, load));
       }
+      // An idle task proves nothing about its node's links.
       if (group.kind() == TaskGroup.Kind.CHAIN) {
+        group.tasks().stream()
+            .map(owners::get)
+            .filter(Objects::nonNull)
+            .forEach(group.groupHosts()::add);
         group.jobHosts().addAll(group.groupHosts());
       }
     }
