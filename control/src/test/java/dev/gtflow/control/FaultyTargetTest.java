@@ -60,6 +60,24 @@ class FaultyTargetTest {
     assertThat(cluster.listTaskCounts()).containsOnly(1);
   }
 
+  @Test
+  void largeClusterFindsBrokenLinksThatNoTaskUses() {
+    TestCluster large = TestCluster.startCluster(1, 64, 0);
+    large.createJob("job", 64);
+    List<TestNode> followers = large.listFollowers();
+    TestNode faulty = followers.get(0);
+
+    large
+        .simulator
+        .getNetwork()
+        .partition(
+            List.of(faulty.address),
+            followers.subList(1, 21).stream().map(node -> node.address).toList());
+
+    assertThat(large.waitUntil("the task leaves", () -> isIdle(faulty)))
+        .isBetween(Duration.ofSeconds(6), Duration.ofSeconds(12));
+  }
+
   private void breakLinksUntilIdle(TestNode faulty) {
     for (TestNode peer : cluster.listFollowers().subList(1, 3)) {
       network.blockLink(peer.address, faulty.address);

@@ -36,7 +36,13 @@ final class PartitionSender {
   /** Below this size a batch's message costs about as much as its records. */
   private static final int SMALL_BATCH_BYTES = 16 << 10;
 
-  private static final int INITIAL_WINDOW_BYTES = 2 << 20;
+  private static final int MAX_INITIAL_WINDOW_BYTES = 2 << 20;
+
+  /**
+   * For all partitions. Otherwise many producers' first batches would delay a node's heartbeats.
+   */
+  private static final int TOTAL_INITIAL_WINDOW_BYTES = 32 << 20;
+
   private static final long MAX_SOCKET_QUEUE_BYTES = 8 << 20;
   private static final long MIN_PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
@@ -66,7 +72,7 @@ final class PartitionSender {
 
   private long flushCount;
   private long inFlightBytes;
-  private int windowBytes = INITIAL_WINDOW_BYTES;
+  private int windowBytes;
 
   /** The largest reported window, or 0. A merged batch overshoots it by a quarter at most. */
   private int maxWindowBytes;
@@ -259,7 +265,9 @@ final class PartitionSender {
   private void adoptEpoch(long epoch) {
     taskEpoch = epoch;
     inheritedCount = acknowledged.recordCount();
-    windowBytes = INITIAL_WINDOW_BYTES;
+    int partitionCount =
+        session.routes.getSource(session.sourceName).getCurrentGeneration().partitionCount();
+    windowBytes = Math.min(MAX_INITIAL_WINDOW_BYTES, TOTAL_INITIAL_WINDOW_BYTES / partitionCount);
     backoffNanos = MIN_BACKOFF_NANOS;
     isProbeUnanswered = false;
     cancelBackoff();
