@@ -126,10 +126,6 @@ public final class ControlPlane {
     return joinCluster(describeNode(0));
   }
 
-  public void reportLoad(LeaderInput.Load load) {
-    channel.sendInput(load);
-  }
-
   public ClusterView getClusterView() {
     return replica;
   }

@@ -69,7 +69,6 @@ public final class NodeProcess {
     try (HttpServer http = createHttpServer()) {
       http.bind(new Peer(config.listenHost(), config.httpPort()), environment.getSocketLoop());
       started.join();
-      new LoadReporter(environment.getMainLoop(), node).scheduleReport();
       Thread drainOnTermination = new Thread(this::drainNode, "gtflow-drain");
       Runtime.getRuntime().addShutdownHook(drainOnTermination);
       LOG.info("{} is ready; HTTP is at {}", config, config.getHttpUrl());

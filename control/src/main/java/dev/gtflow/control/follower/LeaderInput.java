@@ -20,9 +20,4 @@ public sealed interface LeaderInput {
 
   /** A client cannot reach the node. */
   record BrokenClientLink(String nodeId) implements LeaderInput {}
-
-  /** The machine's CPU use and the records that the node has processed since its last report. */
-  record Load(
-      String nodeId, int cpuPercent, long recordCount, TaskId busiestTask, long busiestRecordCount)
-      implements LeaderInput {}
 }

@@ -118,8 +118,6 @@ public final class Controller {
               report.nodeId(),
               "unreachable from a client",
               context.environment().getWallClockMillis()));
-    } else if (input instanceof LeaderInput.Load load && scheduler.addLoad(load)) {
-      scheduleStep(context.timeouts().getHeartbeatNanos());
     } else if (input instanceof LeaderInput.CommitStall report
         && scheduler.addCommitStall(report)) {
       scheduleStep(0);

@@ -33,7 +33,6 @@ final class Scheduler {
   private final CommitStallTable commitStalls = new CommitStallTable();
   private final Map<TaskId, Long> stalledEpochs = new HashMap<>();
   private final Set<String> stalledNodeIds = new HashSet<>();
-  private final LoadBalancer balancer = new LoadBalancer();
   private long nextRebalanceNanos;
 
   Scheduler(
@@ -46,10 +45,6 @@ final class Scheduler {
     this.arbiter = arbiter;
     this.backoff = backoff;
     brokenLinks = new BrokenLinkTable(context.timeouts());
-  }
-
-  boolean addLoad(LeaderInput.Load load) {
-    return balancer.addReport(load);
   }
 
   void addBrokenLinks(LeaderInput.BrokenLinks report) {
@@ -151,18 +146,8 @@ final class Scheduler {
           isUnreported.and(
               node ->
                   backoff.isSettled(node.id(), now)
-                      && !isolations.wasIsolatedRepeatedly(node.id())
-                      && !balancer.wasRelieved(node.id(), now)),
+                      && !isolations.wasIsolatedRepeatedly(node.id())),
           maxMoveCount);
-      if (placement.getMoves().isEmpty()) {
-        placement
-            .getMoves()
-            .putAll(
-                balancer.planMoves(
-                    nodeId ->
-                        draft.getNodeTable().findNode(nodeId).filter(isUnreported).isPresent(),
-                    now));
-      }
       nextRebalanceNanos = now + (placement.getMoves().isEmpty() ? 0 : getRebalanceIntervalNanos());
     }
     Predicate<NodeInfo> isWorking =
