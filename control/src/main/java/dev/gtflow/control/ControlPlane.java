@@ -73,7 +73,14 @@ public final class ControlPlane {
     replica = new Replica(environment.getMainLoop(), settings.nodeId(), startId);
     Timeouts timeouts = new Timeouts(settings.failureTimeout(), this::countServers);
     context =
-        new ControlContext(environment, messenger, metrics, replica, timeouts, settings.servers());
+        new ControlContext(
+            environment,
+            messenger,
+            metrics,
+            replica,
+            timeouts,
+            settings.servers(),
+            settings.hasHotStandbys());
     follower =
         new MetadataFollower(
             context, describeNode(0), () -> findLeaderAddress().isPresent(), this::getClusterId);

@@ -12,6 +12,10 @@ import java.util.Set;
  *
  * @param servers on a founding server, all founding servers; on any other node, some existing ones
  * @param failureTimeout the silence after which a node's tasks move; large clusters raise it
+ * @param hasHotStandbys whether another node keeps a current copy of each task's state, so that a
+ *     failover's stall does not grow with the state. It is off by default because it doubles state
+ *     memory and decodes every checkpoint; turn it on for millions of keys. See
+ *     journal/millions-of-keys.md.
  * @param pid shown by the status, as are {@code dataDirectory} and {@code httpUrl}
  */
 public record ControlSettings(
@@ -20,6 +24,7 @@ public record ControlSettings(
     NodeRole role,
     List<ServerAddress> servers,
     Duration failureTimeout,
+    boolean hasHotStandbys,
     long pid,
     String dataDirectory,
     String httpUrl) {

@@ -69,6 +69,7 @@ final class TestCluster {
             role,
             founders,
             ControlSettings.DEFAULT_FAILURE_TIMEOUT,
+            /* hasHotStandbys= */ false,
             0,
             "",
             "");

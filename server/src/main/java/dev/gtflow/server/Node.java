@@ -91,7 +91,8 @@ public final class Node {
                 new SourcePlugin(messenger, metrics, settings.source()),
                 new SinkPlugin(environment, messenger, metrics, settings.sink()),
                 new RelayPlugin(connection)),
-            settings.tasks());
+            settings.tasks(),
+            settings.control().hasHotStandbys());
 
     StatusCollector statuses =
         new StatusCollector(

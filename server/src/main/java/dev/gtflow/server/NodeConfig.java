@@ -36,6 +36,7 @@ public record NodeConfig(
     Map<Permission, String> tokens,
     Optional<TlsFiles> tls,
     Optional<Duration> failureTimeout,
+    boolean hasHotStandbys,
     Optional<Duration> checkpointInterval,
     Optional<Integer> maxFaultTolerance) {
 
@@ -76,6 +77,7 @@ public record NodeConfig(
             readTls(file, listenHost),
             file.findInteger("failure.timeout.ms", 500, MAX_DURATION_MILLIS)
                 .map(Duration::ofMillis),
+            file.findChoice("hot.standbys", List.of(true, false)).orElse(false),
             file.findInteger("checkpoint.interval.ms", 1, MAX_DURATION_MILLIS)
                 .map(Duration::ofMillis),
             file.findInteger("max.fault.tolerance", 0, 44));

@@ -88,6 +88,7 @@ public final class NodeProcess {
             config.role(),
             config.servers(),
             config.failureTimeout().orElse(ControlSettings.DEFAULT_FAILURE_TIMEOUT),
+            config.hasHotStandbys(),
             ProcessHandle.current().pid(),
             config.dataDirectory().toString(),
             config.getHttpUrl()),

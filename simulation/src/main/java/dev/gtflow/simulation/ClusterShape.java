@@ -25,7 +25,8 @@ record ClusterShape(
     StorageSettings storage,
     TaskSettings tasks,
     SourceSettings source,
-    SinkSettings sink) {
+    SinkSettings sink,
+    boolean hasHotStandbys) {
   /** Returns the default settings, with one partition for each machine up to five. */
   static ClusterShape createDefault(int machineCount, Duration failureTimeout) {
     return new ClusterShape(
@@ -37,7 +38,8 @@ record ClusterShape(
         StorageSettings.DEFAULT.withJournalFileBytes(128 << 10),
         TaskSettings.DEFAULT,
         SourceSettings.DEFAULT,
-        SinkSettings.DEFAULT);
+        SinkSettings.DEFAULT,
+        /* hasHotStandbys= */ false);
   }
 
   /** Returns the first, smallest choice of every size, without fusion. */
@@ -73,7 +75,8 @@ record ClusterShape(
         storage,
         tasks,
         random.nextBoolean() ? SourceSettings.DEFAULT : new SourceSettings(8 << 10, 100),
-        random.nextInt(4) == 3 ? SinkSettings.DEFAULT : new SinkSettings(1024, 16 << 10, 2048));
+        random.nextInt(4) == 3 ? SinkSettings.DEFAULT : new SinkSettings(1024, 16 << 10, 2048),
+        random.nextInt(4) == 3);
   }
 
   DeployOptions createDeployOptions(RandomGenerator random) {

@@ -170,6 +170,7 @@ final class SimulatedCluster {
             role,
             serverAddresses,
             shape.failureTimeout(),
+            shape.hasHotStandbys(),
             0,
             "",
             "");

@@ -90,7 +90,8 @@ class LargeClusterTest {
             StorageSettings.DEFAULT.withJournalFileBytes(128 << 10),
             TaskSettings.DEFAULT,
             SourceSettings.DEFAULT,
-            SinkSettings.DEFAULT));
+            SinkSettings.DEFAULT,
+            /* hasHotStandbys= */ false));
   }
 
   /** Injects a fault, and requires new output of every key within {@link #TIMEOUT}. */

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.StandbyPlacement;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.util.ArrayList;
@@ -164,6 +165,24 @@ final class Placement {
   /** Moves each task without a running owner to the lightest target, if there is one. */
   void assignOrphans(Predicate<NodeInfo> isTarget) {
     moveTasks(task -> !owners.containsKey(task), isTarget);
+  }
+
+  /** Moves each chain task without a running owner to its hot standby, if that is a target. */
+  void assignOrphansToStandbys(Predicate<NodeInfo> isTarget) {
+    List<NodeInfo> nodes = loads.values().stream().map(load -> load.node).toList();
+    for (Group group : groups) {
+      for (TaskId task : group.tasks()) {
+        if (group.kind() == TaskGroup.Kind.CHAIN && !owners.containsKey(task)) {
+          metadata
+              .getJobTable()
+              .findAssignment(task)
+              .flatMap(owner -> metadata.getNodeTable().findNode(owner.nodeId()))
+              .flatMap(owner -> StandbyPlacement.chooseNode(task, owner, nodes))
+              .filter(isTarget)
+              .ifPresent(node -> moveTask(group, task, requireNonNull(loads.get(node.id()))));
+        }
+      }
+    }
   }
 
   /** Moves all tasks of the matching nodes to the lightest targets, if there are any. */

@@ -123,6 +123,9 @@ final class Scheduler {
         isHealthy.and(
             node -> !cover.suspectedIds().contains(node.id()) && !reportedIds.contains(node.id()));
 
+    if (context.hasHotStandbys()) {
+      placement.assignOrphansToStandbys(isUnreported);
+    }
     for (Predicate<NodeInfo> isTarget : List.of(isUnreported, isHealthy, isUsable)) {
       placement.assignOrphans(isTarget);
       placement.evacuateNodes(isUsable.negate(), isTarget);

@@ -23,7 +23,8 @@ public record ControlContext(
     Metrics metrics,
     Replica replica,
     Timeouts timeouts,
-    List<ServerAddress> seeds) {
+    List<ServerAddress> seeds,
+    boolean hasHotStandbys) {
   /** The label under which the controller counts stale epochs. */
   public static final String COMPONENT = "controller";
 

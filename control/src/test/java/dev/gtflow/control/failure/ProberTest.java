@@ -68,6 +68,7 @@ class ProberTest {
             new Metrics(),
             new Replica(process.getMainLoop(), process.getAddress().host(), startId),
             new Timeouts(ControlSettings.DEFAULT_FAILURE_TIMEOUT, () -> 3),
-            List.of()));
+            List.of(),
+            /* hasHotStandbys= */ false));
   }
 }

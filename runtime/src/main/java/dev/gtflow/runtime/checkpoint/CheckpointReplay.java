@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.checkpoint;
 
+import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,9 @@ public final class CheckpointReplay {
   }
 
   /** Applies the remaining entries of {@code log}, and returns the costs of all applied ones. */
-  CompletableFuture<SnapshotPolicy> replayLog(TaskLog log) {
+  CompletableFuture<SnapshotPolicy> replayLog(TaskLog log, Counter entryCounter) {
     nextIndex = Math.max(nextIndex, log.getFirstIndex());
+    entryCounter.add(log.getEndIndex() - nextIndex);
     return PageLoop.forEachPage(
             startRead(log, nextIndex), read -> read.thenApply(entries -> applyPage(log, entries)))
         .thenApply(ignored -> replayedCosts);

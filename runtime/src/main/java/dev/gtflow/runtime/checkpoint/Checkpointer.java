@@ -22,6 +22,7 @@ public final class Checkpointer implements Committer {
   private final Counter checkpointCounter;
   private final Counter byteCounter;
   private final Counter snapshotCounter;
+  private final Counter restoredEntryCounter;
   private final SnapshotPolicy snapshotPolicy;
   private final int maxEntryBytes;
 
@@ -50,13 +51,16 @@ public final class Checkpointer implements Committer {
         metrics.counter("gtflow_checkpoint_bytes_total", "Size of durable checkpoints.", labels);
     snapshotCounter =
         metrics.counter("gtflow_snapshots_total", "Complete snapshot passes.", labels);
+    restoredEntryCounter =
+        metrics.counter(
+            "gtflow_restored_entries_total", "Log entries that takeovers had to read.", labels);
   }
 
   /**
    * Completes {@code replay} from the log. The future fails if a participant rejects its section.
    */
   public CompletableFuture<Void> restore(CheckpointReplay replay) {
-    return replay.replayLog(log).thenAccept(snapshotPolicy::copyCosts);
+    return replay.replayLog(log, restoredEntryCounter).thenAccept(snapshotPolicy::copyCosts);
   }
 
   /** Writes one whole snapshot pass, which supersedes all that the log holds. */

@@ -16,6 +16,10 @@ import java.util.concurrent.CompletableFuture;
  */
 final class LogFollower {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
+
+  /** A standby that has caught up may follow for a long time, and each poll wakes the owner. */
+  private static final long READY_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
   private static final long RETRY_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /** After this many empty pages in a row, the task is moved without waiting for a checkpoint. */
@@ -32,6 +36,7 @@ final class LogFollower {
   private long nextIndex;
 
   private int emptyPageCount;
+  private boolean isReady;
   private boolean isStopped;
 
   /**
@@ -81,7 +86,25 @@ final class LogFollower {
             () -> !isStopped && loop.nowNanos() < deadlineNanos)
         // A future would swallow an exception of the handlers.
         .whenComplete(
-            (page, failure) -> loop.execute(failure == null ? () -> handlePage(page) : onReady));
+            (page, failure) ->
+                loop.execute(failure == null ? () -> handlePage(page) : this::handleFailure));
+  }
+
+  private void handleFailure() {
+    if (!isStopped) {
+      reportReady();
+      schedulePoll();
+    }
+  }
+
+  private void reportReady() {
+    isReady = true;
+    onReady.run();
+  }
+
+  private void schedulePoll() {
+    long delayNanos = isReady ? READY_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS;
+    services.getMainLoop().schedule(delayNanos, this::fetchPage);
   }
 
   private void handlePage(CheckpointPage page) {
@@ -89,17 +112,16 @@ final class LogFollower {
       return;
     }
     if (page.entries().isEmpty()) {
-      if (++emptyPageCount < MAX_EMPTY_PAGE_COUNT) {
-        services.getMainLoop().schedule(POLL_INTERVAL_NANOS, this::fetchPage);
-      } else {
-        onReady.run();
+      if (++emptyPageCount == MAX_EMPTY_PAGE_COUNT) {
+        reportReady();
       }
+      schedulePoll();
     } else if (nextIndex > 0 && page.getFirstIndex() != nextIndex) {
       onGap.run();
     } else {
       // Directly after a checkpoint, senders have the least input to replay.
       if (emptyPageCount > 0) {
-        onReady.run();
+        reportReady();
       }
       emptyPageCount = 0;
       nextIndex = page.nextIndex();

@@ -43,20 +43,24 @@ public final class TaskHost {
   private final JobFlusher flusher;
   private final long wallClockOffsetNanos;
   private final List<Cancellable> listeners = new ArrayList<>();
-  private final Map<TaskId, Standby> standbys = new LinkedHashMap<>();
+  private final StandbyTable standbys;
+  private final boolean hasHotStandbys;
   private long startedTaskCount;
 
   public TaskHost(
       NodeServices services,
       JobCodeLoader codeLoader,
       List<TaskPlugin> plugins,
-      TaskSettings settings) {
+      TaskSettings settings,
+      boolean hasHotStandbys) {
     this.services = services;
     this.codeLoader = codeLoader;
     this.plugins = List.copyOf(plugins);
     this.settings = settings;
+    this.hasHotStandbys = hasHotStandbys;
     tasks = new LocalTasks(services.getMainLoop()::nowNanos);
     stateMemory = new StateMemory(settings.stateMemoryBytes());
+    standbys = new StandbyTable(services, stateMemory, this::createSpec, this::createStandby);
     frameDispatcher = new FrameDispatcher(services, tasks);
     flusher = new JobFlusher(services, tasks);
     wallClockOffsetNanos =
@@ -71,7 +75,8 @@ public final class TaskHost {
     StateTransfer.serveReads(services, tasks);
     services
         .messenger()
-        .serve(PrepareMove.class, Permission.NODE, (peer, request) -> prepareMove(request));
+        .serve(
+            PrepareMove.class, Permission.NODE, (peer, request) -> standbys.prepareMove(request));
     plugins.forEach(plugin -> plugin.start(tasks));
     listeners.add(services.cluster().addListener(this::applyAssignments));
     listeners.add(
@@ -86,7 +91,7 @@ public final class TaskHost {
   public void close() {
     listeners.forEach(Cancellable::cancel);
     tasks.getAll().forEach(task -> task.stop("the node is stopping"));
-    standbys.values().forEach(standby -> standby.discard("the node is stopping"));
+    standbys.close();
   }
 
   /** Returns the status of each local task, also of one that is blocked in user code. */
@@ -137,58 +142,21 @@ public final class TaskHost {
             createSpec(task, epoch).ifPresent(this::takeOverTask);
           }
         });
-    for (Standby standby : List.copyOf(standbys.values())) {
-      if (!isCurrentEpoch(standby.getSpec().id(), standby.getSpec().epoch() - 1)) {
-        discardStandby(standby);
-      }
+    standbys.discardOutdatedStandbys();
+    if (hasHotStandbys) {
+      standbys.updateHotStandbys();
     }
     tasks.getAll().forEach(TaskHandle::updateReceivers);
     frameDispatcher.retryEarlyFrames();
   }
 
-  private CompletableFuture<PrepareMove.Response> prepareMove(PrepareMove request) {
-    TaskId task = request.task();
-    if (isCurrentEpoch(task, request.epoch())
-        && !tasks.contains(task)
-        && !standbys.containsKey(task)) {
-      createSpec(task, request.epoch() + 1)
-          .filter(spec -> spec.job().state() == JobState.RUNNING && spec.isCheckpointed())
-          .ifPresent(this::startStandby);
-    }
-    Standby standby = standbys.get(task);
-    return standby == null
-        ? CompletableFuture.completedFuture(new PrepareMove.Response())
-        : standby.whenReady();
-  }
-
-  private void startStandby(TaskSpec spec) {
-    Standby standby = new Standby(services, tasks, spec, follower -> startTask(spec, follower));
-    standbys.put(spec.id(), standby);
-    services.getMainLoop().schedule(2 * PrepareMove.TIMEOUT_NANOS, () -> discardStandby(standby));
-  }
-
-  private void discardStandby(Standby standby) {
-    if (standbys.remove(standby.getSpec().id(), standby)) {
-      standby.discard("its copy is not needed");
-    }
-  }
-
-  private boolean isCurrentEpoch(TaskId task, long epoch) {
-    return services
-        .cluster()
-        .findAssignment(task)
-        .filter(owner -> owner.epoch() == epoch)
-        .isPresent();
+  private Standby createStandby(TaskSpec spec) {
+    return new Standby(services, tasks, spec, follower -> startTask(spec, follower));
   }
 
   private void takeOverTask(TaskSpec spec) {
-    Standby standby = standbys.remove(spec.id());
-    if (standby != null && standby.canRun(spec)) {
-      standby.promote();
+    if (standbys.promoteStandby(spec)) {
       return;
-    }
-    if (standby != null) {
-      standby.discard("its copy is outdated");
     }
     TaskHandle handle = startTask(spec, null);
     tasks.add(handle);

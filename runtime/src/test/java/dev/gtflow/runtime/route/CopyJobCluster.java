@@ -328,7 +328,11 @@ public final class CopyJobCluster {
             .map(pluginDecorator)
             .toList();
     new TaskHost(
-            services, unused -> CompletableFuture.completedFuture(CODE), plugins, TASK_SETTINGS)
+            services,
+            unused -> CompletableFuture.completedFuture(CODE),
+            plugins,
+            TASK_SETTINGS,
+            /* hasHotStandbys= */ false)
         .start();
     new RouteService(
             process.getMainLoop(), messenger, view, () -> !isolatedNodeIds.contains(nodeId))

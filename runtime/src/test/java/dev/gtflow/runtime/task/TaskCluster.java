@@ -193,7 +193,8 @@ final class TaskCluster {
             services,
             ignored -> CompletableFuture.completedFuture(code),
             List.of(workload),
-            settings);
+            settings,
+            /* hasHotStandbys= */ false);
     host.start();
     return new Node(process, view, host, services.messenger());
   }

@@ -50,8 +50,17 @@ public final class AdminCluster {
   private final List<ServerAddress> servers =
       Stream.of("a", "b", "c").map(id -> new ServerAddress(id, new Peer(id, 7400))).toList();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
+  private final Map<String, Node> nodes = new TreeMap<>();
+  private final boolean hasHotStandbys;
+  private final TaskSettings taskSettings;
 
   public AdminCluster(long seed) {
+    this(seed, /* hasHotStandbys= */ false, TaskSettings.DEFAULT);
+  }
+
+  AdminCluster(long seed, boolean hasHotStandbys, TaskSettings taskSettings) {
+    this.taskSettings = taskSettings;
+    this.hasHotStandbys = hasHotStandbys;
     simulator = new Simulator(seed);
     servers.forEach(server -> startNode(server.nodeId(), simulator.createDisk()));
     admin = createAdmin(Permission.ADMIN);
@@ -88,6 +97,14 @@ public final class AdminCluster {
 
   public ClusterStatus getStatus() {
     return awaitResult(admin.getStatus());
+  }
+
+  long sumMetric(String name) {
+    return nodes.values().stream()
+        .flatMap(node -> node.getMetrics().collectSamples().stream())
+        .filter(sample -> sample.name().equals(name))
+        .mapToLong(sample -> (long) sample.value())
+        .sum();
   }
 
   JobSummary getJob() {
@@ -160,13 +177,21 @@ public final class AdminCluster {
             NodeRole.SERVER,
             servers,
             ControlSettings.DEFAULT_FAILURE_TIMEOUT,
+            hasHotStandbys,
             1,
             "",
             "");
     NodeSettings settings =
         new NodeSettings(
-            control, StorageSettings.DEFAULT.withJournalFileBytes(1 << 20), TaskSettings.DEFAULT);
-    process.getMainLoop().execute(() -> new Node(process, settings, AdminCluster::loadJob).start());
+            control, StorageSettings.DEFAULT.withJournalFileBytes(1 << 20), taskSettings);
+    process
+        .getMainLoop()
+        .execute(
+            () -> {
+              Node node = new Node(process, settings, AdminCluster::loadJob);
+              nodes.put(nodeId, node);
+              node.start();
+            });
   }
 
   private static LoadedJob loadJob(Bytes jar, Map<String, String> parameters) {

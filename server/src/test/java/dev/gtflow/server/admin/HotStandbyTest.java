@@ -1,0 +1,76 @@
+package dev.gtflow.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.runtime.task.TaskSettings;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HotStandbyTest {
+  private static final int KEY_COUNT = 6_000;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void failoverDoesNotReadTheStateFromTheLog(String victimId) {
+    assertThat(countEntriesReadByFailover(victimId, false)).isGreaterThanOrEqualTo(10);
+    assertThat(countEntriesReadByFailover(victimId, true)).isZero();
+  }
+
+  @Test
+  void standbyFollowsAnUpgrade() {
+    AdminCluster cluster = new AdminCluster(1, /* hasHotStandbys= */ true, TaskSettings.DEFAULT);
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    incrementKeys(cluster);
+    cluster.awaitResult(cluster.upgradeJob(Map.of("factor", "10")));
+    incrementKeys(cluster);
+
+    cluster.getProcess("a").kill();
+    incrementKeys(cluster);
+
+    assertThat(cluster.flushAndReadTotals().values()).hasSize(KEY_COUNT).containsOnly(21L);
+  }
+
+  /** The limit holds two of the three tasks' state, so the survivors have no room for standbys. */
+  @Test
+  void standbysYieldTheirMemoryToRunningTasks() {
+    AdminCluster cluster =
+        new AdminCluster(
+            1, /* hasHotStandbys= */ true, TaskSettings.DEFAULT.limitToHeap(1_400_000));
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    incrementKeys(cluster);
+
+    cluster.getProcess("a").kill();
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    incrementKeys(cluster);
+
+    assertThat(cluster.flushAndReadTotals().values()).hasSize(KEY_COUNT).containsOnly(2L);
+  }
+
+  private static long countEntriesReadByFailover(String victimId, boolean hasHotStandbys) {
+    AdminCluster cluster = new AdminCluster(1, hasHotStandbys, TaskSettings.DEFAULT);
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    // The pauses outlast a planned move's standby, and its polls of an idle owner.
+    for (int round = 0; round < 10; round++) {
+      incrementKeys(cluster);
+      cluster.simulator.runFor(Duration.ofSeconds(6));
+    }
+    assertThat(cluster.getJob().tasks()).extracting(TaskSummary::node).contains(victimId);
+
+    cluster.getProcess(victimId).kill();
+    incrementKeys(cluster);
+
+    assertThat(cluster.flushAndReadTotals().values()).hasSize(KEY_COUNT).containsOnly(11L);
+    return cluster.sumMetric("gtflow_restored_entries_total");
+  }
+
+  private static void incrementKeys(AdminCluster cluster) {
+    cluster.awaitResult(
+        cluster.sendLines(
+            IntStream.range(0, KEY_COUNT).mapToObj(key -> key + ",1").toArray(String[]::new)));
+  }
+}
