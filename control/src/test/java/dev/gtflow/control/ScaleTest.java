@@ -32,8 +32,11 @@ class ScaleTest {
     assertThat(cluster.waitUntilOwned(job, cluster.listActiveNodes()))
         .isLessThan(Duration.ofMillis(300));
     assertThat(cluster.listTaskCounts()).containsOnly(1, 2);
+    List<Long> epochs = cluster.listEpochs(job);
     victims.forEach(TestNode::startProcess);
-    cluster.simulator.runFor(Duration.ofSeconds(15));
+    cluster.simulator.runFor(Duration.ofSeconds(7));
+    assertThat(cluster.listEpochs(job)).as("epochs during the replay").isEqualTo(epochs);
+    cluster.simulator.runFor(Duration.ofSeconds(8));
     assertThat(cluster.listTaskCounts()).containsOnly(1);
   }
 

@@ -142,7 +142,9 @@ final class Scheduler {
     if (!placement.getMoves().isEmpty()) {
       // Further moves would prolong the stall that these cause.
       nextRebalanceNanos =
-          now + getRebalanceIntervalNanos() + context.timeouts().getRecoveryNanos();
+          now
+              + getRebalanceIntervalNanos()
+              + context.timeouts().getRecoveryNanos(draft.getNodeTable().getRecords().size());
     } else if (now >= nextRebalanceNanos && !preparer.isPreparing()) {
       int maxMoveCount = 1 + draft.getNodeTable().getRecords().size() / NODES_PER_REBALANCING_MOVE;
       placement.rebalanceTasks(

@@ -18,6 +18,8 @@ public final class Timeouts {
 
   private static final long MIN_ELECTION_SLOT_NANOS = MILLISECONDS.toNanos(80);
   private static final long COMMIT_GAP_NANOS_PER_NODE = MICROSECONDS.toNanos(200);
+  private static final long RECOVERY_NANOS_PER_WORKER = MILLISECONDS.toNanos(20);
+  private static final long MAX_WORKER_RECOVERY_NANOS = MILLISECONDS.toNanos(10_000);
   private static final int BROADCASTS_PER_RECOVERY = 20;
   private static final int HEARTBEATS_PER_TIMEOUT = 4;
 
@@ -73,8 +75,11 @@ public final class Timeouts {
   }
 
   /** Returns about how long the takeovers after a failure may keep a large cluster busy. */
-  public long getRecoveryNanos() {
-    return BROADCASTS_PER_RECOVERY * getBroadcastNanos();
+  public long getRecoveryNanos(int nodeCount) {
+    long workerNanos = (nodeCount - serverCount.getAsInt()) * RECOVERY_NANOS_PER_WORKER;
+    return Math.max(
+        BROADCASTS_PER_RECOVERY * getBroadcastNanos(),
+        Math.min(MAX_WORKER_RECOVERY_NANOS, workerNanos));
   }
 
   private long getBroadcastNanos() {
