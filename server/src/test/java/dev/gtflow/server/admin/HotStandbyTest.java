@@ -40,15 +40,16 @@ class HotStandbyTest {
   void standbysYieldTheirMemoryToRunningTasks() {
     AdminCluster cluster =
         new AdminCluster(
-            1, /* hasHotStandbys= */ true, TaskSettings.DEFAULT.limitToHeap(1_400_000));
+            1, /* hasHotStandbys= */ true, TaskSettings.DEFAULT.limitToHeap(1_200_000));
     cluster.awaitResult(cluster.deployJob(Map.of()));
-    incrementKeys(cluster);
-
     cluster.getProcess("a").kill();
-    cluster.simulator.runFor(Duration.ofSeconds(5));
-    incrementKeys(cluster);
 
-    assertThat(cluster.flushAndReadTotals().values()).hasSize(KEY_COUNT).containsOnly(2L);
+    for (int firstKey = 0; firstKey < KEY_COUNT; firstKey += 300) {
+      incrementKeys(cluster, firstKey, firstKey + 300);
+      cluster.simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(cluster.flushAndReadTotals().values()).hasSize(KEY_COUNT).containsOnly(1L);
   }
 
   private static long countEntriesReadByFailover(String victimId, boolean hasHotStandbys) {
@@ -69,8 +70,12 @@ class HotStandbyTest {
   }
 
   private static void incrementKeys(AdminCluster cluster) {
+    incrementKeys(cluster, 0, KEY_COUNT);
+  }
+
+  private static void incrementKeys(AdminCluster cluster, int firstKey, int endKey) {
     cluster.awaitResult(
         cluster.sendLines(
-            IntStream.range(0, KEY_COUNT).mapToObj(key -> key + ",1").toArray(String[]::new)));
+            IntStream.range(firstKey, endKey).mapToObj(key -> key + ",1").toArray(String[]::new)));
   }
 }
