@@ -61,6 +61,22 @@ class FaultyTargetTest {
   }
 
   @Test
+  void moreThanAnEighthOfTheNodesNeverStayIdle() {
+    cluster.createJob("job", 8);
+    TestNode first = cluster.listFollowers().get(0);
+    TestNode second = cluster.listFollowers().get(3);
+
+    for (TestNode faulty : List.of(first, second)) {
+      breakLinksUntilIdle(faulty);
+      cluster.waitUntil("a task returns", () -> !isIdle(faulty));
+      breakLinksUntilIdle(faulty);
+    }
+
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.listTaskCounts()).containsOnly(1);
+  }
+
+  @Test
   void largeClusterFindsBrokenLinksThatNoTaskUses() {
     TestCluster large = TestCluster.startCluster(1, 64, 0);
     large.createJob("job", 64);

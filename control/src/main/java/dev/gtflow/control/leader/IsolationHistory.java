@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 final class IsolationHistory {
   private static final Logger LOG = LoggerFactory.getLogger(IsolationHistory.class);
   private static final long MEMORY_NANOS = MINUTES.toNanos(10);
+  private static final int NODES_PER_EXCLUDED_NODE = 8;
 
   private record Isolation(long lastNanos, boolean isRepeated) {}
 
@@ -43,7 +44,17 @@ final class IsolationHistory {
     return isolations.containsKey(nodeId);
   }
 
-  boolean wasIsolatedRepeatedly(String nodeId) {
+  /**
+   * Returns whether rebalancing should leave the node empty. If many nodes were isolated
+   * repeatedly, the network was at fault, and the rest could not take their load.
+   */
+  boolean isExcluded(String nodeId, int nodeCount) {
+    return wasIsolatedRepeatedly(nodeId)
+        && isolations.values().stream().filter(Isolation::isRepeated).count()
+            <= nodeCount / NODES_PER_EXCLUDED_NODE;
+  }
+
+  private boolean wasIsolatedRepeatedly(String nodeId) {
     Isolation isolation = isolations.get(nodeId);
     return isolation != null && isolation.isRepeated();
   }

@@ -146,12 +146,13 @@ final class Scheduler {
               + getRebalanceIntervalNanos()
               + context.timeouts().getRecoveryNanos(draft.getNodeTable().getRecords().size());
     } else if (now >= nextRebalanceNanos && !preparer.isPreparing()) {
-      int maxMoveCount = 1 + draft.getNodeTable().getRecords().size() / NODES_PER_REBALANCING_MOVE;
+      int nodeCount = draft.getNodeTable().getRecords().size();
+      int maxMoveCount = 1 + nodeCount / NODES_PER_REBALANCING_MOVE;
       placement.rebalanceTasks(
           isUnreported.and(
               node ->
                   backoff.isSettled(node.id(), now)
-                      && !isolations.wasIsolatedRepeatedly(node.id())),
+                      && !isolations.isExcluded(node.id(), nodeCount)),
           maxMoveCount);
       nextRebalanceNanos = now + (placement.getMoves().isEmpty() ? 0 : getRebalanceIntervalNanos());
     }
