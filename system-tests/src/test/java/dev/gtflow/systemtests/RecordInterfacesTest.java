@@ -14,6 +14,7 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkReader;
 import dev.gtflow.systemtests.InstalledProduct.Result;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -108,16 +109,22 @@ class RecordInterfacesTest {
 
   @Test
   void terminatedReadLeavesAnExactCursorOrWarns() throws Exception {
-    List<String> lines = IntStream.range(0, 100_000).mapToObj(index -> "signal," + index).toList();
+    // Each record exceeds a pipe's capacity, so read cannot finish its batch unless it is consumed.
+    String padding = "x".repeat(120_000);
+    List<String> lines =
+        IntStream.range(0, 25).mapToObj(index -> "signal," + index + padding).toList();
     Files.write(product.resolvePath("input"), lines);
     product.runCommand("send fleet telemetry input");
     String command = "read fleet rejects --cursor signal-cursor";
 
-    Process blocked = startAndTerminate(command + "-2 --follow");
+    Process blocked = product.startCommand(command + "-2 --follow");
+    terminateAfterOutput(blocked, "signal,");
     assertThat(blocked.getErrorStream()).asString(UTF_8).contains("may repeat records");
 
-    Process reader = startAndTerminate(command + " --follow");
-    String firstOutput = "{" + new String(reader.getInputStream().readAllBytes(), UTF_8);
+    Process reader = product.startCommand(command + " --follow");
+    String firstOutput =
+        terminateAfterOutput(reader, "signal,")
+            + new String(reader.getInputStream().readAllBytes(), UTF_8);
     assertThat(selectLines((firstOutput + product.runCommand(command)).lines().toList(), "signal,"))
         .isEqualTo(lines);
   }
@@ -214,13 +221,17 @@ class RecordInterfacesTest {
     assertThat(callApi("other/sinks/rejects/records", "").describe()).isEqualTo("404 unknown_job");
   }
 
-  /** Sends SIGTERM after consuming the first byte of output. */
-  private static Process startAndTerminate(String arguments) throws IOException {
-    Process process = product.startCommand(arguments);
-    assertThat(process.getInputStream().read()).isEqualTo('{');
+  /** Consumes output through {@code marker}, sends SIGTERM, and returns the consumed output. */
+  private static String terminateAfterOutput(Process process, String marker) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    while (!output.toString(UTF_8).endsWith(marker)) {
+      int nextByte = process.getInputStream().read();
+      assertThat(nextByte).isNotNegative();
+      output.write(nextByte);
+    }
     // Process.destroy would also close the pipes.
     process.toHandle().destroy();
-    return process;
+    return output.toString(UTF_8);
   }
 
   private List<String> readOverHttp(String prefix) throws Exception {
