@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +22,6 @@ final class SinkChecker {
   private static final int MAX_REPEATABLE_COUNT = 1_000_000;
 
   private static final int PREFETCH_RECORD_COUNT = 64;
-  private static final int MIN_PARALLEL_RECORD_COUNT = 4096;
-  private static final int SHARD_COUNT = 4;
 
   private final Sink sink;
   private final Violations violations;
@@ -55,32 +52,13 @@ final class SinkChecker {
 
   /** Returns the expectations that {@code records} meet, omitting duplicates and violations. */
   synchronized List<ExpectedRecord> matchRecords(List<OutputRecord> records) {
-    // Alerts share repeatableRecords, so they cannot be matched concurrently.
-    boolean isSerial = records.size() < MIN_PARALLEL_RECORD_COUNT || sink == Sink.ALERTS;
-    List<ExpectedRecord> matches = isSerial ? matchSerially(records) : matchInParallel(records);
-    matchedCount += matches.size();
-    return matches;
-  }
-
-  /** Each truck's records stay in one shard, and so in order. */
-  private List<ExpectedRecord> matchInParallel(List<OutputRecord> records) {
-    Map<Integer, List<OutputRecord>> shards =
-        records.stream()
-            .collect(
-                Collectors.groupingBy(
-                    record -> Math.floorMod(record.truckId().hashCode(), SHARD_COUNT)));
-    return List.copyOf(shards.values()).parallelStream()
-        .flatMap(shard -> matchSerially(shard).stream())
-        .toList();
-  }
-
-  private List<ExpectedRecord> matchSerially(List<OutputRecord> records) {
     List<ExpectedRecord> matches = new ArrayList<>(records.size());
     visitKeys(
         records,
         OutputRecord::computeOrderKey,
         /* isTail= */ false,
         (key, actual) -> matchRecord(key, actual, matches));
+    matchedCount += matches.size();
     return matches;
   }
 

@@ -67,27 +67,6 @@ class OutputCheckerTest {
   }
 
   @Test
-  void detectsSwapWithinOneTruckInLargeBatch() {
-    int truckCount = 101;
-    List<OutputRecord> records = new ArrayList<>();
-    for (int index = 0; index < 10_000; index++) {
-      records.add(new OutputRecord.FuelTax("T" + index % truckCount, index, 1, 1, 1, 1));
-    }
-    List<ExpectedRecord> expected =
-        records.stream().map(record -> new ExpectedRecord(record, 0)).toList();
-    Violations violations = new Violations();
-    SinkChecker checker = new SinkChecker(Sink.FUEL_TAX, violations);
-    checker.expectRecords(expected);
-    checker.expectRecords(expected);
-
-    assertThat(checker.matchRecords(records)).hasSameSizeAs(records);
-    assertThat(violations.getDescriptions()).isEmpty();
-    Collections.swap(records, 0, truckCount);
-    checker.matchRecords(records);
-    assertThat(violations.getDescriptions()).isNotEmpty();
-  }
-
-  @Test
   void checksArchiveContentAndOrderWithinEachKey() {
     assertThat(checkAlteredArchive(lines -> Collections.swap(lines, 3, 4))).isEmpty();
     assertThat(checkAlteredArchive(lines -> Collections.swap(lines, 0, 1))).isNotEmpty();
