@@ -40,6 +40,20 @@ class ScaleTest {
     assertThat(cluster.listTaskCounts()).containsOnly(1);
   }
 
+  @Test
+  void leaderDialsExitedServersForFewerThanHalfOfItsHeartbeats() {
+    TestCluster cluster = TestCluster.startCluster(1, 201, 0);
+    SimulatedProcess leader = cluster.getLeader().getProcess();
+    cluster.listFollowers().subList(0, 90).forEach(node -> node.getProcess().kill());
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    long framesBefore = leader.getFrameCount();
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    // 20 heartbeats, each answered by 110 followers.
+    assertThat(leader.getFrameCount() - framesBefore - 20 * 2 * 110).isBetween(90L, 10 * 90L);
+  }
+
   /** {@code -DvoterCount=1000} runs the full size, which needs a heap of 2 GiB. */
   @Test
   void largeGroupSurvivesLossOfLeaderAnd45Percent() {

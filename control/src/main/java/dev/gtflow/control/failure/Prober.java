@@ -155,7 +155,9 @@ public final class Prober {
     }
     long startId = probe.request.startId();
     if (verdict == Verdict.EXITED && recentlyExitedStartIds.add(startId)) {
-      loop.schedule(timeouts.getHeartbeatNanos() / 2, () -> recentlyExitedStartIds.remove(startId));
+      loop.schedule(
+          Math.max(timeouts.getHeartbeatNanos() / 2, timeouts.getRedialDelayNanos()),
+          () -> recentlyExitedStartIds.remove(startId));
     }
     probe.result.complete(verdict);
   }

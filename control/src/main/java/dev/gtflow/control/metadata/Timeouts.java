@@ -74,6 +74,14 @@ public final class Timeouts {
     return Math.max(nodeCount * COMMIT_GAP_NANOS_PER_NODE, getBroadcastNanos() / 2);
   }
 
+  /**
+   * Returns for how long an address that refused a connection is not dialed again. After a mass
+   * failure, a dial for each broadcast would take most of the leader's core.
+   */
+  public long getRedialDelayNanos() {
+    return HEARTBEATS_PER_TIMEOUT * getBroadcastNanos();
+  }
+
   /** Returns about how long the takeovers after a failure may keep a large cluster busy. */
   public long getRecoveryNanos(int nodeCount) {
     long workerNanos = (nodeCount - serverCount.getAsInt()) * RECOVERY_NANOS_PER_WORKER;

@@ -12,6 +12,7 @@ import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
@@ -27,10 +28,12 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +70,7 @@ public final class RaftGroup {
   private final RaftNodeImpl node;
   private final ElectionTimer electionTimer;
   private final Queue<Outbound> outbox = new ArrayDeque<>();
+  private final Set<Peer> recentlyRefusingPeers = new HashSet<>();
   private long witnessedPosition;
 
   /** Starts the voter. The replica's listeners also run whenever the leader changes. */
@@ -228,6 +232,11 @@ public final class RaftGroup {
         && findLeader().filter(leader -> leader.address().equals(peer)).isPresent()) {
       executor.execute(electionTimer::abandonLeader);
     }
+    if (cause == DisconnectCause.REFUSED
+        && replica.getServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT
+        && recentlyRefusingPeers.add(peer)) {
+      loop.schedule(timeouts.getRedialDelayNanos(), () -> recentlyRefusingPeers.remove(peer));
+    }
   }
 
   private void finishTask() {
@@ -254,6 +263,10 @@ public final class RaftGroup {
   }
 
   private void sendBody(Voter target, int term, RaftEnvelope.Body body) {
+    boolean isConnected = messenger.getLastReceiveNanos(target.address()) != Network.NEVER;
+    if (!isConnected && recentlyRefusingPeers.contains(target.address())) {
+      return;
+    }
     messenger.send(
         target.address(),
         new RaftEnvelope(
