@@ -51,6 +51,8 @@ C2's queue is long; with one core for each node, the largest backlog after a col
 | Polling sockets at most every 2 ms | -5 | No: it adds timer wake-ups |
 | One inlinable class for scalar fields in `WireFormat` | 1 | No (removed by 0a9debb) |
 | Producer linger of 125 ms instead of 50 | 7 | No: p99 rose from 328 to 416 ms |
+| Three sends for each checkpoint instead of five, keeping the last two | 1 | No (89dbfd2, removed by 14d1138). p99 was equal, but so were wake-ups: about one for each 256 KiB |
+| **One write buffer for all sockets** (d933719) | Not measured here | Kept. With heavy channels the pool freed and zeroed whole chunks, 3.7% of a profile |
 
 Zeroing each frame's array looked like waste. In a microbenchmark of allocating, filling and checksumming 590 kB, a new array
 took 9.2 ns per 94 bytes, `allocateUninitializedArray` 8.4, and a ring of 16 recycled arrays 12.3. Zeroing acts as a prefetch, so
@@ -65,6 +67,23 @@ a p99 of 393 and 436 ms.
 
 The sync delay changed the storage simulation's schedules, and 20,000 seeds no longer caught the deliberate bug
 `new_incarnation_accepts_appends`. The scenario now keeps its partition longer, and `LogTest` has the case too.
+
+## Nine servers
+
+The 1.68 million above missed the target of 1.73, but did not repeat. Two versions in turn, on five cores, from 120 to 150 s:
+
+| Three runs each | Million events per CPU-second | Main loops, ns | Journals | Compilers | Truck tasks |
+|---|---|---|---|---|---|
+| c47d348, whose manual has the 1.68 | 2.23-2.42 | 134-155 | 32-38 | 26-35 | 191-205 |
+| 19ea79b | 1.86-2.19 | 145-177 | 36-55 | 40-52 | 211-228 |
+
+So no change closed that gap. The machine's other load moves these figures by a third: three consecutive runs of five servers gave 3.35,
+2.78 and 2.49 million while steal rose from 0.004 to 0.08 cores, and the load generator's own CPU time rose by 28%. The later commit is
+slower in the compilers and the truck tasks; which of its changes causes that was not isolated.
+
+A main loop's profile with nine servers is flat: waiting and waking 18%, sending 16%, receiving 13%, decoding 9%, copying and
+checksums 7%, Reed-Solomon coding 4%. Replacing the positions file each second costs 7 to 9 ns, or 3 with three servers. Overwriting it in place
+was not built, because that would change a format on which rollback detection depends for under 1% of the headline figure.
 
 ## Saturation
 

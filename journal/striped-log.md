@@ -45,6 +45,7 @@ The fleet job writes about 7 MB/s of entries at its peak load, so nothing faster
 | Repair was limited in bytes only. With 200 simulated machines, one failure made 40 logs re-encode hundreds of tiny entries over 64 members: 62,000 appends/s against 10,000 before, and 20 false failovers | Large simulation | A message counts as at least 32 KiB: 27,000 appends/s and no false failover |
 | A shard did not record its index, so another server's journal files would decode to wrong entries | Review | Shards carry their index, and the directory its server's identifier |
 | Compaction never ended when a file's manifest outweighed its shards | Storage simulation, 3 of about 2,500 seeds | The manifest counts as live |
+| A retransmission that found the socket's queue too long counted as sent. After a partition, a node's logs got about 256 KiB to each peer every 1.6 s | Audit. The simulated network had reported empty queues | It stays due until it is sent (4e93cdd). Recovery after healing fell from 6.0 to 2.3 s |
 | A batch whose sync had failed was trusted after a restart, because Linux keeps serving its pages | Review | The last batch is written again at start |
 
 ## Does the simulation find bugs?
