@@ -120,11 +120,52 @@ Two related problems were reduced:
 - **100 JVMs starting at once** stalled all keys for 13 s. The launcher now starts one worker per six cores at a time into a running
   cluster. The longest latency fell to 2.3 s, and to 1.2 s with 300 ms ticks and prepared moves. The start takes 35 s.
 
+### A second attempt
+
+A profile of all workers in the first 12 s of the load (5ae693d) put 53% of their CPU time in the C1 compiler, 27% in the main loop and
+18% in tasks. Handshakes were 2%. Each JVM compiles the same code again, and JDK 17 cannot share it.
+
+| Attempt | Result |
+|---|---|
+| `Tier3LoadFeedback=1`, to compile less while the queue is long | 6.7 s of lag instead of 3.7 (36 processes on 3 cores, one run each; another run without any option had 7.7 s) |
+| Compiler threads at `nice 7` | 7.1 s |
+| Default thresholds, except for loops | 3.3 s, but 1.5 cores instead of 0.9 in the next seconds |
+| **`SinkReader` takes the batches of all ready partitions at once** (63e85eb), instead of two thread switches for each | On 30 processes, p99 of `segments` in the first 10 s fell from 4.4, 4.6 and 4.3 s to 2.8, 4.0 and 3.5 s (alternating). No gain for `billing`, nor in the longest latency on 400 processes (9.5 and 9.6 s, with steal time) |
+
+## Killing 100 workers
+
+In the 8 s after the kill, the workers used twice as much CPU as before it. A third of that was the compiler, up from 4%: the survivors run
+the failure paths for the first time. In the main loops, applying metadata, closing connections and running listeners took 3 to 4% each.
+
+The logs showed avoidable work. Failovers prefer nodes that already run the same stage, but a second later the rebalancer began to
+move 26 tasks every 2 s to nodes that had never run theirs. It now waits 20 ms for each worker, up to 10 s (13be101). The longest latency was 6.4 s before, with
+the profiler attached, and 4.1 s after. The cost is that failures in quick succession postpone rebalancing for as long as they last.
+
 ## Full backlogs on real processes
 
 The charges of the peak load would take days to fill a sender's buffer. Unfused, stages with the same key are connected almost
 one to one, because partitions are hash ranges. So the only form of the fleet job in which 300 senders fill up is 300 parsers
 feeding one `join` task, with 64 MiB heaps for 2 MiB buffers. It passed at the first attempt.
+
+## A storm on a shuffle at the peak rate
+
+The first shuffle case closed a window for each event. That gave three output records per event, and ran at only 100,000 events/s. The job's
+`shuffle` parameter instead encodes the truck key differently after parsing, so every parser feeds every `join` task and the output is
+unchanged. Its first run found a bug: the runtime ignored the codec of a key of type `Text` (fixed in ba0cd5a).
+
+| Variant, one run each | Other keys' p99 in the pause; after each kill | Cores |
+|---|---|---|
+| 72b7093, with 4 cores of steal time | After the kills, 3,015 and 2,995 ms | 15.1 |
+| **19ea79b** | 683; 1,076, 1,087 ms | 11.6 |
+| Ticks of 250 ms instead of 300 | 667; 960, 807 ms | 12.1 |
+| Sockets polled every 10 ms instead of 30 | 661; 1,218, 905 ms | 13.6 |
+
+The excess after a kill is about one tick, and shorter ticks meet the target. They are not the default, because no other case has run with them.
+
+Keeping other keys flowing past a full buffer was considered and not built. A producer's records for one partition are acknowledged in
+order, so a sender cannot skip the keys of one receiver; it has to store their records. A limit per receiver would stop the input
+sooner than the shared limit does. Spilling to disk would only raise the bound, and the backlog is also part of every snapshot. The fullest sender
+gained 47 KiB/s, so even its 4 MiB buffer outlasts the 30 s within which progress must resume.
 
 ## Measuring on a virtual machine
 
@@ -132,8 +173,25 @@ The first run on a new machine saw 40% steal time and lagged 25 s, probably beca
 runs touched all memory first. Steal time also came and went by itself. The same steady case gave a p99 of 4.0 s with 22% of it,
 and 611 ms with none.
 
-## Unexplained: 5.3 cores when idle
+## CPU use after the load
 
-One 10-minute run used 5.3 cores in the 20 s after its load, and took 100 s longer than expected. Its logs were not kept. In its last
-minute, CPU use and steal time had both risen. A repeat on another machine gave 0.24 cores and no delay, and two runs on 14 and 20
-processes gave 0.03 to 0.04. A stalling disk, with logs replacing their slow members again and again, would fit; that is a guess.
+One 10-minute run used 5.3 cores in the 20 s after its load, and took 100 s longer than expected. In its last minute, CPU use and steal
+time had both risen. Three other runs gave 0.19 to 0.34 cores. Its logs were not kept, so the benchmark now names the busiest threads and nodes.
+
+To reproduce it, a preloaded library delayed `fdatasync`. Long random delays left 0.05 cores on 30 processes. What worked was a stall of the shared disk:
+0.9 s in every 4 s, reaching the servers up to 150 ms apart, for the last 25 s of the load. Each log then
+
+1. replaces the members that had not confirmed, even if it is idle and another log of its node saw the delay;
+2. takes them back when their exclusions end, up to 24 s later;
+3. re-encodes its narrow segments after another 15 s, to save space.
+
+Each step is a metadata commit that all 400 nodes apply. Now an idle log does neither 1 nor 2, and checkpoint logs skip 3, since
+the next snapshot frees that space (72b7093). Repairs that restore fault tolerance are unchanged.
+
+| 400 processes with those stalls, one run each | Cores after the load | In main loops | `billing` p99 during the stalls | Steal, cores |
+|---|---|---|---|---|
+| 65620a1 | 1.35 | 1.01 | 1.7 s | 2.1 |
+| 72b7093 | 0.22 | 0.18 | 2.0 s | 5.2 |
+
+This reproduces a miss, but not the full 5.3 cores. The runs lasted a minute, and a 10-minute run also has output logs for its sinks. That the
+original run had this cause remains an inference.
