@@ -240,3 +240,33 @@ The fleet part of the audit was repeated on `bef38ea` with 3, 5 (TLS) and 9 (TLS
 during a repartitioning and an upgrade, partitions, and full and wiped disks. All output was exact, and the longest wait was
 19.9 s, with disks full for 20 s. After 10 s without a majority, 3 servers needed 5 to 6 s more than the election; the cause is
 not known. HTTP and the connectors were not repeated.
+
+## Second review
+
+The auditor read `45ba306..c47d348`, and then the product code of the runtime, storage, client, controller, connectors and API.
+
+The unexplained 5 to 6 s above had a cause in storage. That run's logs showed tasks committing in bursts 1.7 s apart, which is
+`SegmentWriter`'s longest retransmission interval. It doubled that interval even when it had skipped the retransmission because
+256 KiB were already queued for the peer, so a backlog drained at 256 KiB per peer per 1.6 s. No test could show this: the simulator
+reported every send queue as empty, and the test proxy delivered the bytes that it had held. `ConnectionLossTest` drops them, and
+waited 6.0 s before `4e93cdd` and 2.3 s after it.
+
+| Other finding, all by reading | Kind | Fix |
+|---|---|---|
+| An upgrade that added `StateExpiry` to a stage dropped its timers and state | Wrong answer | `04f2a8e` |
+| A key that contained a map was encoded in iteration order, so equal keys had separate state | Wrong answer | `04f2a8e` |
+| After a window's timer was dead-lettered, its key never got another | Wrong answer | `04f2a8e` |
+| `getKey` returned another fused stage's key object; `merge` decoded with its first flow's codec | Wrong answer | `ed926c3` |
+| After a restore, one key's resumptions ran before those of all other keys | Stall | `01c2b2d` |
+| Abandoned flushes, the timeouts of blocked tasks, and endpoint searches had no bound | Growth | `3409442`, `6261ef1` |
+
+The four wrong answers were in features that the fleet job does not use, so no fault test could find them. The review missed
+several others of that kind, which were found by writing new jobs and requests: a `Key<Text>` whose codec was ignored
+(`ba0cd5a`), producer ids with invalid UTF-8 and compressed HTTP bodies (`fa0ea8e`), and three in upgrades and dead letters
+(`5ae693d`). The API outside the fleet job remains the least tested part.
+
+Not changed:
+
+- A task that a repartitioning retired keeps its keyed state in its log, and reads it at each failover.
+- "Call the task's present owner and retry" is written in `ArtifactClient`, `StateTransfer` and `JobFlusher`.
+- `SinkWriter` is `ChainOutput` with one argument less.
