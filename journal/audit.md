@@ -270,3 +270,29 @@ Not changed:
 - A task that a repartitioning retired keeps its keyed state in its log, and reads it at each failover.
 - "Call the task's present owner and retry" is written in `ArtifactClient`, `StateTransfer` and `JobFlusher`.
 - `SinkWriter` is `ChainOutput` with one argument less.
+
+## Fourth audit
+
+[Fault tests](../docs/fault-tests.md) has the results. `mvn verify -Pfaults` ran on `19ea79b`, on four cores: 859 tests passed and 2 failed.
+
+| Failure | Cause | Outcome |
+|---|---|---|
+| A terminated `read` gave no warning | A race in the test: a first batch that fits the pipe lets `read` exit with an exact cursor | `f4841cb` uses records larger than the pipe |
+| With 25 machines, output waited over 30 s while 12 JVMs started | The auditor had just started five simulation threads and another cluster on those cores. `nice` had no effect, because Linux's autogroups share the processor by terminal session | The test is unchanged; see below |
+
+That test also missed a limit on three idle cores. On an idle 8-core machine, `ecef2ba` and the earlier `c47d348` alternated four
+times each, and all eight runs passed, with longest waits of 4.5 and 5.6 s. In the failed run, restores took up to 15 s, and the controller
+kept moving tasks, which added load.
+
+- All 41 deliberate bugs were detected on `ecef2ba`.
+- A cluster and a job of `c47d348` were killed and continued under the new code, on JDK 17 and 25, with the same output as an uninterrupted job.
+- The rewritten column parser agreed with regular expressions and `BigDecimal` on 12 million random lines.
+
+On real machines:
+
+| Observation | Cause |
+|---|---|
+| After 10 s without a majority, three servers elected a controller in 0.8 s, and output was current 2 to 3 s later | It had been 5 to 6 s. The long case does not occur in every run of the old code, so `ConnectionLossTest` is the better evidence of the fix |
+| The Kafka topic's reader was 15.4 s behind after a broker's power loss, and 33.5 s in the third audit | The audit's own Kafka clients now have a request timeout of 5 s, not 30 s. Its producer waited 11.8 s for Kafka alone |
+| With one disk at 10 IOPS, each moved task took 2.3 to 2.5 s to restore | That matches `LogRecovery`, which deliberately waits 2 s for a member that the new owner does not yet suspect. Rebalancing does not wait for a slow disk to recover |
+| After the silent loss of two of five machines, the HTTP reader was 10.5 s behind, and the other paths at most 3.5 s | That is twice the 5 s request timeout of the audit's HTTP client |
