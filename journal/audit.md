@@ -293,6 +293,6 @@ On real machines:
 | Observation | Cause |
 |---|---|
 | After 10 s without a majority, three servers elected a controller in 0.8 s, and output was current 2 to 3 s later | It had been 5 to 6 s. The long case does not occur in every run of the old code, so `ConnectionLossTest` is the better evidence of the fix |
-| The Kafka topic's reader was 15.4 s behind after a broker's power loss, and 33.5 s in the third audit | The audit's own Kafka clients now have a request timeout of 5 s, not 30 s. Its producer waited 11.8 s for Kafka alone |
+| The Kafka topic's reader was 15.4 s behind after a broker's power loss, and 33.5 s in the third audit | The audit's own consumer now has a request timeout of 5 s, not 30 s. Its producer waited 11.8 s for Kafka alone |
 | With one disk at 10 IOPS, each moved task took 2.3 to 2.5 s to restore | That matches `LogRecovery`, which deliberately waits 2 s for a member that the new owner does not yet suspect. Rebalancing does not wait for a slow disk to recover |
-| After the silent loss of two of five machines, the HTTP reader was 10.5 s behind, and the other paths at most 3.5 s | That is twice the 5 s request timeout of the audit's HTTP client |
+| After the silent loss of two of five machines, the HTTP reader was 10.5 s behind, and the other paths at most 3.5 s | The audit's HTTP client tries the servers in order with a timeout of 5 s, and the two were adjacent |
