@@ -44,7 +44,11 @@ reach. A failed fetch of the jar was never reported. And a log replaced its unre
 
 ## Left as it is
 
-With 1,000 simulated servers, one seed declared over 100 running servers down. They rejoined, and every key resumed within 20 s.
+**Seed 7 still misses 30 s at 1,000 servers**, with 33.4 s after 45% are killed. The election took 14 s, against 6 to 7 s in two other seeds.
+The new controller then moved four tasks off faulty nodes, 29 and 32 s after the kill. Keeping the history of faulty nodes in the metadata, and
+ranking those nodes last among the candidates, are the next things to try.
+
+Another seed declared over 100 running servers down. They rejoined, and every key resumed within 20 s.
 
 ## After a healed partition
 
