@@ -23,6 +23,9 @@ distorted the cluster's figure: at that rate a third of the cluster's 4 us per e
 | Binary decoding; expected fields in a `long[]` ring for each truck (207c192) | 7.4 | 510,000 |
 | Those rings prefetched for 64 records at a time (5d2360f) | 5.1 | 710,000 |
 
+At the peak rate one thread still barely keeps up with `segments`. Matching large batches in four shards (19ea79b, removed by
+6c076ef) showed no gain in its only run: it fell 50 s behind, and the collector took two cores, mostly in the kernel.
+
 The cluster's 1,800 ns per event at 400,000 events/s are 18% zstd, 10% encoding, 9% reading the tariff, 6% building
 checkpoints, and 28% receiving, replicating and syncing. Two attempts to lower that failed.
 
@@ -70,6 +73,8 @@ which runs on the same node. So an unordered channel can at best equal that. Net
 | Round-robin | 108, by calculation |
 | A local receiver's weight rises by one every 250 ms, up to 32; every checkpoint moves on to the next receiver | 30 |
 | It doubles with each timely acknowledgment, up to 256 for each receiver, and lasts across checkpoints (b921e0f) | 0-9 |
+
+The CPU difference is smaller than the noise between runs: in six pairs, unordered took from 11% less to 28% more.
 
 Always choosing the local receiver until it runs out of credit was not built: small records for a slow operator would never
 exhaust it. Nor was a switch between all local and evenly spread: with 100 busy receivers, half a second of all the input would
