@@ -64,5 +64,6 @@ the ten saturated machines in the fleet job.
 ## Three servers through a failure
 
 Two survivors fell about 10% short of the peak load, twice, although the busier one was 11 and 19% idle and five servers reach 1.2 million
-events/s each. **The limit was not identified.** Both runs had a single load machine, whose CPU was not sampled, and so one tunnel of 60 to 80 MB/s to each
-server. No other run of the fleet job needed over 55 MB/s from one tunnel. A run with two load machines would decide it.
+events/s each. Both runs had a single load machine, and so one tunnel of 60 to 80 MB/s to each server. With two load machines, two other sets
+of three held the load and were 35 to 49% idle. Those servers also lost only 3% of their time to the hypervisor instead of 10 to 14%, so the two
+causes were not separated.
