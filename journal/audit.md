@@ -225,6 +225,7 @@ changed two things:
 - The first trial of the soak test fell 35 s behind: it shared four cores with simulations, and got 0.6 million events/s.
 - The simulation's check of node removal was replaced. It is as strict: the simulator itself decides whether a refusal is right,
   and the repeated request must succeed. `UserCodeFailureTest` became stricter: it reads without stopping the job.
+- Of 11,000 simulation seeds, none gave wrong output. In one, a restarted producer was wrongly fenced, which `7791265` fixed.
 - Two fixes followed `b087c01`: `7791265` and `95c3f8c`. On the latter, the 24 process tests of partitions, pauses, operations
   and producers passed again. The separate machines and the soak were not repeated.
 
@@ -284,6 +285,9 @@ That test also missed a limit on three idle cores. On an idle 8-core machine, `e
 times each, and all eight runs passed, with longest waits of 4.5 and 5.6 s. In the failed run, restores took up to 15 s, and the controller
 kept moving tasks, which added load.
 
+- In the soak, the heap's resident size never changed. Between minutes 7 and 55, `/proc/PID/smaps` showed 6 MiB more compiled code
+  and 3 MiB more other native memory, both level from minute 43. The journal's index grew from 1,299 to 6,747 shards after minute 10.
+- On `cb5b209`, which has the two controller fixes that followed, `mvn verify`, `PartitionTest` and `ConnectionLossTest` passed.
 - All 41 deliberate bugs were detected on `ecef2ba`.
 - A cluster and a job of `c47d348` were killed and continued under the new code, on JDK 17 and 25, with the same output as an uninterrupted job.
 - The rewritten column parser agreed with regular expressions and `BigDecimal` on 12 million random lines.
