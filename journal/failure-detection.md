@@ -35,7 +35,20 @@ after a timeout, and the leader keeps tasks off a greedy vertex cover of them wh
 
 Doubling the timeout after every failover would also slow the detection of real, repeated failures. It is doubled only
 when the same process returns within one timeout of being declared down. Twelve pauses of 2.5 s in a row then cause one
-failover. Separately, tasks move back to a returned node after 3 s, doubling to 48 s while it keeps failing.
+failover. Separately, tasks move back to a returned node after 3 s, doubling to 48 s while it keeps failing
+([two exceptions](takeover-time.md#takeovers-by-a-new-jvm)).
+
+At first the doubling applied to every node, and accumulated. In the soak test, a short pause of one node raised the timeout to 4 s
+and a later pause to 8 s, so the next real failure stalled for 8.6 s. Since `db1f932`, an isolated false suspicion doubles only
+that node's timeout, once. Every node's timeout grows only if the next false suspicion begins within 15 s, as it does under overload.
+
+| Case in `FailoverTest` | Asserted result, in simulated time |
+|---|---|
+| Another node fails 20 s after a false suspicion | Failover within 2.3 s |
+| A node fails after two false suspicions of it, 20 s apart | Failover within 4.3 s |
+| Six nodes pause in turn for 2.5 s, 3 s apart | Two failovers |
+
+The cost is that second failover under overload. A real failure of the falsely suspected node within a minute still takes 4 s to detect.
 
 ## Placement on the leader
 

@@ -37,3 +37,24 @@ Per thread of an idle worker, in ms per second, about 20 s after its start:
 | HTTP loop | 0.26 | 0 | The main loop accepts, so this thread starts with the first connection |
 
 The two flags alone took the mean of 20 workers from 2.6 to 2.2 ms per second, side by side.
+
+## Why a server's resident memory grows
+
+In a soak test, one server's resident memory rose from 405 to 431 MiB in an hour, while its live heap stayed at about 31 MiB. To find
+the cause, one server was sampled with native memory tracking at the peak load, while a node was paused for 6 s every 14 s.
+
+| MiB | After 20 s | 110 s | 240 s | 335 s |
+|---|---|---|---|---|
+| Resident | 444 | 450 | 513 | 517 |
+| Committed heap | 320 | 320 | 380 | 380 |
+| Compiled code | 23.3 | 27.6 | 27.9 | 28.0 |
+| Metaspace | 16.8 | 17.9 | 18.2 | 18.2 |
+| "Other", which includes direct buffers | 9.9 | 10.6 | 10.6 | 10.6 |
+
+The heap accounts for 60 of the 73 MiB, and compiled code for 5. During a failover, young collections promote tens of MiB, against
+less than 1 MiB each otherwise. A full collection that finds much live data expands the old generation: the first two left 44 and 61 MiB,
+and it grew from 96 to 154 MiB. The third left 21 MiB, so nothing had leaked, but the heap did not shrink. The new pages become resident only as
+later promotions write them, which looks like steady growth.
+
+The three servers together stayed at 1,477 MiB for the last 85 s. The soak test itself was not sampled in this way.
+Since nodes [touch their initial heap](takeover-time.md#takeovers-by-a-new-jvm), each starts about 100 MiB higher.
