@@ -36,3 +36,21 @@ event before, while catching up, and 54 to 59 after.
 
 A planned move no longer waits for the restore ([takeover time](takeover-time.md)), but still stalls for 1.1 to 2.2 s in a new JVM.
 The likely causes are uncompiled code, and that each key's first change in an epoch logs its whole row.
+
+## Hot standbys
+
+A restore of 667,000 keys still takes 1.2 to 2.4 s, two thirds of it in row deltas, so no failover that reads the log meets 1 s. Since
+`34ed089`, `hot.standbys=true` keeps a planned move's copy running permanently. Its node follows from the metadata by rendezvous
+hashing, so the choice needs no message and survives an election. `HotStandbyTest` checks that an idle task's failover reads no entry from the log.
+
+In five kills each, it cut the median stall from 2.6 to 1.2 s; [Failover times](../docs/failover.md#large-state) has both series.
+It stays off by default, because it loses elsewhere:
+
+- Without faults, the cluster needs 70% more memory and about 40% more CPU. The host was busier during that run, which adds to the latter.
+- A failover starts new copies at once, which compete with the replay for cores. Other keys stall longer.
+- A restarted node copies its standbys before it receives tasks, and moves relocate standbys. The heap then grows into new pages, and young
+  collections pause for up to 750 ms, nearly all of it system time. Returns stall for 2.1 s instead of 1.2 s.
+- In two of five restarts, the copying node was declared down during such a collection. It had no tasks yet, but had to start its
+  copies again. The cores were saturated. Collections cover only 0.7 and 1.4 s of the 2 s of silence, and the rest was not traced.
+
+Not tried: limiting the rate of a hot standby's first copy.

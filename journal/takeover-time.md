@@ -29,7 +29,7 @@ A drain or a rebalancing was a failover with a live owner. The target now copies
 
 | Option | Assessment |
 |---|---|
-| A permanent standby for each task | Not built. It doubles state memory and decodes every checkpoint twice, to save about 0.1 s at 60,000 keys |
+| A permanent standby for each task | It doubles state memory and decodes every checkpoint twice, to save about 0.1 s at 60,000 keys. Later built as [an option for large state](millions-of-keys.md#hot-standbys) |
 | The owner writes a last checkpoint and hands over | Not built. It needs a second protocol beside fencing, and still stalls for the whole restore |
 | **The target follows the owner's durable entries, and then takes over like any new owner** | From assignment to running: 280-460 ms before, 35-55 ms after. Stall on return: 0.42 to 0.57 s |
 
@@ -55,5 +55,33 @@ showed two causes.
 Faults came at whole multiples of 20 s, so all met the 250 ms checkpoint interval in the same phase. They are now spread over
 a second. The figures of the first two sections predate that.
 
-Not tried: keeping a failover's tasks off a restarted node that is still empty because of its back-off. Placement prefers such a
-node, which caused the worst kills (1.9 and 2.1 s). Nor replaying durable entries while the new segment is published, which would save 60 to 190 ms of a first restore.
+## Takeovers by a new JVM
+
+On `b087c01` the worst of 40 kills took 1.9 and 2.1 s. Both moved two thirds of the load to a restarted JVM that its back-off had
+kept empty. GC logs, a profile and the threads' scheduler statistics showed four causes.
+
+| Cause | Change | Effect | Cost |
+|---|---|---|---|
+| The first young collections take page faults. In takeovers they paused for 149 to 244 ms, mostly system time | `1280436`: a node writes its initial heap before it starts | In the same series of ten kills, the longest pause of a running node was 45 ms | A start takes up to 1 s longer. Three nodes are resident with 1,320 MiB at once, instead of 1,010 |
+| Loops over batches are interpreted for 100 calls, about 0.3 s | `44e4c05`: C1 compiles them after 4 calls | Returns after a drain: 0.70 to 0.85 s (three, without one during the initial backlog), then 0.53 to 0.73 s (four) | See below |
+| Failovers prefer an empty node, and the back-off keeps one empty for up to 48 s | `946ca39`: they prefer nodes that run the stage. `38eeb6d`: no back-off after a drain, or while one node would keep all tasks | With the two rows above and `38eeb6d`, a failover to a nearly empty JVM still took 2.2 s. Neither commit was measured by itself | The load is uneven until rebalancing |
+| Compiler threads take 2 to 3 of the 6 cores, and main loops wait for a core up to twice as long as they run | **Rejected:** compiler threads at nice 10 | First kill: 0.78, 0.85 and 0.96 s, against 1.23, 0.94 and 0.89 s, alternating | A cold start fell 4.5 to 5.4 s behind, against 2.3 to 3.8 s. The JVM warns unless it runs as root |
+
+With all of these and the other changes up to `6c076ef`, the worst of 20 kills fell from 1.94 to 1.17 s, and the median return from 0.90
+to 0.71 s. The median kill did not change. `-XX:+AlwaysPreTouch` was rejected without a measurement, because it touches every later
+expansion inside a pause.
+
+The lower thresholds add compilation. In two side-by-side pairs on overloaded cores, 90 to 115 s after the start, C2 took 17 and 23 ns
+for each event with them, and 10 and 10 ns without. An earlier overloaded pair showed no difference in total: 2.91 million events per
+CPU-second with them, 2.88 without. No pair was run on idle cores.
+
+**The benchmark's own pauses count as latency.** With its default heap, its collections paused it for up to 147 ms during takeovers, and for
+at most 56 ms in later series with a larger, pre-touched young generation. The baselines ran without that, so up to about 0.1 s of
+the overall gains above is the benchmark's. The table's effects do not include it.
+
+## What remains
+
+- A JVM's first takeover runs the election and the recovery in uncompiled code, and can still exceed 1 s.
+- A takeover publishes its segment through the leader. In one of 23 pauses, 14 s apart, the leader was paused directly after it had
+  committed a planned move. That task, on a healthy node, waited for the election and stalled for 2.2 s.
+- Not tried: replaying durable entries while the new segment is published, which would save 60 to 190 ms of a first restore.
