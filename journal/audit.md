@@ -288,6 +288,8 @@ kept moving tasks, which added load.
 - In the soak, the heap's resident size never changed. Between minutes 7 and 55, `/proc/PID/smaps` showed 6 MiB more compiled code
   and 3 MiB more other native memory, both level from minute 43. The journal's index grew from 1,299 to 6,747 shards after minute 10.
 - On `cb5b209`, which has the two controller fixes that followed, `mvn verify`, `PartitionTest` and `ConnectionLossTest` passed.
+- On `3814b2b`, which has the same Java code, all 65 tests of the fault scenarios, `BenchCommandTest`, `RecordInterfacesTest` and `ChannelCostTest`
+  passed on idle 8-core machines. So did a soak of 24 minutes: 2,160,574,602 events were exact through 21 kills and 26 pauses.
 - All 41 deliberate bugs were detected on `ecef2ba`.
 - A cluster and a job of `c47d348` were killed and continued under the new code, on JDK 17 and 25, with the same output as an uninterrupted job.
 - The rewritten column parser agreed with regular expressions and `BigDecimal` on 12 million random lines.

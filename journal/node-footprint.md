@@ -58,3 +58,8 @@ later promotions write them, which looks like steady growth.
 
 The three servers together stayed at 1,477 MiB for the last 85 s. The soak test itself was not sampled in this way.
 Since nodes [touch their initial heap](takeover-time.md#takeovers-by-a-new-jvm), each starts about 100 MiB higher.
+
+On 32 idle cores, three servers then had 1,587 MiB, above the target, although every run on five or six cores had about 1,330. The heaps had not
+grown. `jcmd PID System.trim_native_heap` freed 70 to 107 MiB in each; a larger machine starts more compiler threads, whose memory the
+C library keeps. With `-XX:TrimNativeHeapInterval` (`808fe58`) they have 1,260 MiB. Efficiency was 2.98 million events per CPU-second in the one
+run before it, and 2.89 to 3.19 after.

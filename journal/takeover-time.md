@@ -73,7 +73,8 @@ expansion inside a pause.
 
 The lower thresholds add compilation. In two side-by-side pairs on overloaded cores, 90 to 115 s after the start, C2 took 17 and 23 ns
 for each event with them, and 10 and 10 ns without. An earlier overloaded pair showed no difference in total: 2.91 million events per
-CPU-second with them, 2.88 without. No pair was run on idle cores.
+CPU-second with them, 2.88 without. In six side-by-side pairs that held the load, on idle 8-core machines, the runs
+without them were from 1.7% less to 3.6% more efficient, and 0.8% more on average. They stay.
 
 **The benchmark's own pauses count as latency.** With its default heap, its collections paused it for up to 147 ms during takeovers, and for
 at most 56 ms in later series with a larger, pre-touched young generation. The baselines ran without that, so up to about 0.1 s of
