@@ -44,8 +44,10 @@ public interface ClusterView {
 
   /** Returns the address of the task's owner. */
   default Optional<Peer> findOwnerAddress(TaskId task) {
-    return findAssignment(task)
-        .flatMap(assignment -> findNode(assignment.nodeId()))
-        .map(NodeInfo::address);
+    return findOwner(task).map(NodeInfo::address);
+  }
+
+  default Optional<NodeInfo> findOwner(TaskId task) {
+    return findAssignment(task).flatMap(assignment -> findNode(assignment.nodeId()));
   }
 }

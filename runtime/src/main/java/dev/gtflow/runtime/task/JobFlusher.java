@@ -4,20 +4,18 @@ import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
-import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -27,7 +25,6 @@ import java.util.stream.Stream;
  */
 final class JobFlusher {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A flush outlives its caller's timeout while the task's receivers are suspended. */
   static final int MAX_PENDING_FLUSH_COUNT = 256;
@@ -78,46 +75,51 @@ final class JobFlusher {
   }
 
   private CompletableFuture<Void> flushGroup(Flush flush, JobInfo job, int groupId) {
-    List<CompletableFuture<Void>> taskResults = new ArrayList<>();
-    for (TaskId task : job.listTasks()) {
-      if (task.groupId() == groupId) {
-        CompletableFuture<Void> taskResult = new CompletableFuture<>();
-        taskResults.add(taskResult);
-        requestFlush(flush, task, taskResult);
-      }
-    }
-    return CompletableFuture.allOf(taskResults.toArray(CompletableFuture<?>[]::new));
+    return CompletableFuture.allOf(
+        job.listTasks().stream()
+            .filter(task -> task.groupId() == groupId)
+            .map(task -> flushTask(flush, task))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
-  private void requestFlush(Flush flush, TaskId task, CompletableFuture<Void> taskResult) {
-    long remainingNanos = flush.deadlineNanos() - services.getMainLoop().nowNanos();
-    Optional<Peer> owner = services.cluster().findOwnerAddress(task);
-    if (remainingNanos <= 0) {
-      String message = "task " + task + " did not flush in time; status shows the cause";
-      flush.result().completeExceptionally(new RequestException(RequestException.TIMEOUT, message));
-    } else if (owner.isEmpty()) {
-      flush.result().completeExceptionally(LocalTasks.createUnavailableError(task, "has no owner"));
-    } else if (!flush.result().isDone()) {
-      FlushTask request =
-          new FlushTask(
-              flush.id(), task, services.cluster().findAssignment(task).orElseThrow().epoch());
-      services
-          .messenger()
-          .call(
-              owner.get(), request, TaskFlushed.class, Math.min(remainingNanos, CALL_TIMEOUT_NANOS))
-          .whenComplete(
-              (response, failure) -> {
-                if (failure == null) {
-                  taskResult.complete(null);
-                } else if (RequestException.from(failure).isTransient()) {
-                  services
-                      .getMainLoop()
-                      .schedule(RETRY_DELAY_NANOS, () -> requestFlush(flush, task, taskResult));
-                } else {
-                  flush.result().completeExceptionally(failure);
-                }
-              });
+  /** A failure ends the whole flush at once, and with it the retries for other tasks. */
+  private CompletableFuture<TaskFlushed> flushTask(Flush flush, TaskId task) {
+    // A task without an owner may have been deleted or repartitioned; the caller must check.
+    BooleanSupplier mayRetry =
+        () ->
+            !flush.result().isDone()
+                && getRemainingNanos(flush) > 0
+                && services.cluster().findOwner(task).isPresent();
+    return OwnerCalls.callOwner(services, task, mayRetry, owner -> requestFlush(flush, task, owner))
+        .whenComplete(
+            (response, failure) -> {
+              if (failure != null) {
+                flush
+                    .result()
+                    .completeExceptionally(
+                        getRemainingNanos(flush) > 0 ? failure : createTimeoutError(task));
+              }
+            });
+  }
+
+  private CompletableFuture<TaskFlushed> requestFlush(Flush flush, TaskId task, NodeInfo owner) {
+    long timeoutNanos = Math.min(getRemainingNanos(flush), CALL_TIMEOUT_NANOS);
+    if (timeoutNanos <= 0) {
+      throw createTimeoutError(task);
     }
+    long epoch = services.cluster().findAssignment(task).orElseThrow().epoch();
+    FlushTask request = new FlushTask(flush.id(), task, epoch);
+    return services.messenger().call(owner.address(), request, TaskFlushed.class, timeoutNanos);
+  }
+
+  private long getRemainingNanos(Flush flush) {
+    return flush.deadlineNanos() - services.getMainLoop().nowNanos();
+  }
+
+  private static RequestException createTimeoutError(TaskId task) {
+    return new RequestException(
+        RequestException.TIMEOUT,
+        "task " + task + " did not flush in time; status shows the cause");
   }
 
   private CompletableFuture<Void> flushLocalTask(FlushTask request) {

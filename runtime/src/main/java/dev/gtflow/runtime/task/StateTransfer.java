@@ -2,12 +2,10 @@ package dev.gtflow.runtime.task;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
-import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.Log;
@@ -71,22 +69,19 @@ final class StateTransfer {
       NodeServices services, ReadCheckpoints request, BooleanSupplier isActive) {
     EventLoop loop = services.getMainLoop();
     long startNanos = loop.nowNanos();
-    return Retries.retryWhile(
-        loop,
+    return OwnerCalls.callOwner(
+        services,
+        request.task(),
         isActive,
-        () -> {
-          Peer owner =
-              services
-                  .cluster()
-                  .findOwnerAddress(request.task())
-                  .orElseThrow(
-                      () -> Retries.createUnavailable("task " + request.task() + " has no owner"));
+        owner -> {
           // Many tasks may be reading from one, and repeating too soon would only add to its load.
           long timeoutNanos =
               Math.min(
                   MAX_CALL_TIMEOUT_NANOS,
                   FIRST_CALL_TIMEOUT_NANOS + (loop.nowNanos() - startNanos) / 2);
-          return services.messenger().call(owner, request, CheckpointPage.class, timeoutNanos);
+          return services
+              .messenger()
+              .call(owner.address(), request, CheckpointPage.class, timeoutNanos);
         });
   }
 }

@@ -1,12 +1,12 @@
 package dev.gtflow.server.artifact;
 
 import dev.gtflow.api.plan.JobDefinition.Artifact;
-import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.task.NodeServices;
+import dev.gtflow.runtime.task.OwnerCalls;
 import dev.gtflow.server.artifact.ArtifactHost.Chunk;
 import dev.gtflow.server.artifact.ArtifactHost.FetchChunk;
 import dev.gtflow.server.artifact.ArtifactHost.StoreChunk;
@@ -66,30 +66,20 @@ public final class ArtifactClient {
 
   private CompletableFuture<Chunk> callOwner(
       TaskId task, Message request, BooleanSupplier mayRetry) {
-    return Retries.retryWhile(
-        services.getMainLoop(),
-        mayRetry,
-        () -> {
-          NodeInfo owner =
-              services
-                  .cluster()
-                  .findAssignment(task)
-                  .flatMap(assignment -> services.cluster().findNode(assignment.nodeId()))
-                  .orElseThrow(
-                      () -> Retries.createUnavailable("the jar " + task + " has no owner"));
-          long timeoutNanos =
-              Math.max(
-                  CALL_TIMEOUT_NANOS,
-                  services.cluster().getNodes().size() * TIMEOUT_NANOS_PER_NODE);
-          return services
-              .messenger()
-              .call(owner.address(), request, Chunk.class, timeoutNanos)
-              .whenComplete(
-                  (chunk, failure) -> {
-                    if (failure != null) {
-                      services.failureReporter().reportUnresponsive(owner.id());
-                    }
-                  });
-        });
+    return OwnerCalls.callOwner(services, task, mayRetry, owner -> sendRequest(owner, request));
+  }
+
+  private CompletableFuture<Chunk> sendRequest(NodeInfo owner, Message request) {
+    long timeoutNanos =
+        Math.max(CALL_TIMEOUT_NANOS, services.cluster().getNodes().size() * TIMEOUT_NANOS_PER_NODE);
+    return services
+        .messenger()
+        .call(owner.address(), request, Chunk.class, timeoutNanos)
+        .whenComplete(
+            (chunk, failure) -> {
+              if (failure != null) {
+                services.failureReporter().reportUnresponsive(owner.id());
+              }
+            });
   }
 }
