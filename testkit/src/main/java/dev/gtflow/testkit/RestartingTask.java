@@ -83,7 +83,7 @@ final class RestartingTask {
     }
     if (store.hasChanges() || !store.isSnapshotComplete()) {
       CheckpointSection section = store.writeSection();
-      sections.add(section.copyData());
+      sections.add(Bytes.concatenate(section.parts()));
       section.onDurable().run();
     }
     if (store.isSnapshotComplete()) {

@@ -10,9 +10,10 @@ import java.util.Arrays;
  * A cursor in every line of a batch, with one array element for each line. Cursors move from right
  * to left, so that a digit's weight depends only on its position in the loaded word.
  *
- * <p>Only the loading of words is scalar. Every other step, here and in the field syntaxes, is a
- * loop over arrays of longs without branches, which the JIT compiler vectorizes. It does so only
- * for loops of about a dozen operations, so they must not be merged; see journal/field-parsing.md.
+ * <p>Only the loading of words and the per-line shift of a decimal's fraction are scalar. Every
+ * other step, here and in the field syntaxes, is a loop over arrays of longs without branches,
+ * which the JIT compiler vectorizes. It does so only for loops of about a dozen operations, so they
+ * must not be merged; see journal/field-parsing.md.
  */
 final class ColumnScanner {
   /**

@@ -67,8 +67,7 @@ public final class FieldReader {
   public long getOrDefault(LineFormat.OptionalField field, long defaultValue) {
     long value = getValue(field.index());
     // Empty fields are unpredictable, so the choice has no branch.
-    long difference = value ^ OptionalSyntax.EMPTY;
-    return defaultValue ^ ((value ^ defaultValue) & ((difference | -difference) >> 63));
+    return value ^ ((value ^ defaultValue) & AsciiWords.matchZero(value ^ OptionalSyntax.EMPTY));
   }
 
   private long getValue(int fieldIndex) {

@@ -19,11 +19,4 @@ public record CheckpointSection(List<Bytes> parts, Runnable onDurable) {
   public CheckpointSection(Bytes data) {
     this(data, () -> {});
   }
-
-  /**
-   * Returns the content in a new array, as {@link CheckpointParticipant#restoreSection} gets it.
-   */
-  public Bytes copyData() {
-    return Bytes.concatenate(parts);
-  }
 }

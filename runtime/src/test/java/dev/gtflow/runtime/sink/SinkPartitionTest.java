@@ -122,7 +122,7 @@ class SinkPartitionTest {
   void trimDuringRestoreSearchesNoBlock() {
     writeRecords(partition, 0, 80);
     SinkPartition restoring = createPartition();
-    restoring.restoreSection(commitBlocks(partition).copyData());
+    restoring.restoreSection(Bytes.concatenate(commitBlocks(partition).parts()));
     List<Block.Header> searchedHeaders = new ArrayList<>();
 
     restoring.trimBlocks(searchedHeaders::add).join();
@@ -138,7 +138,7 @@ class SinkPartitionTest {
 
   private SinkPartition restorePartition(CheckpointSection section) {
     SinkPartition restored = createPartition();
-    restored.restoreSection(section.copyData());
+    restored.restoreSection(Bytes.concatenate(section.parts()));
     restored.finishRestore();
     return restored;
   }
@@ -152,7 +152,7 @@ class SinkPartitionTest {
   }
 
   private static SinkPartition.Section decodeSection(CheckpointSection section) {
-    return WireFormat.of(SinkPartition.Section.class).decode(section.copyData());
+    return WireFormat.of(SinkPartition.Section.class).decode(Bytes.concatenate(section.parts()));
   }
 
   private static List<String> createRecords(int start, int end) {

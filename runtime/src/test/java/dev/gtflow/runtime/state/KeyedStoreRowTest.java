@@ -111,7 +111,7 @@ class KeyedStoreRowTest {
         rows.selectKey("key-" + index);
         rows.row.add(FIELDS[0], amount);
       }
-      sectionBytes = rows.store.writeSection().copyData().length();
+      sectionBytes = Bytes.concatenate(rows.store.writeSection().parts()).length();
     }
 
     assertThat(sectionBytes).isBetween(1000, 5100);
@@ -127,7 +127,7 @@ class KeyedStoreRowTest {
   private static Bytes setFirstField(Rows rows, String key, long value) {
     rows.selectKey(key);
     rows.row.set(FIELDS[0], value);
-    return rows.store.writeSection().copyData();
+    return Bytes.concatenate(rows.store.writeSection().parts());
   }
 
   /** Appends one store's trimmed log to {@code sections}, and returns its expected rows. */
@@ -145,7 +145,7 @@ class KeyedStoreRowTest {
         passStart = log.size();
         rows.store.beginSnapshot();
       }
-      log.add(rows.store.writeSection().copyData());
+      log.add(Bytes.concatenate(rows.store.writeSection().parts()));
       if (passStart >= 0 && rows.store.isSnapshotComplete()) {
         log.subList(0, passStart).clear();
         passStart = -1;

@@ -67,7 +67,7 @@ class KeyedStoreTest {
     }
 
     Bytes writeSection() {
-      return store.writeSection().copyData();
+      return Bytes.concatenate(store.writeSection().parts());
     }
   }
 
