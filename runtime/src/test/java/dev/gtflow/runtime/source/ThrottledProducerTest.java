@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ThrottledProducerTest {
   private final CopyJobCluster cluster = new CopyJobCluster(1, 1);
@@ -69,6 +71,25 @@ class ThrottledProducerTest {
     assertThat(client.process().getNetwork().getSentByteCount() - initialBytes)
         .isBetween(840L, 1_500L);
     cluster.verifyOutput(createLines(0, 100));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,2097152", "300,111848"})
+  void initialWindowIsAShareOf32MibUpTo2Mib(int partitionCount, long expectedWindowBytes) {
+    CopyJobCluster partitioned = new CopyJobCluster(1, partitionCount);
+    CopyJobCluster.Client client = partitioned.startClient();
+    AsyncProducer sender = client.createProducer("keyed", ProducerOptions.DEFAULT);
+    partitioned.await(sender.whenOpen());
+    long initialBytes = client.process().getNetwork().getSentByteCount();
+
+    // No time passes, so no status replaces the initial window of the key's partition.
+    for (int batch = 0; batch < 150; batch++) {
+      appendLines(sender, List.of("key," + "x".repeat(20_000)));
+    }
+
+    // The last batch may exceed the window, and each message has a header.
+    assertThat(client.process().getNetwork().getSentByteCount() - initialBytes)
+        .isBetween(expectedWindowBytes, expectedWindowBytes + 30_000);
   }
 
   /** Sends to an owner that runs briefly every 250 ms. Returns the number of its checkpoints. */

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** One node's copy of the metadata, which a test controls. */
 public final class MemoryClusterView implements ClusterView, FailureReporter {
@@ -21,11 +22,19 @@ public final class MemoryClusterView implements ClusterView, FailureReporter {
   private final List<Runnable> listeners = new ArrayList<>();
   private Map<TaskId, TaskAssignment> assignments = Map.of();
   private long version;
+  private LongConsumer epochRequestListener =
+      epoch -> {
+        throw new AssertionError("simulated code cannot block");
+      };
 
   public MemoryClusterView(String localNodeId, JobInfo job, Map<String, NodeInfo> nodes) {
     this.localNodeId = localNodeId;
     this.job = job;
     this.nodes = nodes;
+  }
+
+  void setEpochRequestListener(LongConsumer listener) {
+    epochRequestListener = listener;
   }
 
   public void applyAssignments(
@@ -99,7 +108,7 @@ public final class MemoryClusterView implements ClusterView, FailureReporter {
 
   @Override
   public void requestNewEpoch(TaskId task, long epoch) {
-    throw new AssertionError("simulated code cannot block");
+    epochRequestListener.accept(epoch);
   }
 
   @Override
