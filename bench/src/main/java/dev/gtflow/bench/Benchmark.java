@@ -80,10 +80,7 @@ final class Benchmark {
           cluster == null ? null : new FaultInjector(cluster, job, run, random);
       FutureTask<List<String>> faultTask =
           new FutureTask<>(
-              () ->
-                  injector == null
-                      ? List.of()
-                      : faults.injectFaults(injector, random, run.getClock(), endNanos));
+              () -> injector == null ? List.of() : injectFaults(injector, random, run, endNanos));
       Thread faultThread = new Thread(faultTask, "faults");
       faultThread.setDaemon(true);
       faultThread.start();
@@ -92,6 +89,8 @@ final class Benchmark {
       List<String> additionalLines = new ArrayList<>();
       if (listViolations(run).isEmpty()) {
         additionalLines.addAll(faultTask.get());
+      }
+      if (listViolations(run).isEmpty()) {
         run.getClock().sleepUntil(last.elapsedNanos() + COOL_DOWN.toNanos());
         run.finishLoad();
       }
@@ -110,6 +109,18 @@ final class Benchmark {
         new Report(System.out, run, first, last).printReport(networkBytes, additionalLines);
       }
       return violations.isEmpty();
+    }
+  }
+
+  /** A fault that cannot be completed is a violation, so that the load ends early. */
+  private List<String> injectFaults(
+      FaultInjector injector, Random random, LoadRun run, long endNanos)
+      throws InterruptedException {
+    try {
+      return faults.injectFaults(injector, random, run.getClock(), endNanos);
+    } catch (IOException | RuntimeException e) {
+      run.getChecker().getViolations().add("fault injection failed: " + e);
+      return List.of();
     }
   }
 

@@ -13,14 +13,15 @@ import java.util.function.Predicate;
 
 /** Tells whether a record's truck or customer had a task on one of the failed nodes. */
 final class AffectedKeys implements Predicate<OutputRecord> {
-  /** The encoding of the truck key after the job's optional shuffle. */
-  private static final Codec<String> SHUFFLED_KEY_CODEC =
-      Codecs.ofConverted(Codecs.ofOptional(Codecs.STRING), Optional::orElseThrow, Optional::of);
+  /** The job's shuffle routes by an optional key. Its jar is not on this class path. */
+  private static final Codec<Optional<String>> SHUFFLED_KEY_CODEC =
+      Codecs.ofOptional(Codecs.STRING);
 
   private record FailedTask(
-      boolean isKeyedByCustomer, Codec<String> keyCodec, int partition, int partitionCount) {
+      boolean isKeyedByCustomer, boolean isShuffled, int partition, int partitionCount) {
     boolean ownsKey(String key) {
-      byte[] bytes = keyCodec.encode(key);
+      byte[] bytes =
+          isShuffled ? SHUFFLED_KEY_CODEC.encode(Optional.of(key)) : Codecs.STRING.encode(key);
       return Partitioner.computePartition(bytes, 0, bytes.length, partitionCount) == partition;
     }
   }
@@ -48,8 +49,7 @@ final class AffectedKeys implements Predicate<OutputRecord> {
         job.tasks().stream().filter(other -> other.group() == task.group()).count();
     boolean isKeyedByCustomer =
         task.stages().contains("ledger") || task.stages().contains("billing");
-    Codec<String> keyCodec =
-        task.stages().contains("merge-events") ? SHUFFLED_KEY_CODEC : Codecs.STRING;
-    return new FailedTask(isKeyedByCustomer, keyCodec, task.partition(), (int) partitionCount);
+    boolean isShuffled = task.stages().contains("merge-events");
+    return new FailedTask(isKeyedByCustomer, isShuffled, task.partition(), (int) partitionCount);
   }
 }

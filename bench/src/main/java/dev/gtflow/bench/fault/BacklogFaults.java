@@ -17,8 +17,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * Faults that need senders with a backlog. They build it by pausing the busiest task of a stage, so
@@ -29,6 +29,8 @@ final class BacklogFaults {
       Metrics.STALE_EPOCH_REJECTIONS + "{component=\"channel\"";
   private static final String DUPLICATE_BYTES = "gtflow_channel_duplicate_bytes_total";
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration SUSPENSION_CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final long OUTPUT_POLL_MILLIS = 1;
   private static final long STATUS_POLL_MILLIS = 200;
   private static final long BACKLOG_POLL_MILLIS = 1000;
 
@@ -39,6 +41,7 @@ final class BacklogFaults {
   private final LocalCluster cluster;
   private final JobHandle job;
   private final LoadRun run;
+  private final ProgressPoller poller;
   private ClusterStatus status;
 
   BacklogFaults(FaultInjector injector, LocalCluster cluster, JobHandle job, LoadRun run) {
@@ -46,6 +49,10 @@ final class BacklogFaults {
     this.cluster = cluster;
     this.job = job;
     this.run = run;
+    poller =
+        new ProgressPoller(
+            () -> injector.fetchStatus().findJob(job.getName()).orElseThrow().tasks(),
+            SUSPENSION_CHECK_INTERVAL);
     status = injector.fetchStatus();
   }
 
@@ -65,7 +72,7 @@ final class BacklogFaults {
     long secondKillNanos = killOwner(receiver);
     String secondBacklog = describeBacklog(receiver);
     // Until the third owner has processed input, readers may still receive the second one's output.
-    pollUntilPresent(
+    poller.pollUntilPresent(
         "input at the third owner of " + receiver.name(),
         RECOVERY_TIMEOUT,
         STATUS_POLL_MILLIS,
@@ -90,7 +97,7 @@ final class BacklogFaults {
     TaskSummary receiver = selectBusiestTask(job.listTasks(status, target.getStageName()));
     injector.pauseNodes(listOwner(receiver));
     TaskSummary sender =
-        pollUntilPresent(
+        poller.pollUntilPresent(
             "a sender with a full buffer",
             maxPause,
             STATUS_POLL_MILLIS,
@@ -100,7 +107,7 @@ final class BacklogFaults {
             });
     injector.pauseNodes(listOwner(sender));
     injector.resumeNodes(listOwner(receiver));
-    pollUntilPresent(
+    poller.pollUntilPresent(
         "a new owner of " + sender.name(),
         RECOVERY_TIMEOUT,
         BACKLOG_POLL_MILLIS,
@@ -126,7 +133,7 @@ final class BacklogFaults {
     TaskSummary current = findCurrentTask(task);
     long killNanos = run.getClock().getElapsedNanos();
     injector.killNodes(listOwner(current), status);
-    pollUntilPresent(
+    poller.pollUntilPresent(
         "a new owner of " + task.name(),
         RECOVERY_TIMEOUT,
         STATUS_POLL_MILLIS,
@@ -135,12 +142,15 @@ final class BacklogFaults {
   }
 
   /** Returns the milliseconds from {@code killNanos} until the next billing line via the task. */
-  private long awaitOutput(TaskSummary task, long killNanos) {
+  private long awaitOutput(TaskSummary task, long killNanos) throws InterruptedException {
+    CompletableFuture<Long> output =
+        run.getLatencies().awaitBillingLine(new AffectedKeys(getJob(), List.of(task)));
     long outputNanos =
-        run.getLatencies()
-            .awaitBillingLine(new AffectedKeys(getJob(), List.of(task)))
-            .orTimeout(RECOVERY_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-            .join();
+        poller.pollUntilPresent(
+            "output of " + task.name(),
+            RECOVERY_TIMEOUT,
+            OUTPUT_POLL_MILLIS,
+            () -> Optional.ofNullable(output.getNow(null)));
     return TimeUnit.NANOSECONDS.toMillis(outputNanos - killNanos);
   }
 
@@ -187,7 +197,7 @@ final class BacklogFaults {
 
   private void waitUntilReplayed() throws InterruptedException {
     long nowNanos = run.getClock().getElapsedNanos();
-    pollUntilPresent(
+    poller.pollUntilPresent(
         "the end of the replay",
         RECOVERY_TIMEOUT,
         BACKLOG_POLL_MILLIS,
@@ -229,20 +239,5 @@ final class BacklogFaults {
 
   private static boolean isFull(TaskSummary sender) {
     return String.valueOf(sender.stallCause()).startsWith("backpressure");
-  }
-
-  private static <T> T pollUntilPresent(
-      String description, Duration timeout, long intervalMillis, Supplier<Optional<T>> query)
-      throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    Optional<T> result = query.get();
-    while (result.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-      Thread.sleep(intervalMillis);
-      result = query.get();
-    }
-    return result.orElseThrow(
-        () ->
-            new IllegalStateException(
-                "expected " + description + " within " + timeout.toSeconds() + " s"));
   }
 }

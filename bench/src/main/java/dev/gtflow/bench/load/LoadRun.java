@@ -32,6 +32,7 @@ public final class LoadRun implements AutoCloseable {
   private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
 
   private final JobHandle job;
+  private final boolean hasAllInput;
   private final OutputChecker checker;
   private final Violations violations;
   private final LatencyRecorder latencies;
@@ -48,9 +49,8 @@ public final class LoadRun implements AutoCloseable {
       throws IOException {
     this.job = job;
     this.latencies = latencies;
-    checker =
-        new OutputChecker(
-            options.workload.windowMillis, options.hasArchive, options.processCount == 1);
+    hasAllInput = options.processCount == 1;
+    checker = new OutputChecker(options.workload.windowMillis, options.hasArchive, hasAllInput);
     violations = checker.getViolations();
     generatorThreads = new LoadThreads(violations);
     senderThreads = new LoadThreads(violations);
@@ -130,7 +130,8 @@ public final class LoadRun implements AutoCloseable {
   /** After {@link #finishLoad}, reads every sink again and checks that no record has changed. */
   public void verifyHistory() throws InterruptedException {
     followers.forEach(
-        (name, follower) -> readerThreads.startThread("reread-" + name, follower::verifyHistory));
+        (name, follower) ->
+            readerThreads.startThread("reread-" + name, () -> follower.verifyHistory(hasAllInput)));
     readerThreads.joinThreads(FINISH_TIMEOUT.plusNanos(clock.getElapsedNanos()));
   }
 

@@ -44,10 +44,18 @@ final class SinkFollower {
     isEndRequested = true;
   }
 
-  /** Reads the sink again from its start, and checks that nothing seen earlier has changed. */
-  void verifyHistory() {
+  /**
+   * Reads the sink again from its start, and checks that nothing seen earlier has changed.
+   *
+   * @param hasAllInput false if other processes may have caused further records since then
+   */
+  void verifyHistory(boolean hasAllInput) {
     SinkHistory later = new SinkHistory(sinkName, violations);
-    readToEnd(ReaderOptions.TO_END, later::addBatch);
+    readToEnd(
+        ReaderOptions.TO_END,
+        hasAllInput
+            ? later::addBatch
+            : batch -> history.truncateBatch(batch).ifPresent(later::addBatch));
     history.checkEqualTo(later);
   }
 

@@ -2,7 +2,10 @@ package dev.gtflow.bench.load;
 
 import dev.gtflow.bench.check.Violations;
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.RecordCursor;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 
@@ -28,7 +31,7 @@ final class SinkHistory {
   }
 
   void addBatch(SinkBatch batch) {
-    String name = batch.groupId() + "/" + batch.partition();
+    String name = getPartitionName(batch);
     PartitionHistory partition = partitions.computeIfAbsent(name, key -> new PartitionHistory());
     if (batch.firstOffset() != partition.endOffset) {
       violations.add(
@@ -37,6 +40,25 @@ final class SinkHistory {
     }
     partition.endOffset = batch.firstOffset() + batch.recordCount();
     partition.checksum.update(batch.records().asByteBuffer());
+  }
+
+  /** Returns the part of {@code batch} that lies within this history, if any. */
+  Optional<SinkBatch> truncateBatch(SinkBatch batch) {
+    PartitionHistory partition = partitions.get(getPartitionName(batch));
+    if (partition == null || partition.endOffset <= batch.firstOffset()) {
+      return Optional.empty();
+    }
+    int recordCount =
+        (int) Math.min(batch.recordCount(), partition.endOffset - batch.firstOffset());
+    Bytes records = RecordCursor.takeRecords(batch.records(), recordCount);
+    return Optional.of(
+        new SinkBatch(
+            batch.groupId(),
+            batch.partition(),
+            batch.firstOffset(),
+            recordCount,
+            records,
+            batch.schema()));
   }
 
   long getRecordCount() {
@@ -49,5 +71,9 @@ final class SinkHistory {
           "%s changed: the live reader saw %s, a later reader %s"
               .formatted(sinkName, partitions, later.partitions));
     }
+  }
+
+  private static String getPartitionName(SinkBatch batch) {
+    return batch.groupId() + "/" + batch.partition();
   }
 }
