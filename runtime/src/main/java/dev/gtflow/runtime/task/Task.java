@@ -269,7 +269,7 @@ final class Task implements TaskContext, ChannelContext {
           addComponent(driver);
           addParticipant(ChainDriver.SECTION_NAME, driver.getStore());
           chain = driver;
-          executeOnMainLoop(() -> handle.addListGauges(driver.getStore()));
+          executeOnMainLoop(() -> handle.getGauges().addListGauges(driver.getStore()));
         });
     created.complete(null);
   }

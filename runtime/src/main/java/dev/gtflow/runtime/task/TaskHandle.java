@@ -5,12 +5,10 @@ import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
-import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.runtime.checkpoint.TaskLog;
-import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.storage.Log;
 import java.util.ArrayList;
@@ -22,8 +20,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +36,7 @@ final class TaskHandle {
   private final List<Log> openLogs = new ArrayList<>();
   private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
   private final Map<Integer, List<Owner>> receiversByGroup = new TreeMap<>();
-  private final List<Cancellable> gauges = new ArrayList<>();
+  private final TaskGauges gauges;
   private final long serialNumber;
 
   /** Present if the task started as a {@link Standby}. */
@@ -61,6 +57,7 @@ final class TaskHandle {
     this.follower = follower;
     this.spec = spec;
     this.services = services;
+    gauges = new TaskGauges(services.metrics(), spec);
     task = new Task(spec, services, stateMemory, this);
     mailbox =
         new TaskMailbox(
@@ -86,6 +83,10 @@ final class TaskHandle {
 
   TaskMailbox getMailbox() {
     return mailbox;
+  }
+
+  TaskGauges getGauges() {
+    return gauges;
   }
 
   NodeServices getServices() {
@@ -117,17 +118,7 @@ final class TaskHandle {
   /** Called when the task is assigned to this node, which for a standby follows {@link #start}. */
   void activate() {
     LOG.info("starting task {} of job {} in epoch {}", spec.id(), spec.job().name(), spec.epoch());
-    addGauge(
-        "queued_input_bytes", "Input that waits for processing.", TaskStatus::queuedInputBytes);
-    addGauge("retained_output_bytes", "Unacknowledged output.", TaskStatus::retainedOutputBytes);
-    addGauge(
-        "commit_lag_seconds",
-        "Age of the oldest uncommitted change.",
-        status -> status.lagMillis() / 1e3);
-    addGauge(
-        "stalled",
-        "1 while status names a stall cause.",
-        status -> status.stallCause().isPresent() ? 1 : 0);
+    gauges.addStatusGauges(this::getStatus);
   }
 
   void stop(String reason) {
@@ -138,7 +129,7 @@ final class TaskHandle {
     stopReason = reason;
     task.stop();
     openLogs.forEach(Log::close);
-    gauges.forEach(Cancellable::cancel);
+    gauges.removeGauges();
     RequestException failure = LocalTasks.createUnavailableError(spec.id(), "stopped: " + reason);
     pendingCalls.values().forEach(call -> call.completeExceptionally(failure));
     pendingCalls.clear();
@@ -268,33 +259,5 @@ final class TaskHandle {
       }
     }
     return locations;
-  }
-
-  /** Exports the size of each list state, such as the events that wait in a join. */
-  void addListGauges(KeyedStore store) {
-    for (String stateName : store.getListSizes().keySet()) {
-      String[] labels =
-          Stream.concat(Stream.of(spec.getMetricLabels()), Stream.of("state", stateName))
-              .toArray(String[]::new);
-      gauges.add(
-          services
-              .metrics()
-              .gauge(
-                  "gtflow_list_state_elements",
-                  "Elements of a list state, over all keys.",
-                  () -> store.getListSizes().getOrDefault(stateName, 0L),
-                  labels));
-    }
-  }
-
-  private void addGauge(String name, String help, ToDoubleFunction<TaskStatus> source) {
-    gauges.add(
-        services
-            .metrics()
-            .gauge(
-                "gtflow_task_" + name,
-                help,
-                () -> source.applyAsDouble(getStatus()),
-                spec.getMetricLabels()));
   }
 }

@@ -1,0 +1,64 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.runtime.state.KeyedStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The gauges that one epoch of a task exports. Main loop only. */
+final class TaskGauges {
+  private final Metrics metrics;
+  private final String[] taskLabels;
+  private final List<Cancellable> registrations = new ArrayList<>();
+
+  TaskGauges(Metrics metrics, TaskSpec spec) {
+    this.metrics = metrics;
+    taskLabels = spec.getMetricLabels();
+  }
+
+  void addStatusGauges(Supplier<TaskStatus> status) {
+    addTaskGauge(
+        "queued_input_bytes",
+        "Input that waits for processing.",
+        () -> status.get().queuedInputBytes());
+    addTaskGauge(
+        "retained_output_bytes",
+        "Unacknowledged output.",
+        () -> status.get().retainedOutputBytes());
+    addTaskGauge(
+        "commit_lag_seconds",
+        "Age of the oldest uncommitted change.",
+        () -> status.get().lagMillis() / 1e3);
+    addTaskGauge(
+        "stalled",
+        "1 while status names a stall cause.",
+        () -> status.get().stallCause().isPresent() ? 1 : 0);
+  }
+
+  /** Exports the size of each list state, such as the events that wait in a join. */
+  void addListGauges(KeyedStore store) {
+    for (String stateName : store.getListSizes().keySet()) {
+      String[] labels =
+          Stream.concat(Stream.of(taskLabels), Stream.of("state", stateName))
+              .toArray(String[]::new);
+      registrations.add(
+          metrics.gauge(
+              "gtflow_list_state_elements",
+              "Elements of a list state, over all keys.",
+              () -> store.getListSizes().getOrDefault(stateName, 0L),
+              labels));
+    }
+  }
+
+  void removeGauges() {
+    registrations.forEach(Cancellable::cancel);
+  }
+
+  private void addTaskGauge(String name, String help, DoubleSupplier source) {
+    registrations.add(metrics.gauge("gtflow_task_" + name, help, source, taskLabels));
+  }
+}
