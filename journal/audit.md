@@ -269,8 +269,9 @@ several others of that kind, which were found by writing new jobs and requests: 
 Not changed:
 
 - A task that a repartitioning retired keeps its keyed state in its log, and reads it at each failover.
-- "Call the task's present owner and retry" is written in `ArtifactClient`, `StateTransfer` and `JobFlusher`.
-- `SinkWriter` is `ChainOutput` with one argument less.
+- "Call the task's present owner and retry" was written in `ArtifactClient`, `StateTransfer` and `JobFlusher`. It later became `OwnerCalls`.
+- `SinkWriter` is `ChainOutput` with one argument less. Merging them would change the code that runs for every sink record, and give
+  sinks a partition argument that they must ignore.
 
 ## Fourth audit
 
