@@ -17,13 +17,9 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
   private static final long SOURCE_NANOS_PER_SHARD = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_SOURCE_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /**
-   * With narrow stripes, many shards mean many small tasks, whose latency matters more. A smaller
-   * extension would add the same latency, by leaving the producers' 50 ms grid.
-   */
-  private static final long NARROW_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
+  /** With narrow stripes, a longer source interval saves too little to pay for its latency. */
   private static final int MAX_NARROW_STRIPE_WIDTH = 16;
+
   private static final long BURST_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long BURST_NANOS_PER_SHARD = TimeUnit.MICROSECONDS.toNanos(180);
 
@@ -38,10 +34,9 @@ record CheckpointIntervals(long sourceNanos, long downstreamNanos, long phaseNan
         Math.min(
             MAX_SOURCE_EXTENSION_NANOS,
             Math.max(0, shardsPerServer - UNSCALED_SHARD_COUNT) * SOURCE_NANOS_PER_SHARD);
-    if (extensionNanos > 0 && stripeWidth <= MAX_NARROW_STRIPE_WIDTH) {
-      extensionNanos = NARROW_EXTENSION_NANOS;
-    }
-    long sourceNanos = settings.sourceCheckpointInterval().toNanos() + extensionNanos;
+    long sourceNanos =
+        settings.sourceCheckpointInterval().toNanos()
+            + (stripeWidth > MAX_NARROW_STRIPE_WIDTH ? extensionNanos : 0);
     // The output of one source tick arrives as a burst, which one checkpoint should cover.
     long burstNanos =
         Math.max(stripeWidth * BURST_NANOS_PER_MEMBER, shardsPerServer * BURST_NANOS_PER_SHARD);
