@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * clearly.
  */
 final class Handshake {
-  static final int WIRE_VERSION = 2;
+  static final int WIRE_VERSION = 3;
   static final int MAX_STEP_BYTES = 1024;
 
   private static final String MAC_ALGORITHM = "HmacSHA256";
