@@ -1,11 +1,11 @@
 package dev.gtflow.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.producer.AsyncProducer;
@@ -87,7 +87,7 @@ public final class Producer implements AutoCloseable {
   /** Sends one line, without its terminator, to a source of text. */
   public void sendLine(String line) {
     checkSchema(Codecs.TEXT);
-    byte[] record = line.getBytes(UTF_8);
+    byte[] record = Text.of(line).getArray();
     send(record, 0, record.length);
   }
 

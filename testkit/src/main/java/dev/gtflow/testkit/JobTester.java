@@ -1,7 +1,5 @@
 package dev.gtflow.testkit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.gtflow.api.Job;
 import dev.gtflow.api.Jobs;
 import dev.gtflow.api.Key;
@@ -54,14 +52,11 @@ public final class JobTester {
     }
   }
 
-  /** Queues lines, without terminators, for a text source. An empty line is not a record. */
+  /** Queues lines, without terminators, for a text source. An empty one is a record too. */
   public void sendLines(String sourceName, String... lines) {
     SourceKeyRule rule = getEndpoint(sourceName, StageKind.SOURCE, Codecs.STRING).keyRule();
     for (String line : lines) {
-      byte[] bytes = line.getBytes(UTF_8);
-      if (bytes.length == 0) {
-        continue;
-      }
+      byte[] bytes = Codecs.STRING.encode(line);
       if (rule.kind() == SourceKeyRule.Kind.DELIMITED_FIELD) {
         int keyStart = rule.findKeyStart(bytes, 0, bytes.length);
         byte[] key =

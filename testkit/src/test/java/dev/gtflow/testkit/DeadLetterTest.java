@@ -179,6 +179,41 @@ class DeadLetterTest {
   }
 
   @Test
+  void aKeyWithAnUnpairedSurrogateSharesNoState() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("lines")
+                .map("initial", Codecs.STRING, line -> line.toString().substring(0, 1))
+                .keyBy(KEY, initial -> initial)
+                .reduceCommutative("concatenate", String::concat)
+                .writeTo("output", Guarantee.unordered().exactlyOnce());
+    JobTester tester = new JobTester(job, enableStages("initial"), 0);
+    tester.sendLines("lines", "?", "😀");
+    tester.flush();
+
+    assertThat(tester.readSink("output", Codecs.STRING)).containsExactly("?");
+    assertThat(readDeadLetters(tester, "initial"))
+        .extracting(DeadLetter::record)
+        .containsExactly("😀");
+  }
+
+  @Test
+  void aDeadLetterEscapesUnpairedSurrogates() {
+    assertThat(new DeadLetter("stage", "😀\uD83D", "\uDE00😀"))
+        .extracting(DeadLetter::error, DeadLetter::record)
+        .containsExactly("😀\\uD83D", "\\uDE00😀");
+  }
+
+  @Test
+  void truncationKeepsSurrogatePairsWhole() {
+    String text = "😀".repeat(100_000);
+    DeadLetter letter = new DeadLetter("stage", text, "a" + text);
+    byte[] bytes = DeadLetter.OUTPUT.codec().encode(letter);
+    assertThat(DeadLetter.OUTPUT.codec().decode(bytes, 0, bytes.length)).isEqualTo(letter);
+  }
+
+  @Test
   void aDisabledSinkStaysAndTheStageFailsAgain() {
     JobTester tester =
         new JobTester(CONCATENATION, Map.of(DeadLetter.PARAMETER_PREFIX + "parse", "false"), 0);

@@ -23,6 +23,17 @@ import org.junit.jupiter.api.Test;
 /** Each defective job here would compute the right running sums on a run without faults. */
 class JobTesterTest {
   @Test
+  void deliversAnEmptyLineLikeAProducer() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline.readLines("in", TestJobs.KEY, ',', 0).writeTo("out", TestJobs.BY_KEY);
+    JobTester tester = new JobTester(job, Map.of(), 0);
+    tester.sendLines("in", "");
+    tester.flush();
+    assertThat(tester.readSink("out", Codecs.STRING)).containsExactly("");
+  }
+
+  @Test
   void acceptsACorrectJob() {
     checkRunningSums(createJob(items -> items.reduceCommutative("sum", Item::add)));
   }

@@ -24,7 +24,13 @@ public sealed class Text implements Comparable<Text> permits TextBatch.Element {
     this.length = length;
   }
 
+  /**
+   * Encodes {@code value}.
+   *
+   * @throws CodecException if it has an unpaired surrogate, which UTF-8 cannot represent
+   */
   public static Text of(String value) {
+    requirePairedSurrogates(value);
     byte[] bytes = value.getBytes(UTF_8);
     return new Text(bytes, 0, bytes.length);
   }
@@ -93,5 +99,18 @@ public sealed class Text implements Comparable<Text> permits TextBatch.Element {
   @Override
   public String toString() {
     return new String(array, offset, length, UTF_8);
+  }
+
+  /** {@link String#getBytes} would write "?" instead, so that different strings became equal. */
+  private static void requirePairedSurrogates(String value) {
+    for (int index = 0; index < value.length(); index++) {
+      if (Character.isSurrogate(value.charAt(index))
+          && Character.isBmpCodePoint(value.codePointAt(index))
+          && Character.isBmpCodePoint(value.codePointBefore(index + 1))) {
+        throw new CodecException(
+            "cannot encode the unpaired surrogate U+%04X at index %d of a string; was it cut within a character?"
+                .formatted((int) value.charAt(index), index));
+      }
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.gtflow.api.operator;
 
+import java.util.regex.Pattern;
+
 /**
  * An invocation that threw, and whose state changes and output were discarded.
  *
@@ -21,9 +23,18 @@ public record DeadLetter(String stage, String error, String record) {
   /** At three bytes per character, two texts of this length fit the record size limit. */
   private static final int MAX_TEXT_LENGTH = 131_072;
 
+  /** A pattern matches code points, so this excludes the halves of a pair. */
+  private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
+
   public DeadLetter {
-    error = truncateText(error);
-    record = truncateText(record);
+    error = truncateText(escapeSurrogates(error));
+    record = truncateText(escapeSurrogates(record));
+  }
+
+  private static String escapeSurrogates(String text) {
+    return UNPAIRED_SURROGATE
+        .matcher(text)
+        .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)));
   }
 
   private static String truncateText(String text) {
@@ -31,6 +42,7 @@ public record DeadLetter(String stage, String error, String record) {
       return text;
     }
     String suffix = "... (truncated from " + text.length() + " characters)";
-    return text.substring(0, MAX_TEXT_LENGTH - suffix.length()) + suffix;
+    int end = MAX_TEXT_LENGTH - suffix.length();
+    return text.substring(0, Character.isLowSurrogate(text.charAt(end)) ? end - 1 : end) + suffix;
   }
 }

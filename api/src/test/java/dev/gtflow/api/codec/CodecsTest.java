@@ -86,6 +86,16 @@ class CodecsTest {
   }
 
   @Test
+  void refusesUnpairedSurrogates() {
+    for (String value : List.of("a\uD83D", "a\uDE00", "a\uD83Db", "a\uDE00\uD83D", "a\uD83D😀")) {
+      assertThatThrownBy(() -> Codecs.ofRecord(Label.class).encode(new Label(value)))
+          .isInstanceOf(CodecException.class)
+          .hasMessageContaining("at index 1");
+    }
+    assertThat(Text.of("?😀😀").toString()).isEqualTo("?😀😀");
+  }
+
+  @Test
   void describesTheSchema() {
     assertThat(COMPOSITE.getSchema().describeStructure())
         .isEqualTo(
