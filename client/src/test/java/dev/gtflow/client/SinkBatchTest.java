@@ -54,6 +54,15 @@ class SinkBatchTest {
   }
 
   @Test
+  void printsExtremeDoublesAndControlCharacters() {
+    Codec<Map<String, List<Double>>> codec =
+        Codecs.ofMap(Codecs.STRING, Codecs.ofList(Codecs.DOUBLE));
+    List<Double> values = List.of(Double.NaN, Double.NEGATIVE_INFINITY, -0.0, Double.MIN_VALUE);
+    assertThat(createBatch(codec.getSchema(), codec.encode(Map.of("\0\r\\", values))).toJson())
+        .containsExactly("{\"\\u0000\\r\\\\\":[\"NaN\",\"-Infinity\",-0.0,4.9E-324]}");
+  }
+
+  @Test
   void replacesInvalidUtf8() {
     SinkBatch batch = createBatch(Codecs.TEXT.getSchema(), new byte[] {'a', -1}, new byte[] {'b'});
 

@@ -27,6 +27,8 @@ import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.TwoInputOperator;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.testkit.TestJobs.Item;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -139,6 +141,50 @@ class LibraryOperatorsTest {
           sendValues(tester, 1);
           assertThat(readValues(tester)).containsExactly(7, 7, -7, 1);
         });
+  }
+
+  @Test
+  void stateStillExpiresAfterItsTimerWasDeadLettered() {
+    Function<KeyedContext<String>, OneInputOperator<Item>> withoutOnTimer =
+        context -> new SumOperator(context)::process;
+    JobTester.forEachSeed(
+        createKeyedJob(new StateExpiry(ofMillis(1000)).wrapOneInput(withoutOnTimer)),
+        Map.of(DeadLetter.PARAMETER_PREFIX + "operator", "true"),
+        tester -> {
+          sendValues(tester, 7, 0);
+          tester.advanceTime(ofMillis(999));
+          sendValues(tester, 0);
+          tester.advanceTime(ofMillis(1000));
+          sendValues(tester, 1);
+          assertThat(tester.readSink("operator-dead-letters", DeadLetter.class)).hasSize(2);
+          assertThat(readValues(tester)).containsExactly(7, 7, 7, 1);
+        });
+  }
+
+  @Test
+  void theLongestDurationNeverElapses() {
+    Duration longest = ofMillis(Long.MAX_VALUE);
+    Job sumJob = createKeyedJob(new StateExpiry(longest).wrapOneInput(SumOperator::new));
+    Job countJob = createCountJob(Windows.ofTumbling(Item::value, ofMillis(10), longest));
+    JobTester sums = new JobTester(sumJob, Map.of(), 0);
+    JobTester counts = new JobTester(countJob, Map.of(), 0);
+    for (JobTester tester : List.of(sums, counts)) {
+      sendValues(tester, 1);
+      tester.advanceTime(Duration.ofDays(1_000_000));
+      sendValues(tester, 10);
+    }
+    assertThat(readValues(sums)).containsExactly(1, 11);
+    assertThat(counts.readSink("out", Count.class))
+        .containsExactly(new Count(0, 10, LATER_RECORD, 1));
+  }
+
+  @Test
+  void aTimeWhoseWindowOverflowsFailsWithItsValue() {
+    Job job = createCountJob(Windows.ofTumbling(Item::value, ofMillis(10), ofMillis(100)));
+    for (long timeMillis : new long[] {Long.MIN_VALUE, Long.MAX_VALUE}) {
+      assertThatThrownBy(() -> sendValues(new JobTester(job, Map.of(), 0), timeMillis))
+          .hasMessageContaining("the window of time " + timeMillis);
+    }
   }
 
   @Test

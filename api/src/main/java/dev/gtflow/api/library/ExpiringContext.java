@@ -36,8 +36,14 @@ final class ExpiringContext<K> implements KeyedContext<K> {
 
   void extendLifetime() {
     long previousExpiryMillis = row.get(Field.EXPIRY_MILLIS);
-    row.set(Field.EXPIRY_MILLIS, Math.addExact(getCurrentTimeMillis(), timeToLiveMillis));
-    if (!delegate.hasTimer()) {
+    long nowMillis = getCurrentTimeMillis();
+    boolean hasTimer = delegate.hasTimer();
+    if (!hasTimer && previousExpiryMillis != 0 && previousExpiryMillis <= nowMillis) {
+      // A dead-lettered callback left the key without the timer that would have cleared it.
+      clearUnlessResumePending();
+    }
+    row.set(Field.EXPIRY_MILLIS, Windows.computeDeadlineMillis(nowMillis, timeToLiveMillis));
+    if (!hasTimer) {
       cancelTimer();
     } else if (previousExpiryMillis == 0) {
       // The operator set it before an upgrade added expiry.
@@ -54,8 +60,8 @@ final class ExpiringContext<K> implements KeyedContext<K> {
       operator.onTimer(timeMillis);
     } else if (timeMillis < row.get(Field.EXPIRY_MILLIS)) {
       scheduleTimer();
-    } else if (!isResumePending()) {
-      states.forEach(KeyedState::clear);
+    } else {
+      clearUnlessResumePending();
     }
   }
 
@@ -144,6 +150,12 @@ final class ExpiringContext<K> implements KeyedContext<K> {
       extendLifetime();
     }
     return hasNoLifetime;
+  }
+
+  private void clearUnlessResumePending() {
+    if (!isResumePending()) {
+      states.forEach(KeyedState::clear);
+    }
   }
 
   /** Uses the timer for expiry, unless the operator is using it. */

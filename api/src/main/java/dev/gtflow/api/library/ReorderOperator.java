@@ -47,7 +47,7 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
   @Override
   public void process(T record) {
     long sequence = sequenceSelector.applyAsLong(record);
-    if (sequence < firstSequence) {
+    if (sequence < firstSequence && !hasStartedBeforeFirstSequence()) {
       throw new IllegalArgumentException(
           "sequence " + sequence + " is below firstSequence " + firstSequence);
     }
@@ -77,6 +77,11 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
         return;
       }
     }
+  }
+
+  /** Returns whether an upgrade has raised firstSequence to or past the key's position. */
+  private boolean hasStartedBeforeFirstSequence() {
+    return progress.get(Field.EMITTED_COUNT) < 0 && getNextSequence() <= firstSequence;
   }
 
   private long getNextSequence() {

@@ -39,7 +39,7 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
   @Override
   public void process(T record) {
     long startMillis = windows.getStartMillis(record);
-    long endMillis = Math.addExact(startMillis, windows.getLengthMillis());
+    long endMillis = startMillis + windows.getLengthMillis();
     A value = accumulator.get();
     if (value != null && endMillis <= window.get(Field.START_MILLIS)) {
       emitResult(
@@ -48,7 +48,8 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
       return;
     }
     long idleDeadlineMillis =
-        Math.addExact(context.getCurrentTimeMillis(), windows.getIdleTimeoutMillis());
+        Windows.computeDeadlineMillis(
+            context.getCurrentTimeMillis(), windows.getIdleTimeoutMillis());
     // A dead-lettered timer leaves an open window without one. An upgrade may shorten the timeout.
     if (!context.hasTimer() || idleDeadlineMillis < window.get(Field.IDLE_DEADLINE_MILLIS)) {
       context.setTimer(idleDeadlineMillis);

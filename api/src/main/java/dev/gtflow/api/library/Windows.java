@@ -43,7 +43,12 @@ public final class Windows<T> {
   /** Returns the start of the window that {@code record} would have alone. Overlaps merge. */
   long getStartMillis(T record) {
     long timeMillis = timeSelector.applyAsLong(record);
-    return Math.subtractExact(timeMillis, Math.floorMod(timeMillis, alignmentMillis));
+    long startMillis = timeMillis - Math.floorMod(timeMillis, alignmentMillis);
+    if (startMillis > timeMillis || startMillis > Long.MAX_VALUE - lengthMillis) {
+      throw new ArithmeticException(
+          "the window of time " + timeMillis + " exceeds the range of long");
+    }
+    return startMillis;
   }
 
   long getLengthMillis() {
@@ -52,6 +57,11 @@ public final class Windows<T> {
 
   long getIdleTimeoutMillis() {
     return idleTimeoutMillis;
+  }
+
+  /** Saturates at {@link Long#MAX_VALUE}, a time that no timer reaches. */
+  static long computeDeadlineMillis(long nowMillis, long timeoutMillis) {
+    return nowMillis > Long.MAX_VALUE - timeoutMillis ? Long.MAX_VALUE : nowMillis + timeoutMillis;
   }
 
   static long toPositiveMillis(Duration duration) {

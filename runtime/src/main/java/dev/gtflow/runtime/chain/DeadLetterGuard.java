@@ -74,7 +74,10 @@ final class DeadLetterGuard {
       try {
         invocation.checkKey(keySelector.apply(record), keyCodec);
       } catch (RuntimeException e) {
+        // This dead letter bypasses the buffer before the operator, and may enter a later one.
+        invocation.flushInputsUnlessKeyed();
         emitDeadLetter(e, formatRecord(code.inputCodecs().get(inputIndex), record));
+        invocation.flushInputsUnlessKeyed();
         return;
       }
       input.emit(record);

@@ -64,6 +64,13 @@ final class Invocation {
     }
   }
 
+  /** Under an active key nothing is buffered, and a flush would select other keys. */
+  void flushInputsUnlessKeyed() {
+    if (activeKey == null) {
+      flushInputs();
+    }
+  }
+
   void requireActiveKey(Object key, Codec<Object> keyCodec) {
     if (!key.equals(activeKey) && !Arrays.equals(keyCodec.encode(key), store.copyCurrentKey())) {
       throw new IllegalStateException(

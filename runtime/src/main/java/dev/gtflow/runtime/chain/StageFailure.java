@@ -17,7 +17,7 @@ public final class StageFailure extends RuntimeException {
   }
 
   private static String abbreviate(Object value) {
-    String text = value.toString();
+    String text = String.valueOf(value);
     return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH) + "...";
   }
 }

@@ -202,7 +202,7 @@ class OperatorChainTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {-1, 0, 2})
+  @ValueSource(longs = {-1, 0, 2, 3, 100})
   void aChangedFirstSequenceKeepsTheProgressOfExistingKeys(long firstSequence) {
     KeyedStore store = createStore();
     OperatorChain oldChain = createChain(createReorderJob(1), store);
@@ -221,6 +221,45 @@ class OperatorChainTest {
     sendLines(input, List.of("a,1", "a,-2", "a,-2", "a,0", "a,-1", "a,-1"));
 
     assertThat(sink.records).containsExactly("a,-2", "a,-1", "a,0", "a,1");
+  }
+
+  @Test
+  void deadLettersOfAKeySelectorAndItsOperatorStayInOrder() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("first", KEY, ',', 0)
+                .keyBy(KEY, line -> line.toString().substring(0, line.toString().indexOf(',')))
+                .process(
+                    "parse",
+                    Guarantee.orderedBy(KEY).exactlyOnce(),
+                    context -> line -> Long.parseLong(line.toString()),
+                    DeadLetter.OUTPUT)
+                .get(DeadLetter.OUTPUT)
+                .map("describe", Codecs.STRING, DeadLetter::record)
+                .keyBy(KEY, line -> line.substring(0, 1))
+                .commitArrivalOrder("commit")
+                .writeTo("errors", Guarantee.orderedBy(KEY).exactlyOnce());
+    List<String> lines = List.of("a,1", "a", "a,2", "a,3", "a", "a,4");
+
+    sendLines(createChain(job, createStore()).getSourceInput("first"), lines);
+
+    assertThat(sink.records).isEqualTo(lines);
+  }
+
+  @Test
+  void aFailureOnANullRecordNamesItsStage() {
+    Job job =
+        (pipeline, parameters) ->
+            readWords(pipeline, "first")
+                .map("erase", Codecs.STRING, word -> null)
+                .map("trim", Codecs.STRING, String::trim)
+                .writeTo("words", ANY_ORDER);
+    ChainInput input = createChain(job, createStore()).getSourceInput("first");
+
+    assertThatThrownBy(() -> sendLines(input, List.of("a")))
+        .hasMessageStartingWith("stage \"trim\"")
+        .hasMessageEndingWith("on record null");
   }
 
   private static Job createWindowJob(Duration idleTimeout) {
