@@ -43,9 +43,12 @@ final class StageRunner implements KeyedContext<Object> {
     this.environment = environment;
     this.outputs = outputs;
     guard = DeadLetterGuard.createIfDeclared(stage, invocation.store, outputs);
-    timers = stage.key().isEmpty() ? null : invocation.store.createTimers(stage.name() + "#timer");
+    timers =
+        stage.key().isEmpty() ? null : invocation.store.createTimers(StateNames.ofTimers(stage));
     resumptions =
-        stage.key().isEmpty() ? null : invocation.store.createTimers(stage.name() + "#resume");
+        stage.key().isEmpty()
+            ? null
+            : invocation.store.createTimers(StateNames.ofResumptions(stage));
     try {
       operator = Objects.requireNonNull(code.operatorFactory()).apply(this);
     } catch (RuntimeException | Error e) {
@@ -112,22 +115,22 @@ final class StageRunner implements KeyedContext<Object> {
 
   @Override
   public <T> ValueState<T> getValueState(String name, Codec<T> codec) {
-    return invocation.store.createValueState(qualifyName(name), codec);
+    return invocation.store.createValueState(StateNames.ofState(stage, name), codec);
   }
 
   @Override
   public <T> ListState<T> getListState(String name, Codec<T> elementCodec) {
-    return invocation.store.createListState(qualifyName(name), elementCodec);
+    return invocation.store.createListState(StateNames.ofState(stage, name), elementCodec);
   }
 
   @Override
   public <M, V> MapState<M, V> getMapState(String name, Codec<M> keyCodec, Codec<V> valueCodec) {
-    return invocation.store.createMapState(qualifyName(name), keyCodec, valueCodec);
+    return invocation.store.createMapState(StateNames.ofState(stage, name), keyCodec, valueCodec);
   }
 
   @Override
   public <F extends Enum<F>> RowState<F> getRowState(String name, Class<F> fields) {
-    return invocation.store.createRowState(qualifyName(name), fields);
+    return invocation.store.createRowState(StateNames.ofState(stage, name), fields);
   }
 
   @Override
@@ -194,9 +197,5 @@ final class StageRunner implements KeyedContext<Object> {
 
   private OneInputOperator<Object> applyGuard(OneInputOperator<Object> input, Codec<Object> codec) {
     return guard == null ? input : guard.wrapOperator(input, codec);
-  }
-
-  private String qualifyName(String stateName) {
-    return stage.name() + "/" + stateName;
   }
 }

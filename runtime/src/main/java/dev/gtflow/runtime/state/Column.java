@@ -18,7 +18,7 @@ interface Column {
   /** Applies an update, without counting it as a change. */
   void readUpdate(int slot, Decoder decoder);
 
-  /** Consumes an update of a key that is not kept. The slot is empty before and after. */
+  /** Consumes an update that is not kept. The slot is empty before and after. */
   default void skipUpdate(int slot, Decoder decoder) {
     readUpdate(slot, decoder);
     discard(slot);

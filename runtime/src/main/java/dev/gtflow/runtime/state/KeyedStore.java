@@ -1,9 +1,11 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.graph.StateSpec;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
@@ -173,6 +175,23 @@ public final class KeyedStore implements CheckpointParticipant {
         key ->
             isLocalHash.test(
                 Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength())));
+  }
+
+  /** Makes {@link #importSection} skip a state whose stage moves to another task. */
+  public void skipImportedState(String name, StateSpec state) {
+    reader.skipColumn(
+        name,
+        switch (state.kind()) {
+          case VALUE -> new ValueColumn<>(this, Codecs.BYTES);
+          case LIST -> new ListColumn<>(this, Codecs.BYTES);
+          case MAP -> new MapColumn<>(this, Codecs.BYTES, Codecs.BYTES);
+          case ROW -> new RowColumn<>(this, 0, state.schemas().get(0).constants().size());
+        });
+  }
+
+  /** Like {@link #skipImportedState}, for timers. */
+  public void skipImportedTimers(String name) {
+    reader.skipColumn(name, new TimerColumn(this));
   }
 
   /** Must follow the last restored or imported section, before any state is used. */

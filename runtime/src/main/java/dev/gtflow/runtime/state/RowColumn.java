@@ -66,6 +66,13 @@ final class RowColumn<F extends Enum<F>> implements Column, RowState<F> {
   }
 
   @Override
+  public void skipUpdate(int slot, Decoder decoder) {
+    for (int field = 0; field < fieldCount; field++) {
+      decoder.readLong();
+    }
+  }
+
+  @Override
   public void discard(int slot) {
     int start = getFieldOffset(slot);
     Arrays.fill(store.rows, start, start + fieldCount, 0);

@@ -10,6 +10,9 @@ import java.util.Arrays;
  * change tracking off the per-record path.
  */
 final class RowDeltas {
+  /** The word index of a field whose differences {@link #readDelta} drops. */
+  static final int NO_WORD = -1;
+
   private final KeyTable table;
   private final int fieldCount;
   private long[] checkpointedFields = new long[0];
@@ -85,8 +88,12 @@ final class RowDeltas {
     int index = count;
     for (int group = 0; group < wordIndexes.length; group += Long.SIZE) {
       for (long mask = decoder.readUnsigned(); mask != 0; mask &= mask - 1) {
-        positions[index] = row + wordIndexes[group + Long.numberOfTrailingZeros(mask)];
-        differences[index++] = decoder.readLong();
+        int wordIndex = wordIndexes[group + Long.numberOfTrailingZeros(mask)];
+        long difference = decoder.readLong();
+        if (wordIndex != NO_WORD) {
+          positions[index] = row + wordIndex;
+          differences[index++] = difference;
+        }
       }
     }
     return index;

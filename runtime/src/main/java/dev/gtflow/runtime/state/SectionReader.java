@@ -5,7 +5,9 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatVersions;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -21,6 +23,7 @@ final class SectionReader {
   private final ColumnSet columns;
   private final RowDeltas rowDeltas;
 
+  private final Map<String, Column> skippedColumnsByName = new HashMap<>();
   private SlotBindings bindings = new SlotBindings();
   private long writerId;
 
@@ -29,6 +32,11 @@ final class SectionReader {
     this.table = table;
     this.columns = columns;
     this.rowDeltas = rowDeltas;
+  }
+
+  /** Makes {@code column}, which the store does not have, consume the updates of {@code name}. */
+  void skipColumn(String name, Column column) {
+    skippedColumnsByName.put(name, column);
   }
 
   /** Returns an estimate of the writer's key count, from the slots that changed. */
@@ -42,7 +50,7 @@ final class SectionReader {
       finishReplay();
     }
     List<Column> sectionColumns =
-        SectionWriter.NAMES_CODEC.read(decoder).stream().map(columns::getColumn).toList();
+        SectionWriter.NAMES_CODEC.read(decoder).stream().map(this::getColumn).toList();
     int keyCount = readRowDeltas(decoder, sectionColumns);
     while (decoder.getRemaining() > 0) {
       readKeyUpdate(decoder, sectionColumns, isLocalKey);
@@ -72,13 +80,25 @@ final class SectionReader {
     return bindings.isUnused();
   }
 
+  private Column getColumn(String name) {
+    Column skipped = skippedColumnsByName.get(name);
+    return skipped == null ? columns.getColumn(name) : skipped;
+  }
+
+  private boolean isSkipped(Column column) {
+    return skippedColumnsByName.containsValue(column);
+  }
+
   /** Decodes a batch of differences before applying any, so that the rows' cache misses overlap. */
   private int readRowDeltas(Decoder decoder, List<Column> sectionColumns) {
     int[] wordIndexes =
         sectionColumns.stream()
             .flatMapToInt(
                 column ->
-                    column instanceof RowColumn<?> row ? row.getWordIndexes() : IntStream.empty())
+                    column instanceof RowColumn<?> row
+                        ? row.getWordIndexes()
+                            .map(index -> isSkipped(row) ? RowDeltas.NO_WORD : index)
+                        : IntStream.empty())
             .toArray();
     int[] positions = new int[DIFFERENCE_BATCH_SIZE + wordIndexes.length];
     long[] differences = new long[positions.length];
@@ -125,7 +145,7 @@ final class SectionReader {
     }
     for (long number = decoder.readUnsigned(); number != 0; number = decoder.readUnsigned()) {
       Column column = sectionColumns.get((int) number - 1);
-      if (isForeign) {
+      if (isForeign || isSkipped(column)) {
         column.skipUpdate(slot, decoder);
       } else {
         column.readUpdate(slot, decoder);

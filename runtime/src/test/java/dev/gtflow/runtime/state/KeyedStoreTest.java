@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.graph.StateSpec;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
@@ -13,6 +14,7 @@ import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.Simulator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -183,6 +185,29 @@ class KeyedStoreTest {
     }
     assertThat(keyCounts).doesNotContain(0);
     assertThat(keyCounts.stream().mapToInt(count -> count).sum()).isEqualTo(100);
+  }
+
+  @Property(tries = 20)
+  void anImportSkipsTheStatesOfOtherStages(@ForAll long seed) {
+    Random random = new Random(seed);
+    States source = new States(seed);
+    KeyedStore target = new KeyedStore(source.memory, new SpillFile(source.disk, "target"), 0);
+    target.createRowState("other", Field.class);
+    target.open();
+    for (StateSpec.Kind kind : StateSpec.Kind.values()) {
+      String name = kind.name().toLowerCase(Locale.ROOT);
+      target.skipImportedState(
+          name, new StateSpec(name, kind, List.of(Codecs.ofEnum(Field.class).getSchema())));
+    }
+    Map<String, Model> models = new TreeMap<>();
+    for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
+      invokeRandomly(source, models, "key-" + random.nextInt(3), random);
+      target.importSection(source.writeSection(), hash -> true);
+    }
+    target.finishReplay();
+
+    assertThat(target.getKeyCount()).isZero();
+    assertThat(target.getUsedBytes()).isZero();
   }
 
   @Test
