@@ -57,6 +57,11 @@ public record Schema(Kind kind, String name, List<Field> fields, List<String> co
         || fields.stream().anyMatch(field -> field.schema().containsKind(expectedKind));
   }
 
+  /** Returns the number of levels, which is 1 for a schema without fields. */
+  public int computeDepth() {
+    return 1 + fields.stream().mapToInt(field -> field.schema().computeDepth()).max().orElse(0);
+  }
+
   /** Returns the whole structure, such as {@code Alert(truckId: string, seq: long)}. */
   public String describeStructure() {
     return switch (kind) {

@@ -11,6 +11,10 @@ import java.util.regex.Pattern;
 final class StructureChecker {
   private static final int MAX_STAGE_COUNT = 256;
   private static final int MAX_CHANNEL_COUNT = 1024;
+
+  /** The deepest schema that nodes can decode as part of a stored job definition. */
+  private static final int MAX_SCHEMA_DEPTH = 29;
+
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
 
   private final JobGraph graph;
@@ -72,6 +76,7 @@ final class StructureChecker {
             state.schemas().get(0));
       }
     }
+    checkSchemaDepths(subject, stage);
     if (!hasValidShape(stage)) {
       violations.add(
           "%s has %d inputs, %d outputs and %s, which is invalid for kind %s"
@@ -101,6 +106,19 @@ final class StructureChecker {
       if (!connectedInputs.contains(inputIndex)) {
         violations.add("input %d of %s has no channel; connect it".formatted(inputIndex, subject));
       }
+    }
+  }
+
+  private void checkSchemaDepths(String subject, Stage stage) {
+    List<Schema> schemas = new ArrayList<>();
+    stage.outputs().forEach(output -> schemas.add(output.element()));
+    stage.states().forEach(state -> schemas.addAll(state.schemas()));
+    stage.key().ifPresent(key -> schemas.add(key.schema()));
+    int depth = schemas.stream().mapToInt(Schema::computeDepth).max().orElse(0);
+    if (depth > MAX_SCHEMA_DEPTH) {
+      violations.add(
+          "%s has a schema with %d levels, but the limit is %d; flatten it"
+              .formatted(subject, depth, MAX_SCHEMA_DEPTH));
     }
   }
 
