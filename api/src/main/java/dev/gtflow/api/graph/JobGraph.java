@@ -27,4 +27,19 @@ public record JobGraph(List<Stage> stages, List<Channel> channels) {
   public List<Channel> getChannelsFrom(String stageName) {
     return channels.stream().filter(channel -> channel.fromStage().equals(stageName)).toList();
   }
+
+  /**
+   * Counts the channels before {@code channelId} with its ends, as a flow merged with itself has.
+   */
+  public long countEarlierParallelChannels(int channelId) {
+    Channel channel = channels.get(channelId);
+    return channels.subList(0, channelId).stream()
+        .filter(
+            other ->
+                other.fromStage().equals(channel.fromStage())
+                    && other.outputIndex() == channel.outputIndex()
+                    && other.toStage().equals(channel.toStage())
+                    && other.inputIndex() == channel.inputIndex())
+        .count();
+  }
 }

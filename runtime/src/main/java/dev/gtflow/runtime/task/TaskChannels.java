@@ -15,7 +15,6 @@ import dev.gtflow.runtime.channel.DataFrame;
 import dev.gtflow.runtime.channel.InboundChannel;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 
@@ -129,14 +128,7 @@ final class TaskChannels {
 
   /** Names a channel by its ends, because an upgrade may change its identifier. */
   private static String getStableName(JobGraph graph, int channelId) {
-    List<String> ends =
-        graph.channels().stream().map(channel -> describeEnds(graph, channel)).toList();
-    String name = ends.get(channelId);
-    // A flow that is merged with itself gives several channels with the same ends.
-    return name + "#" + Collections.frequency(ends.subList(0, channelId), name);
-  }
-
-  private static String describeEnds(JobGraph graph, Channel channel) {
+    Channel channel = graph.channels().get(channelId);
     String output = graph.getStage(channel.fromStage()).outputs().get(channel.outputIndex()).name();
     return channel.fromStage()
         + "/"
@@ -144,7 +136,9 @@ final class TaskChannels {
         + ">"
         + channel.toStage()
         + "/"
-        + channel.inputIndex();
+        + channel.inputIndex()
+        + "#"
+        + graph.countEarlierParallelChannels(channelId);
   }
 
   private static ChannelDescriptor describeChannel(

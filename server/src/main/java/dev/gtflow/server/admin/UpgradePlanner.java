@@ -113,8 +113,10 @@ final class UpgradePlanner {
 
   private static String describeChannel(JobGraph graph, ChannelPlan plan) {
     Channel channel = plan.channel();
-    return "a channel %s.%s -> %s.%s of type %s with routing %s"
+    long parallelIndex = graph.countEarlierParallelChannels(plan.id());
+    return "%s %s.%s -> %s.%s of type %s with routing %s"
         .formatted(
+            parallelIndex == 0 ? "a channel" : "parallel channel " + (parallelIndex + 1),
             channel.fromStage(),
             graph.getStage(channel.fromStage()).outputs().get(channel.outputIndex()).name(),
             channel.toStage(),
