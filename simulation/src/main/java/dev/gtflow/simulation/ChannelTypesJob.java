@@ -58,7 +58,11 @@ final class ChannelTypesJob implements Job {
         .filter("forward", event -> true)
         .keyBy(KEY, StampedEvent::key)
         .deduplicate("deduplicate", StampedEvent::sequence)
-        .process("defer", byKey, Deferrer::new, StampedEvent.OUTPUT)
+        .process(
+            "defer",
+            byKey,
+            context -> new Deferrer<>(context, StampedEvent.OUTPUT),
+            StampedEvent.OUTPUT)
         .get(StampedEvent.OUTPUT)
         .writeTo(Sink.DEDUPLICATED.getName(), byKey);
 

@@ -12,6 +12,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.NodeSettings;
+import dev.gtflow.server.artifact.ArtifactLoader;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -28,16 +29,21 @@ final class SimulatedCluster {
 
   private final Simulator simulator;
   private final ClusterShape shape;
-  private final LoadedJob job;
+  private final ArtifactLoader artifactLoader;
   private final List<ServerAddress> serverAddresses;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedNode> servers = new ArrayList<>();
   private int machineCount;
 
+  /** Starts a cluster that loads every jar as a {@link ChannelTypesJob}. */
   SimulatedCluster(Simulator simulator, ClusterShape shape) {
+    this(simulator, shape, createChannelTypesLoader(simulator));
+  }
+
+  SimulatedCluster(Simulator simulator, ClusterShape shape, ArtifactLoader artifactLoader) {
     this.simulator = simulator;
     this.shape = shape;
-    job = Jobs.build(new ChannelTypesJob(simulator.createRandom()), Map.of());
+    this.artifactLoader = artifactLoader;
     serverAddresses =
         IntStream.range(0, shape.machineCount())
             .mapToObj(index -> "server-" + index)
@@ -158,6 +164,11 @@ final class SimulatedCluster {
     return text.toString();
   }
 
+  private static ArtifactLoader createChannelTypesLoader(Simulator simulator) {
+    LoadedJob job = Jobs.build(new ChannelTypesJob(simulator.createRandom()), Map.of());
+    return (artifact, parameters) -> job;
+  }
+
   private List<Peer> getServerPeers() {
     return serverAddresses.stream().map(ServerAddress::address).toList();
   }
@@ -176,7 +187,7 @@ final class SimulatedCluster {
             "");
     NodeSettings settings =
         new NodeSettings(control, shape.storage(), shape.tasks(), shape.source(), shape.sink());
-    SimulatedNode node = new SimulatedNode(simulator, settings, (artifact, parameters) -> job);
+    SimulatedNode node = new SimulatedNode(simulator, settings, artifactLoader);
     nodes.add(node);
     return node;
   }

@@ -1,0 +1,103 @@
+package dev.gtflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.api.Job;
+import dev.gtflow.api.Jobs;
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.task.JobDefinitions;
+import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Any job on a simulated cluster of its own, with its clients. */
+final class DeployedJob {
+  static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  private static final String NAME = "job";
+  private static final Bytes JAR = Bytes.encodeUtf8("jar");
+
+  private final Simulator simulator;
+  private final SimulatedCluster cluster;
+  private final AdminClient admin;
+  private final Map<String, SimulatedProcess> producerProcesses = new HashMap<>();
+
+  DeployedJob(Simulator simulator, ClusterShape shape, Job job, DeployOptions options) {
+    this.simulator = simulator;
+    cluster =
+        new SimulatedCluster(simulator, shape, (jar, parameters) -> Jobs.build(job, parameters));
+    admin = cluster.startAdminClient();
+    simulator.await(cluster.waitUntilServersConnected(), TIMEOUT);
+    simulator.await(admin.deployJob(NAME, JAR, options), TIMEOUT);
+  }
+
+  SimulatedCluster getCluster() {
+    return cluster;
+  }
+
+  ExecutionPlan getPlan() {
+    assertThat(simulator.runUntil(() -> cluster.findController().isPresent(), TIMEOUT)).isTrue();
+    ClusterView view =
+        cluster.findController().orElseThrow().getNode().getControl().getClusterView();
+    return JobDefinitions.decodeDefinition(view.findJob(NAME).orElseThrow()).plan();
+  }
+
+  CompletableFuture<Void> startChange(ChangeJob.Action action) {
+    return admin.changeJob(NAME, action);
+  }
+
+  CompletableFuture<Void> startUpgrade(Map<String, String> parameters) {
+    return admin.upgradeJob(NAME, JAR, new UpgradeOptions(parameters, Map.of(), false));
+  }
+
+  CompletableFuture<Void> startRepartition(
+      Optional<Integer> count, Map<String, Integer> stageCounts) {
+    return admin.repartitionJob(NAME, count, stageCounts);
+  }
+
+  void flushChannels() {
+    simulator.await(admin.flushJob(NAME, TIMEOUT), TIMEOUT);
+  }
+
+  /** Kills the source's previous producer, if any, whose records the new one must repeat. */
+  AsyncProducer openProducer(String sourceName) {
+    SimulatedProcess client = cluster.startClient(Permission.PRODUCE);
+    Optional.ofNullable(producerProcesses.put(sourceName, client))
+        .ifPresent(SimulatedProcess::kill);
+    ProducerOptions options = ProducerOptions.DEFAULT.withProducerId("producer");
+    AsyncProducer producer = new AsyncProducer(cluster.connect(client), NAME, sourceName, options);
+    simulator.await(producer.whenOpen(), TIMEOUT);
+    return producer;
+  }
+
+  <T> List<T> readSink(String sinkName, Codec<T> codec) {
+    SimulatedProcess client = cluster.startClient(Permission.READ);
+    AsyncReader reader =
+        new AsyncReader(cluster.connect(client), NAME, sinkName, ReaderOptions.TO_END);
+    List<T> records =
+        Stream.generate(() -> simulator.await(reader.readNext(), TIMEOUT))
+            .takeWhile(Optional::isPresent)
+            .flatMap(batch -> batch.orElseThrow().decode(codec).stream())
+            .toList();
+    client.kill();
+    return records;
+  }
+}

@@ -1,0 +1,368 @@
+package dev.gtflow.simulation;
+
+import static dev.gtflow.api.Guarantee.orderedBy;
+import static dev.gtflow.api.Guarantee.unordered;
+import static dev.gtflow.simulation.GeneratedOperators.ITEMS;
+import static dev.gtflow.simulation.GeneratedOperators.SIDE_ITEMS;
+
+import dev.gtflow.api.AtLeastOnce;
+import dev.gtflow.api.ExactlyOnce;
+import dev.gtflow.api.Flow;
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.Job;
+import dev.gtflow.api.JobParameters;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.KeyOrdered;
+import dev.gtflow.api.KeyedFlow;
+import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.Unordered;
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.library.StateExpiry;
+import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.api.library.Windows;
+import dev.gtflow.api.operator.DeadLetter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.TwoInputOperator;
+import dev.gtflow.simulation.GeneratedOperators.Item;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A random graph of steps, with a model of its output. Each step has a few stages, and emits one
+ * item for each input line, in the order of each key's lines.
+ */
+final class GeneratedJob implements Job {
+  /** Maps one key's input to its expected output. */
+  interface Model extends UnaryOperator<List<Item>> {}
+
+  /** What a sink must hold. */
+  record SinkModel(Model model, boolean isOrdered, boolean isExactlyOnce) {}
+
+  /** A change to one step, which a boolean parameter enables. None changes the step's output. */
+  enum Variant {
+    FILTER,
+    DEFERRER,
+    EXPIRY,
+    SINK,
+    BRANCH;
+
+    String getParameterName(int stepIndex) {
+      return name() + "." + stepIndex;
+    }
+  }
+
+  private enum Kind {
+    MAP,
+    DEDUPLICATE,
+    REORDER,
+    SPLIT,
+    SELF_MERGE,
+    SUM,
+    SHUFFLE,
+    COMMIT_ORDER,
+    REDUCE_COMMUTATIVE,
+    REDUCE_IDEMPOTENT,
+    WINDOW,
+    ZIP,
+    LOOKUP
+  }
+
+  private record Step(Flow<Item, KeyOrdered, ExactlyOnce> flow, Model model) {}
+
+  private record CompositeKey(Text text, Optional<Integer> length) {
+    static CompositeKey of(Item item) {
+      return new CompositeKey(Text.of(item.key()), Optional.of(item.key().length()));
+    }
+  }
+
+  static final List<String> SOURCES = List.of("first", "second");
+  static final int STEP_COUNT = 7;
+
+  private static final Codec<Item> CODEC = ITEMS.codec();
+  private static final Key<String> KEY = Key.ofString("key");
+  private static final Key<Long> BUCKET = new Key<>("bucket", Codecs.LONG);
+  private static final Key<CompositeKey> COMPOSITE =
+      new Key<>("composite", Codecs.ofRecord(CompositeKey.class));
+  private static final Guarantee<KeyOrdered, ExactlyOnce> BY_KEY = orderedBy(KEY).exactlyOnce();
+  private static final StateExpiry EXPIRY = new StateExpiry(Duration.ofDays(1));
+  private static final Duration IDLE_TIMEOUT = Duration.ofMillis(300);
+  private static final WindowAggregate<String, Item, List<Item>, List<Item>> COLLECT =
+      new WindowAggregate<>(
+          Codecs.ofList(CODEC),
+          List.of(),
+          (items, item) -> concatenate(items, List.of(item)),
+          Codecs.ofList(CODEC),
+          (key, window, items) -> items);
+
+  private final long seed;
+  private final Map<String, SinkModel> sinkModels = new HashMap<>();
+  private SplittableRandom random = new SplittableRandom(0);
+  private Predicate<Variant> isEnabled = variant -> false;
+  private int stepIndex;
+  private boolean isFailing;
+
+  GeneratedJob(long seed) {
+    this.seed = seed;
+  }
+
+  /** Returns the model of a sink that any call of {@link #define} has added. */
+  Optional<SinkModel> findSinkModel(String sinkName) {
+    return Optional.ofNullable(sinkModels.get(sinkName));
+  }
+
+  /** Makes the filters throw on some items, like a failed external call. */
+  void setFailing(boolean isFailing) {
+    this.isFailing = isFailing;
+  }
+
+  @Override
+  public void define(Pipeline pipeline, JobParameters parameters) {
+    random = new SplittableRandom(seed);
+    isEnabled = variant -> parameters.getBoolean(variant.getParameterName(stepIndex), false);
+    // A small subset gives long fused chains as often as many shuffles.
+    List<Kind> kinds =
+        Stream.generate(() -> choose(List.of(Kind.values()))).limit(random.nextInt(2, 8)).toList();
+    List<Step> steps = new ArrayList<>();
+    for (stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
+      Step step =
+          addVariants(
+              stepIndex < SOURCES.size()
+                  ? addSource(pipeline, SOURCES.get(stepIndex))
+                  : addStep(choose(kinds), choose(steps), choose(steps)));
+      steps.add(step);
+      if (stepIndex >= SOURCES.size()) {
+        addSink(step, choose(steps));
+      }
+    }
+  }
+
+  private Step addSource(Pipeline pipeline, String sourceName) {
+    Function<Text, Item> parser = line -> Item.parseLine(line.toString());
+    return new Step(
+        random.nextInt(4) == 0
+            ? addReorder(pipeline.readLines(sourceName).map(qualifyName("parse"), CODEC, parser))
+            : pipeline.readLines(sourceName, KEY, ',', 0).map(qualifyName("parse"), CODEC, parser),
+        items -> items);
+  }
+
+  private Step addStep(Kind kind, Step input, Step other) {
+    Model model =
+        switch (kind) {
+          case MAP ->
+              items -> input.model().apply(items).stream().map(item -> item.mixDigest(1)).toList();
+          case SUM, SHUFFLE, REDUCE_COMMUTATIVE -> items -> sumItems(input.model().apply(items));
+          case ZIP -> items -> zipItems(input.model().apply(items), other.model().apply(items));
+          default -> input.model();
+        };
+    return new Step(addStages(kind, input.flow(), keyItems(other.flow())), model);
+  }
+
+  private Flow<Item, KeyOrdered, ExactlyOnce> addStages(
+      Kind kind,
+      Flow<Item, KeyOrdered, ExactlyOnce> flow,
+      KeyedFlow<String, Item, KeyOrdered, ExactlyOnce> other) {
+    String name = qualifyName(kind.name());
+    return switch (kind) {
+      case MAP -> flow.map(name, CODEC, item -> item.mixDigest(1));
+      case DEDUPLICATE ->
+          keyItems(addFilters(flow.atLeastOnce())).deduplicate(name, Item::sequence);
+      case REORDER -> addReorder(addFilters(flow.unordered()));
+      case SPLIT -> {
+        var outputs =
+            flow.process(
+                name, GeneratedOperators::createSplitter, ITEMS, SIDE_ITEMS, DeadLetter.OUTPUT);
+        var recovered =
+            outputs
+                .get(DeadLetter.OUTPUT)
+                .map(qualifyName("recover"), CODEC, letter -> Item.parseLine(letter.record()));
+        yield addReorder(
+            addFilters(outputs.get(ITEMS).merge(outputs.get(SIDE_ITEMS)).merge(recovered)));
+      }
+      case SELF_MERGE -> addReorder(addFilters(flow.merge(flow)));
+      case SUM -> addSummer(name, flow);
+      case SHUFFLE ->
+          addReorder(
+              flow.keyBy(COMPOSITE, CompositeKey::of)
+                  .process(
+                      name,
+                      orderedBy(KEY, COMPOSITE).exactlyOnce(),
+                      GeneratedOperators::createSummer,
+                      ITEMS)
+                  .get(ITEMS));
+      case COMMIT_ORDER ->
+          addReorder(flow.keyBy(BUCKET, item -> item.sequence() % 5).commitArrivalOrder(name));
+      case REDUCE_COMMUTATIVE -> keyItems(flow).reduceCommutative(name, Item::add);
+      case REDUCE_IDEMPOTENT ->
+          keyItems(addFilters(flow.atLeastOnce()))
+              .reduceIdempotent(
+                  name, BinaryOperator.maxBy(Comparator.comparingLong(Item::sequence)));
+      case WINDOW ->
+          keyItems(flow)
+              .aggregateWindows(
+                  name,
+                  Windows.ofTumbling(Item::sequence, Duration.ofMillis(4), IDLE_TIMEOUT),
+                  COLLECT)
+              .flatMap(
+                  qualifyName("flatten"), CODEC, (items, output) -> items.forEach(output::emit));
+      case ZIP -> {
+        Function<KeyedContext<String>, TwoInputOperator<Item, Item>> factory =
+            GeneratedOperators.Zipper::new;
+        yield keyItems(flow)
+            .coProcess(
+                name,
+                other,
+                BY_KEY,
+                isEnabled.test(Variant.EXPIRY) ? EXPIRY.wrapTwoInput(factory) : factory,
+                ITEMS)
+            .get(ITEMS);
+      }
+      case LOOKUP ->
+          keyItems(flow)
+              .lookupJoin(
+                  name,
+                  other,
+                  CODEC,
+                  (item, row) -> new Item(row.orElse(item).key(), item.sequence(), item.digest()));
+    };
+  }
+
+  /** Precedes each item by an invalid one, whose effects the dead-letter guard must roll back. */
+  private Flow<Item, KeyOrdered, ExactlyOnce> addSummer(
+      String name, Flow<Item, KeyOrdered, ExactlyOnce> flow) {
+    Function<KeyedContext<String>, OneInputOperator<Item>> factory =
+        GeneratedOperators::createSummer;
+    var doubled =
+        flow.flatMap(
+            qualifyName("add-invalid"),
+            CODEC,
+            (item, output) -> {
+              output.emit(new Item(item.key(), -item.sequence() - 1, 1));
+              output.emit(item);
+            });
+    var outputs =
+        keyItems(doubled)
+            .process(
+                name,
+                BY_KEY,
+                isEnabled.test(Variant.EXPIRY) ? EXPIRY.wrapOneInput(factory) : factory,
+                ITEMS,
+                DeadLetter.OUTPUT);
+    outputs.get(DeadLetter.OUTPUT).filter(qualifyName("discard"), letter -> false);
+    return outputs.get(ITEMS);
+  }
+
+  private Step addVariants(Step step) {
+    var flow = step.flow();
+    if (isEnabled.test(Variant.FILTER)) {
+      flow = flow.filter(qualifyName("added-filter"), this::passOrFail);
+    }
+    Function<KeyedContext<String>, OneInputOperator<Item>> deferrer =
+        context -> new Deferrer<>(context, ITEMS);
+    if (isEnabled.test(Variant.EXPIRY)) {
+      deferrer = new StateExpiry(IDLE_TIMEOUT).wrapOneInput(deferrer);
+    }
+    if (isEnabled.test(Variant.DEFERRER)) {
+      flow = keyItems(flow).process(qualifyName("defer"), BY_KEY, deferrer, ITEMS).get(ITEMS);
+    }
+    SinkModel model = new SinkModel(step.model(), true, true);
+    if (isEnabled.test(Variant.SINK)) {
+      flow.writeTo(registerSink("added-sink", model), BY_KEY);
+    }
+    if (isEnabled.test(Variant.BRANCH)) {
+      flow.keyBy(COMPOSITE, CompositeKey::of)
+          .commitArrivalOrder(qualifyName("branch"))
+          .writeTo(registerSink("branch-sink", model), orderedBy(COMPOSITE).exactlyOnce());
+    }
+    return new Step(flow, step.model());
+  }
+
+  private void addSink(Step step, Step other) {
+    if (random.nextInt(4) == 0) {
+      Model model = items -> concatenate(step.model().apply(items), other.model().apply(items));
+      step.flow()
+          .merge(other.flow())
+          .writeTo(
+              registerSink("sink", new SinkModel(model, false, true)), unordered().exactlyOnce());
+      return;
+    }
+    SinkModel model = new SinkModel(step.model(), random.nextBoolean(), random.nextBoolean());
+    String name = registerSink("sink", model);
+    if (model.isOrdered()) {
+      step.flow().writeTo(name, model.isExactlyOnce() ? BY_KEY : orderedBy(KEY).atLeastOnce());
+    } else {
+      step.flow()
+          .writeTo(
+              name, model.isExactlyOnce() ? unordered().exactlyOnce() : unordered().atLeastOnce());
+    }
+  }
+
+  private String registerSink(String name, SinkModel model) {
+    sinkModels.put(qualifyName(name), model);
+    return qualifyName(name);
+  }
+
+  private <O extends Unordered, D extends AtLeastOnce> Flow<Item, O, D> addFilters(
+      Flow<Item, O, D> flow) {
+    Flow<Item, O, D> result = flow;
+    for (int index = random.nextInt(3); index > 0; index--) {
+      result = result.filter(qualifyName("filter" + index), this::passOrFail);
+    }
+    return result;
+  }
+
+  private Flow<Item, KeyOrdered, ExactlyOnce> addReorder(Flow<Item, ?, ?> flow) {
+    return keyItems(flow).reorder(qualifyName("reorder"), Item::sequence, 1, 100_000);
+  }
+
+  private boolean passOrFail(Item item) {
+    if (isFailing && item.digest() % 4 == 0) {
+      // Unlike an exception, this never becomes a dead letter.
+      throw new AssertionError("the job is set to fail");
+    }
+    return true;
+  }
+
+  private String qualifyName(String name) {
+    return stepIndex + "-" + name;
+  }
+
+  private <T> T choose(List<T> options) {
+    return options.get(random.nextInt(options.size()));
+  }
+
+  private static <O extends Unordered, D extends AtLeastOnce>
+      KeyedFlow<String, Item, O, D> keyItems(Flow<Item, O, D> flow) {
+    return flow.keyBy(KEY, Item::key);
+  }
+
+  private static List<Item> sumItems(List<Item> items) {
+    List<Item> sums = new ArrayList<>();
+    items.forEach(item -> sums.add(sums.isEmpty() ? item : item.add(sums.get(sums.size() - 1))));
+    return sums;
+  }
+
+  private static List<Item> zipItems(List<Item> first, List<Item> second) {
+    return IntStream.range(0, first.size())
+        .mapToObj(index -> first.get(index).mixDigest(second.get(index).digest()))
+        .toList();
+  }
+
+  private static List<Item> concatenate(List<Item> first, List<Item> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,265 @@
+package dev.gtflow.simulation;
+
+import static dev.gtflow.simulation.DeployedJob.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.api.Jobs;
+import dev.gtflow.api.graph.JobGraph;
+import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.graph.StageKind;
+import dev.gtflow.api.operator.DeadLetter;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulation.GeneratedOperators.Item;
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/** Runs a {@link GeneratedJob} through random commands and crashes, and checks every sink. */
+final class GeneratedJobRun {
+  private static final int COMMAND_COUNT = 8;
+  private static final List<String> KEYS =
+      List.of(
+          "",
+          "a",
+          "b",
+          "c",
+          "\0",
+          "é😀",
+          "8 bytes.",
+          "fifteen bytes..",
+          "sixteen bytes...",
+          "long".repeat(30));
+
+  private record SinkKey(String sinkName, String key) {}
+
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private final GeneratedJob job;
+  private final DeployedJob deployment;
+  private final Map<String, AsyncProducer> producersBySource = new TreeMap<>();
+  private final List<Bytes> sentLines = new ArrayList<>();
+  private final Map<String, List<Item>> inputByKey = new TreeMap<>();
+  private final List<String> commandLog = new ArrayList<>();
+
+  /** The lines that were sent before an upgrade added the sink, whose output it may lack. */
+  private final Map<SinkKey, Integer> earlierLineCounts = new HashMap<>();
+
+  GeneratedJobRun(long seed) {
+    simulator = new Simulator(seed);
+    random = simulator.createRandom();
+    job = new GeneratedJob(random.nextLong());
+    ClusterShape shape = ClusterShape.drawShape(random, 3);
+    Map<String, String> parameters = drawVariants();
+    DeployOptions options =
+        new DeployOptions(
+            parameters,
+            Optional.of(shape.partitionCount()),
+            drawPartitionCounts(Jobs.build(job, parameters).graph()),
+            random.nextInt(5) > 0,
+            Map.of());
+    commandLog.add(options.toString());
+    deployment = new DeployedJob(simulator, shape, job, options);
+  }
+
+  void runAndVerify() {
+    try {
+      for (int index = 0; index < COMMAND_COUNT; index++) {
+        sendInput(/* mayRestartProducer= */ true);
+        runRandomCommand();
+      }
+      sendInput(/* mayRestartProducer= */ true);
+      producersBySource.values().forEach(producer -> simulator.await(producer.flush(), TIMEOUT));
+      // A flush does not wait for timers, and each step may have two in series.
+      for (int index = 0; index < 2 * GeneratedJob.STEP_COUNT; index++) {
+        simulator.runFor(Duration.ofMillis(400));
+        deployment.flushChannels();
+      }
+      listSinks().forEach(this::verifySink);
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(
+          e + " after\n" + String.join("\n", commandLog) + deployment.getCluster().describeNodes(),
+          e);
+    }
+  }
+
+  /** Sends the same lines to every source, and returns while they are in flight. */
+  private void sendInput(boolean mayRestartProducer) {
+    for (String sinkName : listSinks()) {
+      for (String key : KEYS) {
+        earlierLineCounts.putIfAbsent(
+            new SinkKey(sinkName, key), inputByKey.getOrDefault(key, List.of()).size());
+      }
+    }
+    for (int batchCount = random.nextInt(1, 4); batchCount > 0; batchCount--) {
+      List<Bytes> lines = new ArrayList<>();
+      for (int lineCount = random.nextInt(1, 40); lineCount > 0; lineCount--) {
+        String key = choose(KEYS);
+        List<Item> items = inputByKey.computeIfAbsent(key, unused -> new ArrayList<>());
+        Item item = new Item(key, items.size() + 1, random.nextInt());
+        items.add(item);
+        lines.add(Bytes.encodeUtf8(item.toString()));
+      }
+      sentLines.addAll(lines);
+      GeneratedJob.SOURCES.forEach(
+          source -> sendLines(source, lines, mayRestartProducer && random.nextInt(8) == 0));
+    }
+  }
+
+  /** A restarted producer sends all lines again. */
+  private void sendLines(String source, List<Bytes> lines, boolean isRestart) {
+    AsyncProducer previous = isRestart ? null : producersBySource.get(source);
+    AsyncProducer producer = previous == null ? deployment.openProducer(source) : previous;
+    producersBySource.put(source, producer);
+    assertThat(simulator.runUntil(producer::hasCapacity, TIMEOUT)).isTrue();
+    producer.append(previous == null ? sentLines : lines);
+    simulator.runFor(Duration.ofMillis(random.nextInt(200)));
+  }
+
+  private void runRandomCommand() {
+    ExecutionPlan plan = deployment.getPlan();
+    commandLog.add(
+        plan.chains().stream()
+            .map(chain -> chain.partitionCount() + " x " + chain.getStageNames())
+            .toList()
+            .toString());
+    switch (random.nextInt(6)) {
+      case 0 -> {
+        awaitCommand("stop", deployment.startChange(ChangeJob.Action.STOP));
+        if (random.nextBoolean()) {
+          upgradeJob(plan.graph());
+        }
+        awaitCommand("resume", deployment.startChange(ChangeJob.Action.RESUME));
+      }
+      case 1, 2 -> upgradeJob(plan.graph());
+      case 3 -> {
+        job.setFailing(true);
+        sendInput(/* mayRestartProducer= */ false);
+        simulator.runFor(Duration.ofMillis(random.nextInt(2000)));
+        job.setFailing(false);
+        awaitCommand("resume after failures", deployment.startChange(ChangeJob.Action.RESUME));
+      }
+      default -> {
+        Optional<Integer> count =
+            Optional.of(random.nextInt(1, 4)).filter(unused -> random.nextBoolean());
+        Map<String, Integer> stageCounts = drawPartitionCounts(plan.graph());
+        awaitCommand(
+            "repartition " + count + stageCounts, deployment.startRepartition(count, stageCounts));
+      }
+    }
+  }
+
+  private void upgradeJob(JobGraph graph) {
+    Map<String, String> parameters = drawVariants();
+    Stage stage = choose(graph.stages());
+    if (stage.kind() != StageKind.SINK
+        && stage.outputs().size() == 1
+        && !stage.name().contains("added")) {
+      parameters.put(DeadLetter.PARAMETER_PREFIX + stage.name(), "true");
+    }
+    awaitCommand(
+        "upgrade " + parameters, tolerateIncompatibility(deployment.startUpgrade(parameters)));
+  }
+
+  /** Only a filter can be removed again, because it has no stored data. */
+  private Map<String, String> drawVariants() {
+    Map<String, String> parameters = new TreeMap<>();
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      GeneratedJob.Variant variant = choose(List.of(GeneratedJob.Variant.values()));
+      parameters.put(
+          variant.getParameterName(random.nextInt(GeneratedJob.STEP_COUNT)),
+          Boolean.toString(variant != GeneratedJob.Variant.FILTER || random.nextBoolean()));
+    }
+    return parameters;
+  }
+
+  private Map<String, Integer> drawPartitionCounts(JobGraph graph) {
+    Map<String, Integer> counts = new TreeMap<>();
+    int partitionCount = random.nextInt(1, 4);
+    for (int count = random.nextInt(4); count > 0; count--) {
+      counts.put(choose(graph.stages()).name(), partitionCount);
+    }
+    return counts;
+  }
+
+  private CompletableFuture<Void> tolerateIncompatibility(CompletableFuture<Void> upgrade) {
+    return upgrade.exceptionally(
+        cause -> {
+          RequestException failure = RequestException.from(cause);
+          if (!String.valueOf(failure.getMessage()).contains("deploy the jar as a new job")) {
+            throw failure;
+          }
+          commandLog.add("refused: " + failure.getMessage());
+          return null;
+        });
+  }
+
+  /** Often cuts the power of one node or of all during or after {@code command}. */
+  private void awaitCommand(String description, CompletableFuture<Void> command) {
+    commandLog.add(description);
+    if (random.nextBoolean()) {
+      simulator.runFor(Duration.ofMillis(random.nextInt(600)));
+      List<SimulatedNode> nodes =
+          random.nextInt(4) == 0
+              ? deployment.getCluster().getNodes()
+              : List.of(choose(deployment.getCluster().getNodes()));
+      commandLog.add("power loss of " + nodes);
+      nodes.forEach(node -> node.getProcess().losePower());
+      simulator.runFor(Duration.ofMillis(random.nextInt(3000)));
+      nodes.forEach(SimulatedNode::ensureRunning);
+    }
+    simulator.await(command, TIMEOUT);
+    simulator.await(deployment.getCluster().waitUntilServersConnected(), TIMEOUT);
+  }
+
+  private List<String> listSinks() {
+    return deployment.getPlan().graph().stages().stream()
+        .filter(stage -> stage.kind() == StageKind.SINK)
+        .map(Stage::name)
+        .toList();
+  }
+
+  private void verifySink(String sinkName) {
+    GeneratedJob.SinkModel sink = job.findSinkModel(sinkName).orElse(null);
+    if (sink == null) {
+      assertThat(deployment.readSink(sinkName, DeadLetter.OUTPUT.codec())).as(sinkName).isEmpty();
+      return;
+    }
+    Map<String, List<Item>> outputByKey =
+        deployment.readSink(sinkName, GeneratedOperators.ITEMS.codec()).stream()
+            .collect(Collectors.groupingBy(Item::key));
+    assertThat(outputByKey.keySet()).as(sinkName).isSubsetOf(inputByKey.keySet());
+    inputByKey.forEach(
+        (key, input) -> {
+          List<Item> output = outputByKey.getOrDefault(key, List.of());
+          List<Item> actual = sink.isExactlyOnce() ? output : output.stream().distinct().toList();
+          List<Item> expected = sink.model().apply(input);
+          int optionalCount = earlierLineCounts.getOrDefault(new SinkKey(sinkName, key), 0);
+          expected =
+              expected.subList(
+                  Math.min(optionalCount, Math.max(0, expected.size() - actual.size())),
+                  expected.size());
+          if (sink.isOrdered()) {
+            assertThat(actual).as(sinkName).isEqualTo(expected);
+          } else {
+            assertThat(actual).as(sinkName).containsExactlyInAnyOrderElementsOf(expected);
+          }
+        });
+  }
+
+  private <T> T choose(List<T> options) {
+    return options.get(random.nextInt(options.size()));
+  }
+}

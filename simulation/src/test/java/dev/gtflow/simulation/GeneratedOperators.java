@@ -1,0 +1,131 @@
+package dev.gtflow.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Output;
+import dev.gtflow.api.operator.StageContext;
+import dev.gtflow.api.operator.TwoInputOperator;
+import dev.gtflow.api.state.ListState;
+import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.RowState;
+import dev.gtflow.api.state.ValueState;
+
+/** The records and the custom operators of a {@link GeneratedJob}. */
+final class GeneratedOperators {
+  /** A key's sequence starts at 1. The digest depends on every stage that the item has passed. */
+  record Item(String key, long sequence, long digest) {
+    static Item parseLine(String line) {
+      String[] fields = line.split(",", -1);
+      return new Item(fields[0], Long.parseLong(fields[1]), Long.parseLong(fields[2]));
+    }
+
+    Item mixDigest(long value) {
+      return new Item(key, sequence, 31 * digest + value);
+    }
+
+    Item add(Item other) {
+      return new Item(key, Math.max(sequence, other.sequence), digest + other.digest);
+    }
+
+    @Override
+    public String toString() {
+      return key + "," + sequence + "," + digest;
+    }
+  }
+
+  static final Output<Item> ITEMS = Output.of("items", Item.class);
+  static final Output<Item> SIDE_ITEMS = new Output<>("side-items", ITEMS.codec());
+
+  private static final int HISTORY_LENGTH = 4;
+
+  private enum Field {
+    SUM
+  }
+
+  private GeneratedOperators() {}
+
+  /** Divides the items among two outputs and the dead letters. */
+  static OneInputOperator<Item> createSplitter(StageContext context) {
+    Emitter<Item> items = context.getEmitter(ITEMS);
+    Emitter<Item> sideItems = context.getEmitter(SIDE_ITEMS);
+    return item -> {
+      (item.sequence() % 2 == 0 ? items : sideItems).emit(item);
+      if (item.sequence() % 5 == 0) {
+        throw new IllegalArgumentException("the sequence is a multiple of 5");
+      }
+    };
+  }
+
+  /**
+   * Emits running sums, whose terms move from a list to a map, a value and a row as they age. A
+   * negative sequence throws after changing all four.
+   */
+  static <K> OneInputOperator<Item> createSummer(KeyedContext<K> context) {
+    ListState<Item> list = context.getListState("list", ITEMS.codec());
+    MapState<Long, Long> map = context.getMapState("map", Codecs.LONG, Codecs.LONG);
+    ValueState<Long> value = context.getValueState("value", Codecs.LONG);
+    RowState<Field> row = context.getRowState("row", Field.class);
+    Emitter<Item> output = context.getEmitter(ITEMS);
+    return item -> {
+      list.add(item);
+      while (list.size() > (item.sequence() % 11 == 0 ? 0 : HISTORY_LENGTH)) {
+        Item oldest = removeFirst(list);
+        map.put(oldest.sequence(), oldest.digest());
+      }
+      if (item.sequence() % 7 == 0) {
+        map.forEach((sequence, digest) -> value.set(value.getOrDefault(0L) + digest));
+        map.clear();
+      }
+      if (item.sequence() % 3 == 0) {
+        row.add(Field.SUM, value.getOrDefault(0L));
+        value.clear();
+      }
+      long[] sum = {row.get(Field.SUM) + value.getOrDefault(0L)};
+      list.forEach(element -> sum[0] += element.digest());
+      map.forEach((sequence, digest) -> sum[0] += digest);
+      output.emit(new Item(item.key(), item.sequence(), sum[0]));
+      if (item.sequence() < 0) {
+        throw new IllegalArgumentException("the sequence is negative");
+      }
+    };
+  }
+
+  /** Mixes the digests of the items that have the same index in both inputs. */
+  record Zipper(ListState<Item> first, ListState<Item> second, Emitter<Item> output)
+      implements TwoInputOperator<Item, Item> {
+    Zipper(KeyedContext<String> context) {
+      this(
+          context.getListState("first", ITEMS.codec()),
+          context.getListState("second", ITEMS.codec()),
+          context.getEmitter(ITEMS));
+    }
+
+    @Override
+    public void processFirst(Item item) {
+      first.add(item);
+      emitPair();
+    }
+
+    @Override
+    public void processSecond(Item item) {
+      second.add(item);
+      emitPair();
+    }
+
+    private void emitPair() {
+      if (!first.isEmpty() && !second.isEmpty()) {
+        output.emit(removeFirst(first).mixDigest(removeFirst(second).digest()));
+      }
+    }
+  }
+
+  private static Item removeFirst(ListState<Item> list) {
+    Item item = requireNonNull(list.peekFirst());
+    list.removeFirst();
+    return item;
+  }
+}
