@@ -7,6 +7,8 @@ import dev.gtflow.protocol.cluster.TaskId;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 
 /** Decides when a task that keeps reporting that it cannot commit should try another node. */
 final class CommitStallTable {
@@ -23,15 +25,26 @@ final class CommitStallTable {
   /** Ordered by the time of the last report. */
   private final Map<TaskId, Stall> stalls = new LinkedHashMap<>();
 
+  /** The time of each node's last report, in that order. */
+  private final Map<String, Long> ownerReportNanos = new LinkedHashMap<>();
+
+  private final IntSupplier nodeCount;
+
+  CommitStallTable(IntSupplier nodeCount) {
+    this.nodeCount = nodeCount;
+  }
+
   /**
    * Returns whether the task should move now. It waits one failure timeout, in which a failed log
-   * member would be replaced, and then a delay that doubles with each move.
+   * member would be replaced, and then a delay that doubles with each move. It also waits while
+   * most nodes report stalls, because those have a common cause that a move only adds load to.
    */
-  boolean addReport(LeaderInput.CommitStall report, long nowNanos, long failureNanos) {
-    Iterator<Stall> oldestFirst = stalls.values().iterator();
-    while (oldestFirst.hasNext() && nowNanos - oldestFirst.next().reportedNanos() > MEMORY_NANOS) {
-      oldestFirst.remove();
-    }
+  boolean addReport(
+      LeaderInput.CommitStall report, String ownerId, long nowNanos, long failureNanos) {
+    removeOldest(stalls, stall -> nowNanos - stall.reportedNanos() > MEMORY_NANOS);
+    removeOldest(ownerReportNanos, nanos -> nowNanos - nanos > MAX_REPORT_GAP_NANOS);
+    ownerReportNanos.remove(ownerId);
+    ownerReportNanos.put(ownerId, nowNanos);
     Stall previous = stalls.remove(report.task());
     long delayNanos = previous == null ? MOVE_DELAY_NANOS : previous.moveDelayNanos();
     long sinceNanos =
@@ -40,7 +53,9 @@ final class CommitStallTable {
                 && nowNanos - previous.reportedNanos() <= MAX_REPORT_GAP_NANOS
             ? previous.sinceNanos()
             : nowNanos;
-    boolean shouldMove = nowNanos - sinceNanos >= failureNanos + delayNanos;
+    boolean shouldMove =
+        nowNanos - sinceNanos >= failureNanos + delayNanos
+            && ownerReportNanos.size() <= nodeCount.getAsInt() / 2;
     stalls.put(
         report.task(),
         shouldMove
@@ -48,5 +63,12 @@ final class CommitStallTable {
                 report.epoch(), nowNanos, nowNanos, Math.min(MAX_MOVE_DELAY_NANOS, 2 * delayNanos))
             : new Stall(report.epoch(), sinceNanos, nowNanos, delayNanos));
     return shouldMove;
+  }
+
+  private static <V> void removeOldest(Map<?, V> entries, Predicate<V> isExpired) {
+    Iterator<V> oldestFirst = entries.values().iterator();
+    while (oldestFirst.hasNext() && isExpired.test(oldestFirst.next())) {
+      oldestFirst.remove();
+    }
   }
 }

@@ -118,9 +118,8 @@ public final class Controller {
               report.nodeId(),
               "unreachable from a client",
               context.environment().getWallClockMillis()));
-    } else if (input instanceof LeaderInput.CommitStall report
-        && scheduler.addCommitStall(report)) {
-      scheduleStep(0);
+    } else if (input instanceof LeaderInput.CommitStall report) {
+      scheduleStep(scheduler.addCommitStall(report) ? 0 : scheduler.getRebalanceIntervalNanos());
     }
   }
 

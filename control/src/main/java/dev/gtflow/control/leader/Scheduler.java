@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /** Decides which tasks must move and which nodes may take them; {@link Placement} pairs them. */
@@ -23,6 +24,9 @@ final class Scheduler {
   /** Per failure timeout. Stalls on many nodes indicate overload, not a fault of each. */
   private static final int MAX_STALLED_NODE_COUNT = 4;
 
+  /** A failover of more than this fraction of all tasks always gets its whole recovery time. */
+  private static final double MASS_FAILOVER_FRACTION = 1.0 / 16;
+
   private final ControlContext context;
   private final FailureArbiter arbiter;
   private final FailoverBackoff backoff;
@@ -30,10 +34,11 @@ final class Scheduler {
   private final BrokenLinkTable brokenLinks;
   private final IsolationHistory isolations = new IsolationHistory();
   private final ClientLinkTable clientLinks = new ClientLinkTable();
-  private final CommitStallTable commitStalls = new CommitStallTable();
+  private final CommitStallTable commitStalls;
   private final Map<TaskId, Long> stalledEpochs = new HashMap<>();
   private final Set<String> stalledNodeIds = new HashSet<>();
-  private long nextRebalanceNanos;
+  private final StalledNodeHistory stallHistory;
+  private final RebalanceTimer rebalanceTimer = new RebalanceTimer();
 
   Scheduler(
       ControlContext context,
@@ -44,6 +49,9 @@ final class Scheduler {
     this.context = context;
     this.arbiter = arbiter;
     this.backoff = backoff;
+    IntSupplier nodeCount = () -> context.replica().getNodes().size();
+    commitStalls = new CommitStallTable(nodeCount);
+    stallHistory = new StalledNodeHistory(nodeCount);
     brokenLinks = new BrokenLinkTable(context.timeouts());
   }
 
@@ -83,13 +91,16 @@ final class Scheduler {
       return false;
     }
     long failureNanos = context.timeouts().getFailureNanos();
+    // A takeover needs several commits, so it would stall for longer than this task does.
+    rebalanceTimer.postponeStep(now, failureNanos);
     String ownerId = jobs.findAssignment(report.task()).orElseThrow().nodeId();
-    if (!commitStalls.addReport(report, now, failureNanos)
+    if (!commitStalls.addReport(report, ownerId, now, failureNanos)
         || (stalledNodeIds.size() == MAX_STALLED_NODE_COUNT && !stalledNodeIds.contains(ownerId))) {
       return false;
     }
     if (stalledNodeIds.add(ownerId)) {
       backoff.recordFailure(ownerId, now);
+      stallHistory.recordStall(ownerId, now);
       context.getLoop().schedule(failureNanos, () -> stalledNodeIds.remove(ownerId));
     }
     stalledEpochs.put(report.task(), report.epoch());
@@ -140,21 +151,15 @@ final class Scheduler {
     stalledEpochs.clear();
     preparer.removeObsolete(draft, isHealthy);
     if (!placement.getMoves().isEmpty()) {
-      // Further moves would prolong the stall that these cause.
-      nextRebalanceNanos =
-          now
-              + getRebalanceIntervalNanos()
-              + context.timeouts().getRecoveryNanos(draft.getNodeTable().getRecords().size());
-    } else if (now >= nextRebalanceNanos && !preparer.isPreparing()) {
+      postponeRebalancing(draft, placement.getMoves().size(), now);
+    } else if (rebalanceTimer.isStepDue(now) && !preparer.isPreparing()) {
+      rebalanceTimer.clearDeadline();
       int nodeCount = draft.getNodeTable().getRecords().size();
       int maxMoveCount = 1 + nodeCount / NODES_PER_REBALANCING_MOVE;
       placement.rebalanceTasks(
           isUnreported.and(
-              node ->
-                  backoff.isSettled(node.id(), now)
-                      && !isolations.isExcluded(node.id(), nodeCount)),
+              node -> isSettled(node, now) && !isolations.isExcluded(node.id(), nodeCount)),
           maxMoveCount);
-      nextRebalanceNanos = now + (placement.getMoves().isEmpty() ? 0 : getRebalanceIntervalNanos());
     }
     Predicate<NodeInfo> isWorking =
         isHealthy.or(node -> node.state() == NodeState.DRAINING && !arbiter.isInDoubt(node));
@@ -169,8 +174,8 @@ final class Scheduler {
                         .findRun(owner.nodeId(), owner.startId())
                         .filter(isWorking)
                         .isPresent());
-    if (!moves.isEmpty()) {
-      nextRebalanceNanos = Math.max(nextRebalanceNanos, now + getRebalanceIntervalNanos());
+    if (!moves.isEmpty() || !placement.getMoves().isEmpty()) {
+      rebalanceTimer.postponeStep(now, getRebalanceIntervalNanos());
     }
     return moves;
   }
@@ -178,18 +183,29 @@ final class Scheduler {
   /** Returns whether the passing of time alone may make a move due. */
   boolean isWaiting() {
     long now = context.getLoop().nowNanos();
-    return now < nextRebalanceNanos
+    return !rebalanceTimer.isStepDue(now)
         || !brokenLinks.isEmpty()
         || !clientLinks.isEmpty()
         || !isolations.isEmpty()
         || context.replica().getNodes().stream()
             .anyMatch(
-                node ->
-                    node.isRunning()
-                        && (!backoff.isSettled(node.id(), now) || arbiter.isInDoubt(node)));
+                node -> node.isRunning() && (!isSettled(node, now) || arbiter.isInDoubt(node)));
   }
 
   long getRebalanceIntervalNanos() {
     return 2 * context.timeouts().getHeartbeatNanos();
+  }
+
+  private void postponeRebalancing(Metadata draft, int failoverCount, long nowNanos) {
+    if (failoverCount > MASS_FAILOVER_FRACTION * draft.getJobTable().getAssignments().size()) {
+      rebalanceTimer.clearDeadline();
+    }
+    int nodeCount = draft.getNodeTable().getRecords().size();
+    rebalanceTimer.postponeStep(
+        nowNanos, getRebalanceIntervalNanos() + context.timeouts().getRecoveryNanos(nodeCount));
+  }
+
+  private boolean isSettled(NodeInfo node, long nowNanos) {
+    return backoff.isSettled(node.id(), nowNanos) && !stallHistory.isExcluded(node.id(), nowNanos);
   }
 }
