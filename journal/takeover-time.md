@@ -80,9 +80,22 @@ without them were from 1.7% less to 3.6% more efficient, and 0.8% more on averag
 at most 56 ms in later series with a larger, pre-touched young generation. The baselines ran without that, so up to about 0.1 s of
 the overall gains above is the benchmark's. The table's effects do not include it.
 
+## A controller that pauses during a planned move
+
+In one of 23 pauses, 14 s apart, the leader was paused directly after it had committed a planned move. That task, on a healthy node,
+stalled for 2.2 s. The interval made this likely: a 10 s pause and the 3 s delay of rebalancing end just before the next pause.
+
+A new owner seals the log, and may release nothing until the leader has published its segment. Otherwise its successor would not find
+those entries. In three simulated clusters, a pause up to 10 ms after the assignment stalled the task for 2.03 s, which is the
+election; from 20 ms on it cost nothing. On real nodes, the exposure is the 35 to 55 ms from assignment to running.
+
+| Option | Assessment |
+|---|---|
+| Publish the segment with the assignment | Not built. Its first index is known only after the seal, and the tail must be rewritten before the publication, so recovery would need a second kind of segment |
+| Check the leader before sealing | Not built. It adds a round trip, and leaves the same window after the check |
+| **Wait for the election** | It costs what a pause of the task's own node does. `ControllerPauseTest` checks that bound and the output |
+
 ## What remains
 
 - A JVM's first takeover runs the election and the recovery in uncompiled code, and can still exceed 1 s.
-- A takeover publishes its segment through the leader. In one of 23 pauses, 14 s apart, the leader was paused directly after it had
-  committed a planned move. That task, on a healthy node, waited for the election and stalled for 2.2 s.
 - Not tried: replaying durable entries while the new segment is published, which would save 60 to 190 ms of a first restore.
