@@ -65,6 +65,11 @@ public record ChildProcess(Process process, Path outputFile) implements AutoClos
     waitUntil(() -> Files.readString(outputFile).contains(text));
   }
 
+  public void sendSignal(String signalName) throws IOException, InterruptedException {
+    String command = "kill -" + signalName + " " + process.pid();
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+  }
+
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();

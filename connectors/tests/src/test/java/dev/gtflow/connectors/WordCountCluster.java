@@ -7,6 +7,8 @@ import dev.gtflow.cli.local.ClusterLayout;
 import dev.gtflow.cli.local.LocalCluster;
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.Producer;
+import dev.gtflow.client.ProducerOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,6 +49,15 @@ public final class WordCountCluster implements AutoCloseable {
             Main.createCommandLine()
                 .execute("deploy", jar.toString(), "--name=words", getConfigOption()))
         .isZero();
+  }
+
+  /** Sends one line, and waits until its output is committed. */
+  public void sendLine(String line) throws IOException {
+    try (GtflowClient client = connectClient();
+        Producer producer = client.openProducer("words", "lines", ProducerOptions.DEFAULT)) {
+      producer.sendLine(line);
+    }
+    flushJob();
   }
 
   public void flushJob() {

@@ -23,6 +23,12 @@ public final class ConnectorException extends RuntimeException {
         "a newer instance of connector \"" + connectorName + "\" has taken over");
   }
 
+  /** It is retryable, because the next connection checks the saved position against the new one. */
+  public static ConnectorException createReplacedError(String tableOrTopic) {
+    return new ConnectorException(
+        tableOrTopic + " was replaced by another of that name", null, true);
+  }
+
   /** Returns whether reconnecting may help. */
   public boolean isRetryable() {
     return isRetryable;

@@ -7,6 +7,7 @@ import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.SinkReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** A connector that commits a sink's records and its cursor in the same external transaction. */
@@ -25,9 +28,27 @@ public abstract class SinkCommand extends ConnectorCommand {
   @Parameters(index = "1", paramLabel = "SINK", description = "The sink's name.")
   protected String sinkName;
 
+  @Option(
+      names = "--continue-from",
+      paramLabel = "NAME:ID",
+      description =
+          "Continues a position that was saved for this other table or topic, whose records are not copied again.")
+  private @Nullable String previousTarget;
+
   /** Encoded records and the cursor after them. */
   public interface Transaction {
     void commit();
+  }
+
+  /** Returns the cursor of {@code saved}, unless {@code target} lacks the records before it. */
+  protected final Cursor checkPosition(SinkPosition saved, String target) {
+    if (!Arrays.asList("", target, previousTarget).contains(saved.target())) {
+      throw new ConnectorException(
+          ("connector \"%s\" has copied records to %s, not to %s. To copy all records, use a new --name;"
+                  + " to copy only the remaining ones, add --continue-from '%2$s'")
+              .formatted(connectorName, saved.target(), target));
+    }
+    return saved.cursor();
   }
 
   /**

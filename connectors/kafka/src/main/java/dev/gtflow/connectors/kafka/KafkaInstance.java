@@ -57,8 +57,9 @@ final class KafkaInstance {
   void runSession(KafkaOptions options, String connectorName, SessionBody body) throws IOException {
     TopicPartition statePartition = new TopicPartition("gtflow-connector-" + connectorName, 0);
     KafkaProducer<String, byte[]> producer = null;
-    try {
-      TopicDescription topic = prepareTopics(options, statePartition.topic());
+    try (Admin admin = options.createAdmin()) {
+      KafkaTopics topics = new KafkaTopics(admin);
+      TopicDescription topic = topics.prepareTopics(options.getTopic(), statePartition.topic());
       if (hasClaimedOwnership) {
         requireOwnership(
             readState(options, statePartition, IsolationLevel.READ_UNCOMMITTED), connectorName);
@@ -70,7 +71,7 @@ final class KafkaInstance {
         // A newer instance may have started since the first check. It reconnects by itself.
         requireOwnership(state, connectorName);
       }
-      KafkaSession session = new KafkaSession(producer, statePartition, topic, state);
+      KafkaSession session = new KafkaSession(producer, topics, statePartition, topic, state);
       session.commitState(Map.of(OWNER_KEY, instanceId));
       hasClaimedOwnership = true;
       body.copyRecords(session);
@@ -86,13 +87,6 @@ final class KafkaInstance {
   private void requireOwnership(Map<String, String> state, String connectorName) {
     if (!instanceId.equals(state.get(OWNER_KEY))) {
       throw ConnectorException.createFencedError(connectorName);
-    }
-  }
-
-  private static TopicDescription prepareTopics(KafkaOptions options, String stateTopic)
-      throws IOException {
-    try (Admin admin = options.createAdmin()) {
-      return new KafkaTopics(admin).prepareTopics(options.getTopic(), stateTopic);
     }
   }
 

@@ -66,7 +66,7 @@ final class KafkaOptions {
         mergeProperties(
             Map.of(
                 "max.poll.records",
-                "10000",
+                "100000",
                 "metadata.max.age.ms",
                 "5000",
                 "fetch.max.wait.ms",

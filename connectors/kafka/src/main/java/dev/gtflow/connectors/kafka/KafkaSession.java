@@ -1,5 +1,6 @@
 package dev.gtflow.connectors.kafka;
 
+import dev.gtflow.connectors.common.ConnectorException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -16,16 +17,19 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class KafkaSession {
   private final KafkaProducer<String, byte[]> producer;
+  private final KafkaTopics topics;
   private final TopicPartition statePartition;
   private final TopicDescription topic;
   private final Map<String, String> state;
 
   KafkaSession(
       KafkaProducer<String, byte[]> producer,
+      KafkaTopics topics,
       TopicPartition statePartition,
       TopicDescription topic,
       Map<String, String> state) {
     this.producer = producer;
+    this.topics = topics;
     this.statePartition = statePartition;
     this.topic = topic;
     this.state = state;
@@ -34,6 +38,13 @@ final class KafkaSession {
   /** Returns the topic that the connector reads or writes. */
   TopicDescription getTopic() {
     return topic;
+  }
+
+  /** Kafka's clients would continue silently in a topic that was deleted and created again. */
+  void requireSameTopic() {
+    if (!topics.describeTopic(topic.name()).topicId().equals(topic.topicId())) {
+      throw ConnectorException.createReplacedError("topic \"" + topic.name() + "\"");
+    }
   }
 
   Optional<String> findState(String key) {
@@ -61,6 +72,10 @@ final class KafkaSession {
                     statePartition.partition(),
                     key,
                     value.getBytes(StandardCharsets.UTF_8))));
+    if (!records.isEmpty()) {
+      producer.flush();
+      requireSameTopic();
+    }
     // Throws if any of the sends failed.
     producer.commitTransaction();
     state.putAll(entries);

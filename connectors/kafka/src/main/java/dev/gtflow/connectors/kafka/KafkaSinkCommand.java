@@ -2,12 +2,12 @@ package dev.gtflow.connectors.kafka;
 
 import com.fasterxml.jackson.core.JsonParser;
 import dev.gtflow.api.codec.Schema;
-import dev.gtflow.client.Cursor;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.connectors.common.RecordJson;
 import dev.gtflow.connectors.common.SinkCommand;
+import dev.gtflow.connectors.common.SinkPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -46,13 +46,17 @@ final class KafkaSinkCommand extends SinkCommand {
   }
 
   private void writeTopic(GtflowClient client, KafkaSession session) {
+    String target = session.getTopic().name() + ":" + session.getTopic().topicId();
     copyTransactions(
         client,
-        session.findState(CURSOR_KEY).map(Cursor::decode),
+        session
+            .findState(CURSOR_KEY)
+            .map(saved -> checkPosition(SinkPosition.decode(saved), target)),
         (batches, cursor) -> {
           List<ProducerRecord<String, byte[]>> records =
               batches.stream().flatMap(batch -> convertBatch(batch, session.getTopic())).toList();
-          return () -> session.commitRecords(records, Map.of(CURSOR_KEY, cursor.encode()));
+          String position = new SinkPosition(cursor, target).encode();
+          return () -> session.commitRecords(records, Map.of(CURSOR_KEY, position));
         });
   }
 

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -20,6 +19,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Copies a Kafka topic to a source. */
@@ -39,6 +39,12 @@ final class KafkaSourceCommand extends ConnectorCommand {
 
   @CommandLine.Mixin private KafkaOptions kafka;
 
+  @Option(
+      names = "--skip-deleted",
+      description =
+          "Starts after the records that Kafka deleted before they were sent, instead of stopping.")
+  private boolean skipsDeletedRecords;
+
   @Override
   protected void copyRecords(GtflowClient client) throws IOException {
     instance.runSession(kafka, connectorName, session -> readTopic(client, session));
@@ -54,6 +60,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
           || endOffsets.entrySet().stream()
               .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
         ConsumerRecords<String, byte[]> records = consumer.poll(POLL_TIMEOUT);
+        session.requireSameTopic();
         forwarders.forEach(
             (partition, forwarder) ->
                 forwarder.sendRecords(records.records(partition), consumer.position(partition)));
@@ -65,8 +72,9 @@ final class KafkaSourceCommand extends ConnectorCommand {
       forwarders.values().forEach(PartitionForwarder::flushRecords);
       savePositions(session);
     } catch (OffsetOutOfRangeException e) {
+      session.requireSameTopic();
       throw new ConnectorException(
-          "Kafka no longer has the records at %s; to accept their loss, use another --name"
+          "Kafka no longer has the records at %s; if they expired or were deleted, --skip-deleted accepts their loss"
               .formatted(e.offsetOutOfRangePartitions()),
           e,
           false);
@@ -89,21 +97,10 @@ final class KafkaSourceCommand extends ConnectorCommand {
       consumer
           .beginningOffsets(added)
           .forEach(
-              (partition, firstOffset) -> {
-                // A topic that is deleted and created again has a new identifier, and starts
-                // afresh.
-                String producerId =
-                    connectorName
-                        + "/"
-                        + session.getTopic().topicId()
-                        + "/"
-                        + partition.partition();
-                ProducerOptions options =
-                    ProducerOptions.DEFAULT.withProducerId(producerId).withBufferBytes(bufferBytes);
-                forwarders.put(
-                    partition,
-                    openForwarder(client, options, session.findState(producerId), firstOffset));
-              });
+              (partition, firstOffset) ->
+                  forwarders.put(
+                      partition,
+                      openForwarder(client, session, partition, firstOffset, bufferBytes)));
       consumer.assign(forwarders.keySet());
       forwarders.forEach(
           (partition, forwarder) -> consumer.seek(partition, forwarder.getNextOffset()));
@@ -112,28 +109,56 @@ final class KafkaSourceCommand extends ConnectorCommand {
   }
 
   private PartitionForwarder openForwarder(
-      GtflowClient client, ProducerOptions options, Optional<String> savedState, long firstOffset) {
-    Optional<SourcePosition> saved = savedState.map(SourcePosition::decode);
-    Producer producer =
-        client.openProducer(
-            jobName,
-            sourceName,
-            saved.map(SourcePosition::token).map(options::withResumeToken).orElse(options));
+      GtflowClient client,
+      KafkaSession session,
+      TopicPartition partition,
+      long firstOffset,
+      long bufferBytes) {
+    String stateKey = formatStateKey(session, partition);
+    ProducerOptions options = ProducerOptions.DEFAULT.withBufferBytes(bufferBytes);
+    SourcePosition saved = session.findState(stateKey).map(SourcePosition::decode).orElse(null);
+    if (saved == null) {
+      return new PartitionForwarder(
+          openProducer(client, options.withProducerId(stateKey)), 0, firstOffset);
+    }
+    Producer producer = openProducer(client, options.withResumeToken(saved.token()));
+    if (saved.offset() >= firstOffset || !skipsDeletedRecords) {
+      return new PartitionForwarder(producer, saved.token().recordCount(), saved.offset());
+    }
+    System.err.printf(
+        "gtflow: skipping the deleted offsets %d to %d of %s%n",
+        saved.offset(), firstOffset - 1, partition);
+    if (producer.getPreviouslyStoredCount() == 0) {
+      return new PartitionForwarder(producer, saved.token().recordCount(), firstOffset);
+    }
+    // The old producer id could continue only by repeating the deleted records.
+    System.err.printf(
+        "gtflow: the job already has %d records from offset %d on; any that Kafka still has are sent twice%n",
+        producer.getPreviouslyStoredCount(), saved.offset());
+    producer.abort();
+    return new PartitionForwarder(
+        openProducer(client, options.withProducerId(stateKey + "/" + firstOffset)), 0, firstOffset);
+  }
+
+  private Producer openProducer(GtflowClient client, ProducerOptions options) {
+    Producer producer = client.openProducer(jobName, sourceName, options);
     if (!producer.acceptsLines()) {
       throw new ConnectorException("source \"" + sourceName + "\" does not take lines of text");
     }
-    return new PartitionForwarder(
-        producer,
-        saved.map(position -> position.token().recordCount()).orElse(0L),
-        saved.map(SourcePosition::offset).orElse(firstOffset));
+    return producer;
+  }
+
+  /** A topic that is deleted and created again has a new id, so it is read from its start. */
+  private String formatStateKey(KafkaSession session, TopicPartition partition) {
+    return connectorName + "/" + session.getTopic().topicId() + "/" + partition.partition();
   }
 
   private void savePositions(KafkaSession session) {
     session.commitState(
-        forwarders.values().stream()
-            .map(PartitionForwarder::takeAcknowledgedPosition)
+        forwarders.entrySet().stream()
             .collect(
                 Collectors.toMap(
-                    position -> position.token().producerId(), SourcePosition::encode)));
+                    entry -> formatStateKey(session, entry.getKey()),
+                    entry -> entry.getValue().takeAcknowledgedPosition().encode())));
   }
 }

@@ -43,15 +43,18 @@ final class KafkaTopics {
     if (!names.contains(dataTopic)) {
       throw new ConnectorException("Kafka has no topic \"" + dataTopic + "\"; create it first");
     }
-    TopicDescription description =
-        Objects.requireNonNull(
-            awaitResult(admin.describeTopics(List.of(dataTopic)).allTopicNames()).get(dataTopic));
+    TopicDescription description = describeTopic(dataTopic);
     if (names.contains(stateTopic)) {
       requireCompaction(stateTopic);
     } else {
       createStateTopic(stateTopic, description);
     }
     return description;
+  }
+
+  TopicDescription describeTopic(String name) {
+    return Objects.requireNonNull(
+        awaitResult(admin.describeTopics(List.of(name)).allTopicNames()).get(name));
   }
 
   private void createStateTopic(String name, TopicDescription dataTopic) {

@@ -2,6 +2,7 @@ package dev.gtflow.connectors.postgresql;
 
 import dev.gtflow.client.Cursor;
 import dev.gtflow.connectors.common.ConnectorException;
+import dev.gtflow.connectors.common.SinkPosition;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
  * A connector's row in the table gtflow_cursors. Every connection raises {@code epoch}, which
  * fences older instances and also this instance's own delayed statements.
  */
-record CursorRow(String name, long epoch, Optional<Cursor> savedCursor) {
+record CursorRow(String name, long epoch, Optional<SinkPosition> savedPosition) {
   /** Claims the row. Only an instance's first connection may take it from another instance. */
   static CursorRow claimRow(Database database, String name, UUID instanceId, boolean mayTakeOver)
       throws SQLException {
@@ -44,28 +45,35 @@ record CursorRow(String name, long epoch, Optional<Cursor> savedCursor) {
     return new CursorRow(
         name,
         Long.parseLong(rows.get(0).get(0)),
-        Optional.ofNullable(rows.get(0).get(1)).map(Cursor::decode));
+        Optional.ofNullable(rows.get(0).get(1)).map(SinkPosition::decode));
   }
 
   /**
-   * Saves the cursor and runs {@code insertSelect}, or neither if the row has a higher epoch. They
-   * form one statement, so a paused connector holds no lock that blocks its successor.
+   * Saves the cursor and runs {@code insert}, or neither if the row has a higher epoch or the table
+   * was replaced. They form one statement, so a paused connector holds no lock that blocks its
+   * successor.
    */
   void commitWithInsert(
-      Database database, Cursor cursor, String insertSelect, List<String> insertParameters)
+      Database database, Cursor cursor, TableMapping.Insert insert, List<String> insertParameters)
       throws SQLException {
     String sql =
         """
-        WITH claim AS (UPDATE gtflow_cursors SET cursor = ? WHERE name = ? AND epoch = ? RETURNING 1),
+        WITH claim AS (
+          UPDATE gtflow_cursors SET cursor = ? WHERE name = ? AND epoch = ? AND (%s) = ? RETURNING 1),
         insertion AS (%s WHERE EXISTS (SELECT FROM claim))
         SELECT 1 FROM claim\
         """
-            .formatted(insertSelect);
+            .formatted(TableMapping.TARGET_QUERY, insert.sql());
+    String position = new SinkPosition(cursor, insert.target()).encode();
     Object[] parameters =
-        Stream.<Object>concat(Stream.of(cursor.encode(), name, epoch), insertParameters.stream())
+        Stream.<Object>concat(
+                Stream.of(position, name, epoch, insert.table(), insert.target()),
+                insertParameters.stream())
             .toArray();
     if (database.executeStatement(sql, parameters).isEmpty()) {
-      throw ConnectorException.createFencedError(name);
+      throw TableMapping.identifyTarget(database, insert.table()).equals(insert.target())
+          ? ConnectorException.createFencedError(name)
+          : ConnectorException.createReplacedError("table " + insert.table());
     }
   }
 }

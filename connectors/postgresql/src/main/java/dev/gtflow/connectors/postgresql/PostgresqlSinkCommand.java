@@ -63,7 +63,11 @@ public final class PostgresqlSinkCommand extends SinkCommand {
       CursorRow row = CursorRow.claimRow(database, connectorName, instanceId, !hasClaimedOwnership);
       hasClaimedOwnership = true;
       TableWriter writer = new TableWriter(database, row, tableName, replacesNul);
-      copyTransactions(client, row.savedCursor(), writer::prepareTransaction);
+      String target = TableMapping.identifyTarget(database, tableName);
+      copyTransactions(
+          client,
+          row.savedPosition().map(saved -> checkPosition(saved, target)),
+          writer::prepareTransaction);
     } catch (SQLException e) {
       throw Database.convertFailure(e);
     }

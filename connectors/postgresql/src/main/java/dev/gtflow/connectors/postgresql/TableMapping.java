@@ -15,10 +15,14 @@ import java.util.stream.Collectors;
 
 /** Matches a record's fields with a table's columns, ignoring letter case and underscores. */
 final class TableMapping {
+  /** Selects a table's qualified name and its OID, which a recreated table does not keep. */
+  static final String TARGET_QUERY =
+      "SELECT concat(relnamespace::regnamespace, '.', relname, ':', oid) FROM pg_class WHERE oid = to_regclass(?)";
+
   private static final ColumnType BASE64 = new ColumnType("text", "text", Encoding.TEXT);
 
   /** An INSERT ... SELECT that takes one array parameter for each field. */
-  record Insert(String sql, List<Encoding> encodings) {}
+  record Insert(String table, String target, String sql, List<Encoding> encodings) {}
 
   /**
    * A column's type.
@@ -32,13 +36,11 @@ final class TableMapping {
   /** Creates the table if it is missing, and returns the statement that inserts {@code fields}. */
   static Insert prepareInsert(Database database, String tableName, List<Schema.Field> fields)
       throws SQLException {
-    String table =
-        database.executeStatement("SELECT unnest(parse_ident(?))", tableName).stream()
-            .map(row -> Database.quoteIdentifier(row.get(0)))
-            .collect(Collectors.joining("."));
+    String table = quoteTableName(database, tableName);
     if (listColumns(database, table).isEmpty()) {
       createTable(database, table, fields);
     }
+    String target = identifyTarget(database, table);
     requireLoggedTable(database, table);
     Map<String, ColumnType> columnTypes = listColumns(database, table);
     List<String> targets = new ArrayList<>();
@@ -64,6 +66,8 @@ final class TableMapping {
       encodings.add(type.encoding());
     }
     return new Insert(
+        table,
+        target,
         "INSERT INTO %s (%s) SELECT %s FROM (SELECT %s) AS input"
             .formatted(
                 table,
@@ -71,6 +75,19 @@ final class TableMapping {
                 String.join(", ", values),
                 String.join(", ", inputs)),
         encodings);
+  }
+
+  /** Returns the result of {@link #TARGET_QUERY}, or a description of the missing table. */
+  static String identifyTarget(Database database, String tableName) throws SQLException {
+    List<List<String>> rows =
+        database.executeStatement(TARGET_QUERY, quoteTableName(database, tableName));
+    return rows.isEmpty() ? "the missing table " + tableName : rows.get(0).get(0);
+  }
+
+  private static String quoteTableName(Database database, String tableName) throws SQLException {
+    return database.executeStatement("SELECT unnest(parse_ident(?))", tableName).stream()
+        .map(row -> Database.quoteIdentifier(row.get(0)))
+        .collect(Collectors.joining("."));
   }
 
   private static void createTable(Database database, String table, List<Schema.Field> fields)

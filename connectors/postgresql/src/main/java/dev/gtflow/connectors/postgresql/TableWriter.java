@@ -44,7 +44,7 @@ final class TableWriter {
     List<String> literals = columns.stream().map(ColumnArray::toLiteral).toList();
     return () -> {
       try {
-        cursorRow.commitWithInsert(database, cursor, statement.sql(), literals);
+        cursorRow.commitWithInsert(database, cursor, statement, literals);
       } catch (SQLException e) {
         throw Database.convertFailure(e);
       }

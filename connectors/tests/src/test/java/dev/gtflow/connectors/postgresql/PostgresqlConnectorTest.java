@@ -14,8 +14,10 @@ import dev.gtflow.connectors.BackgroundLoad;
 import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.connectors.WordCountCluster;
 import dev.gtflow.connectors.common.SinkCommand;
+import dev.gtflow.connectors.common.SinkPosition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -115,6 +117,47 @@ class PostgresqlConnectorTest {
           .hasSize(WordCountCluster.WORD_COUNT)
           .containsOnly(Collections.nCopies(3, Integer.toString(roundCount)));
     }
+  }
+
+  @Test
+  void refusesThePositionOfAnotherTable(@TempDir Path directory) throws Exception {
+    try (WordCountCluster cluster = new WordCountCluster(directory)) {
+      cluster.deployJob();
+      cluster.sendLine("first");
+      copyToTable(cluster, "january").awaitExit(0);
+      // Earlier releases saved only the cursor.
+      server.executeStatement(
+          "UPDATE gtflow_cursors SET cursor = split_part(cursor, ' ', 1) WHERE name = 'reused'");
+      cluster.sendLine("second");
+      copyToTable(cluster, "PUBLIC.January").awaitExit(0);
+      assertThat(server.executeStatement("SELECT word FROM january"))
+          .containsExactly(List.of("first"), List.of("second"));
+      String target =
+          "public.january:"
+              + server.executeStatement("SELECT 'january'::regclass::oid").get(0).get(0);
+      cluster.sendLine("third");
+
+      assertThat(copyToTable(cluster, "february").awaitExit(1)).contains(target);
+      server.executeStatement("DROP TABLE january; CREATE TABLE january (word text, count bigint)");
+      assertThat(copyToTable(cluster, "january").awaitExit(1)).contains(target);
+
+      copyToTable(cluster, "february --continue-from=" + target).awaitExit(0);
+      copyToTable(cluster, "public.february").awaitExit(0);
+      assertThat(server.executeStatement("SELECT word FROM february"))
+          .containsExactly(List.of("third"));
+    }
+  }
+
+  @Test
+  void insertsNothingIntoAReplacedTable() throws SQLException {
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
+      SinkCommand.Transaction transaction =
+          prepareTransaction(connection, "replaced", false, Codecs.STRING, List.of("abc"));
+      server.executeStatement("DROP TABLE replaced; CREATE TABLE replaced (value text)");
+
+      assertThatThrownBy(transaction::commit).hasMessageContaining("was replaced");
+    }
+    assertThat(server.executeStatement("SELECT value FROM replaced")).isEmpty();
   }
 
   @Test
@@ -281,7 +324,8 @@ class PostgresqlConnectorTest {
       Database database = new Database(successor);
       database.executeStatement("SET lock_timeout = '20s'");
 
-      assertThat(CursorRow.claimRow(database, "paused", UUID.randomUUID(), true).savedCursor())
+      assertThat(CursorRow.claimRow(database, "paused", UUID.randomUUID(), true).savedPosition())
+          .map(SinkPosition::cursor)
           .contains(CURSOR);
     }
   }
@@ -309,6 +353,14 @@ class PostgresqlConnectorTest {
       assertThatThrownBy(() -> CursorRow.claimRow(database, "shared", superseded, false))
           .hasMessageContaining("has taken over");
     }
+  }
+
+  private static ChildProcess copyToTable(WordCountCluster cluster, String tableAndOptions)
+      throws IOException {
+    return cluster.startConnector(
+        PostgresqlSinkCommand.class,
+        "postgresql-sink words counts --name=reused --until-end --url=%s --table=%s"
+            .formatted(server.getUrl(), tableAndOptions));
   }
 
   private static void awaitProgress(ChildProcess connector, BackgroundLoad load) throws Exception {

@@ -1,0 +1,206 @@
+package dev.gtflow.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.Producer;
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.SinkReader;
+import dev.gtflow.connectors.ChildProcess;
+import dev.gtflow.connectors.WordCountCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replaces and truncates the topics of connectors that have a saved position. */
+class KafkaTopicChangeTest {
+  @TempDir private static Path directory;
+  private static KafkaBroker broker;
+  private static WordCountCluster cluster;
+  private static Map<String, Object> config;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    broker = new KafkaBroker(directory);
+    broker.awaitStart();
+    cluster = new WordCountCluster(directory);
+    cluster.deployJob();
+    config =
+        Map.of(
+            "bootstrap.servers",
+            broker.getAddress(),
+            "isolation.level",
+            "read_committed",
+            "auto.offset.reset",
+            "earliest");
+  }
+
+  @AfterAll
+  static void stopServers() throws IOException {
+    broker.close();
+    cluster.close();
+  }
+
+  @Test
+  void sinkRefusesThePositionOfAnotherTopic() throws Exception {
+    Uuid firstId = createTopic("first", 1);
+    createTopic("second", 1);
+    String sink = "kafka-sink words counts --name=reused --topic=";
+    cluster.sendLine("early");
+    startConnector(sink + "first --until-end").awaitExit(0);
+    cluster.sendLine("late");
+
+    assertThat(startConnector(sink + "second --until-end").awaitExit(1))
+        .contains("--continue-from 'first:" + firstId + "'");
+    try (ChildProcess connector =
+        startConnector(sink + "second --continue-from=first:" + firstId)) {
+      assertThat(readTopicUntil(connector, "second", "late")).isEqualTo(formatCounts("late"));
+    }
+  }
+
+  @Test
+  void runningSinkStopsAtARecreatedTopic() throws Exception {
+    Uuid topicId = createTopic("output", 1);
+    cluster.sendLine("before");
+    ChildProcess connector = startConnector("kafka-sink words counts --name=output --topic=output");
+    readTopicUntil(connector, "output", "before");
+
+    recreateTopic("output");
+    cluster.sendLine("after");
+
+    assertThat(connector.awaitExit(1)).contains("has copied records to output:" + topicId);
+  }
+
+  @Test
+  void runningSourceReadsARecreatedTopicFromItsStart() throws Exception {
+    createTopic("input", 1);
+    sendValues("input", 0, "in0", "in1");
+    try (ChildProcess connector =
+        startConnector("kafka-source words lines --name=input --topic=input")) {
+      connector.waitUntil(() -> readCounts("in").size() == 2);
+
+      connector.sendSignal("STOP");
+      recreateTopic("input");
+      sendValues("input", 0, "in2", "in3", "in4");
+      connector.sendSignal("CONT");
+      connector.waitUntil(() -> !readCounts("in4").isEmpty());
+    }
+    startConnector("kafka-source words lines --name=input --topic=input --until-end").awaitExit(0);
+    cluster.flushJob();
+
+    assertThat(readCounts("in")).isEqualTo(formatCounts("in0", "in1", "in2", "in3", "in4"));
+  }
+
+  @Test
+  void sourceSkipsOnlyDeletedRecordsOnRequest() throws Exception {
+    Uuid topicId = createTopic("expiring", 3);
+    String source = "kafka-source words lines --name=expiring --topic=expiring --until-end";
+    sendValues("expiring", 0, "ex0");
+    sendValues("expiring", 2, "ex1");
+    startConnector(source).awaitExit(0);
+    sendValues("expiring", 0, "exlost", "ex2");
+    sendValues("expiring", 1, "ex3", "ex4");
+    // As if the connector had sent this record, and crashed before it saved its position.
+    ProducerOptions options = ProducerOptions.DEFAULT.withProducerId("expiring/" + topicId + "/1");
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer = client.openProducer("words", "lines", options);
+        Admin admin = Admin.create(config)) {
+      producer.sendLine("ex3");
+      admin
+          .deleteRecords(
+              Map.of(
+                  new TopicPartition("expiring", 0), RecordsToDelete.beforeOffset(2),
+                  new TopicPartition("expiring", 1), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
+    }
+
+    assertThat(startConnector(source).awaitExit(1)).contains("--skip-deleted");
+    assertThat(startConnector(source + " --skip-deleted").awaitExit(0))
+        .contains("offsets 1 to 1 of expiring-0", "already has 1 records");
+    sendValues("expiring", 1, "ex5");
+    startConnector(source).awaitExit(0);
+    cluster.flushJob();
+
+    assertThat(readCounts("ex")).isEqualTo(formatCounts("ex0", "ex1", "ex2", "ex3", "ex4", "ex5"));
+  }
+
+  private static ChildProcess startConnector(String arguments) throws IOException {
+    return cluster.startConnector(
+        KafkaMain.class, arguments + " --bootstrap-servers=" + broker.getAddress());
+  }
+
+  private static Uuid createTopic(String topic, int partitionCount) throws Exception {
+    try (Admin admin = Admin.create(config)) {
+      return admin
+          .createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1)))
+          .topicId(topic)
+          .get();
+    }
+  }
+
+  private static void recreateTopic(String topic) throws Exception {
+    try (Admin admin = Admin.create(config)) {
+      admin.deleteTopics(List.of(topic)).all().get();
+    }
+    createTopic(topic, 1);
+  }
+
+  private static void sendValues(String topic, int partition, String... values) throws Exception {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      for (String value : values) {
+        producer.send(new ProducerRecord<>(topic, partition, null, value)).get();
+      }
+    }
+  }
+
+  private static List<String> readTopicUntil(ChildProcess connector, String topic, String word)
+      throws Exception {
+    List<String> values = new ArrayList<>();
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(new TopicPartition(topic, 0)));
+      connector.waitUntil(
+          () -> {
+            consumer.poll(Duration.ofMillis(50)).forEach(record -> values.add(record.value()));
+            return values.containsAll(formatCounts(word));
+          });
+    }
+    return values;
+  }
+
+  private static List<String> readCounts(String wordPrefix) throws IOException {
+    List<String> records = new ArrayList<>();
+    try (GtflowClient client = cluster.connectClient();
+        SinkReader reader = client.openReader("words", "counts", ReaderOptions.TO_END)) {
+      while (!reader.isAtEnd()) {
+        reader.poll(Duration.ofSeconds(1)).ifPresent(batch -> records.addAll(batch.toJson()));
+      }
+    }
+    return records.stream().filter(json -> json.contains(":\"" + wordPrefix)).sorted().toList();
+  }
+
+  private static List<String> formatCounts(String... words) {
+    return Stream.of(words).map(word -> "{\"word\":\"" + word + "\",\"count\":1}").toList();
+  }
+}
