@@ -14,6 +14,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -94,6 +95,10 @@ public final class ReadCommand implements Callable<Integer> {
     if (cursorPath != null) {
       Cursor cursor = reader.getCursor();
       if (!cursor.equals(savedCursor)) {
+        // The cursor is durable, so a power loss would otherwise lose the lines before it.
+        if (Files.isRegularFile(Path.of("/dev/stdout"))) {
+          FileDescriptor.out.sync();
+        }
         new CursorFile(cursorPath).writeCursor(cursor);
         savedCursor = cursor;
       }
