@@ -60,19 +60,6 @@ public final class GtflowClient implements AutoCloseable {
   }
 
   /**
-   * Like {@link #openProducer}, but the producer has connections of its own until this client
-   * closes. To the cluster it is a separate client, so a load test can emulate thousands of them
-   * without a thread for each.
-   *
-   * @throws IOException if the TLS certificates cannot be read
-   */
-  public Producer openProducerWithOwnConnections(
-      String jobName, String sourceName, ProducerOptions options) throws IOException {
-    SystemEnvironment child = environment.createForChildClient(createNetworkSettings(config));
-    return new GtflowClient(config, child, bridge).openProducer(jobName, sourceName, options);
-  }
-
-  /**
    * Opens a producer, which fences earlier instances with the same producer id. Blocks until every
    * partition of the source has answered.
    */
@@ -123,7 +110,8 @@ public final class GtflowClient implements AutoCloseable {
     callWithRoutes(
         jobName,
         routes -> {
-          cursor.checkSink(routes.getJobId(), routes.getSink(sinkName).name());
+          cursor.checkSink(
+              routes.getJobId(), routes.getSink(sinkName).name());
           return TaskCall.startAll(
               routes,
               List.copyOf(cursor.offsets().keySet()),
@@ -151,6 +139,12 @@ public final class GtflowClient implements AutoCloseable {
   public void close() {
     bridge.failAll(new RequestException("client_closed", "the client is closed"));
     environment.close();
+  }
+
+  /** Returns a client with sockets of its own, which shares this one's thread and lifetime. */
+  GtflowClient createChildClient() throws IOException {
+    return new GtflowClient(
+        config, environment.createForChildClient(createNetworkSettings(config)), bridge);
   }
 
   private static NetworkSettings createNetworkSettings(ClientConfig config) {

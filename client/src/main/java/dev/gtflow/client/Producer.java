@@ -84,7 +84,10 @@ public final class Producer implements AutoCloseable {
     return previouslyStoredCount;
   }
 
-  /** Sends one line, without its terminator, to a source of text. */
+  /**
+   * Sends one line, without its terminator, to a source of text. An empty one is a record too, so
+   * that {@link ResumeToken#recordCount} counts the calls.
+   */
   public void sendLine(String line) {
     checkSchema(Codecs.TEXT);
     byte[] record = Text.of(line).getArray();

@@ -6,6 +6,7 @@ import dev.gtflow.bench.check.Violations;
 import dev.gtflow.bench.measure.LatencyRecorder;
 import dev.gtflow.bench.workload.Source;
 import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.LoadTestClients;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
@@ -177,7 +178,7 @@ public final class LoadRun implements AutoCloseable {
         options -> {
           try {
             return hasOwnConnections
-                ? client.openProducerWithOwnConnections(job.getName(), source.getName(), options)
+                ? LoadTestClients.openProducer(client, job.getName(), source.getName(), options)
                 : client.openProducer(job.getName(), source.getName(), options);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
