@@ -111,7 +111,7 @@ public final class GtflowClient implements AutoCloseable {
         jobName,
         routes -> {
           cursor.checkSink(
-              routes.getJobId(), routes.getSink(sinkName).name());
+              routes.getClusterId(), routes.getJobId(), routes.getSink(sinkName).name());
           return TaskCall.startAll(
               routes,
               List.copyOf(cursor.offsets().keySet()),

@@ -2,6 +2,7 @@ package dev.gtflow.client;
 
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.wire.WireFormat;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,7 +27,8 @@ public record ResumeToken(
 
   /** Parses the result of {@link #encode}, or throws {@link IllegalArgumentException}. */
   public static ResumeToken decode(String text) {
-    return TokenText.decode(ResumeToken.class, FORMAT_VERSION, text);
+    return TokenText.decode(
+        ResumeToken.class, text, Map.of(FORMAT_VERSION, WireFormat.of(ResumeToken.class)::decode));
   }
 
   /** Returns URL-safe text. */

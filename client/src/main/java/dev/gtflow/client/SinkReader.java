@@ -98,6 +98,6 @@ public final class SinkReader implements AutoCloseable {
       TaskId task = new TaskId(cursor.jobId(), batch.groupId(), batch.partition());
       offsets.merge(task, batch.firstOffset(), Math::min);
     }
-    return new Cursor(cursor.jobId(), cursor.sinkName(), offsets);
+    return new Cursor(cursor.clusterId(), cursor.jobId(), cursor.sinkName(), offsets);
   }
 }

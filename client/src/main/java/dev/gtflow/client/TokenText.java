@@ -6,6 +6,8 @@ import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.Base64;
+import java.util.Map;
+import java.util.function.Function;
 
 /** The URL-safe text form of cursors and resume tokens: a version, the value and a checksum. */
 final class TokenText {
@@ -19,14 +21,17 @@ final class TokenText {
     return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toBytes().toArray());
   }
 
-  static <T> T decode(Class<T> type, int formatVersion, String text) {
+  static <T> T decode(
+      Class<T> type, String text, Map<Integer, Function<Bytes, T>> decodersByVersion) {
     try {
       WireReader reader = new WireReader(Bytes.wrap(Base64.getUrlDecoder().decode(text.strip())));
       Bytes content = reader.readRaw(Math.max(1, reader.getRemaining() - Integer.BYTES));
-      if (content.computeChecksum() != reader.readInt() || content.array()[0] != formatVersion) {
+      int checksum = reader.readInt();
+      Function<Bytes, T> decoder = decodersByVersion.get((int) content.array()[0]);
+      if (content.computeChecksum() != checksum || decoder == null) {
         throw new MalformedDataException("its checksum or format version differs");
       }
-      return WireFormat.of(type).decode(content.slice(1, content.length() - 1));
+      return decoder.apply(content.slice(1, content.length() - 1));
     } catch (IllegalArgumentException | MalformedDataException e) {
       throw new IllegalArgumentException(
           "the text is not a valid " + type.getSimpleName() + ": " + e.getMessage(), e);

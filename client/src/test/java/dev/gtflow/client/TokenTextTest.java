@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 class TokenTextTest {
   private static final TaskId TASK = new TaskId(7, 2, 1);
-  private static final Cursor CURSOR = new Cursor(7, "billing", Map.of(TASK, 1L << 40));
+  private static final Cursor CURSOR =
+      new Cursor(Long.MAX_VALUE, 7, "billing", Map.of(TASK, 1L << 40));
 
   @Test
   void roundTripsAsUrlSafeText() {
@@ -21,6 +22,13 @@ class TokenTextTest {
     assertThat(CURSOR.encode()).matches("[A-Za-z0-9_-]+");
     assertThat(Cursor.decode(CURSOR.encode() + "\r\n")).isEqualTo(CURSOR);
     assertThat(ResumeToken.decode(token.encode())).isEqualTo(token);
+  }
+
+  @Test
+  void decodesACursorOfVersion1() {
+    Cursor cursor = Cursor.decode("AQIGY291bnRzAQICANgEJR0Z0w");
+
+    assertThat(cursor).isEqualTo(new Cursor(1, "counts", Map.of(new TaskId(1, 1, 0), 300L)));
   }
 
   @Test

@@ -96,6 +96,11 @@ final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
   }
 
   @Override
+  public long getClusterId() {
+    return 1;
+  }
+
+  @Override
   public String getLocalNodeId() {
     return nodeId;
   }

@@ -139,7 +139,7 @@ public final class AsyncReader {
 
   /** Returns the position after the batches returned so far. */
   public Cursor getCursor() {
-    Cursor current = new Cursor(routes.getJobId(), sinkName, offsets);
+    Cursor current = new Cursor(routes.getClusterId(), routes.getJobId(), sinkName, offsets);
     return sink == null ? options.cursor().orElse(current) : current;
   }
 
@@ -156,7 +156,8 @@ public final class AsyncReader {
       options
           .cursor()
           .filter(cursor -> !cursor.offsets().isEmpty())
-          .ifPresent(cursor -> cursor.checkSink(routes.getJobId(), sinkName));
+          .ifPresent(
+              cursor -> cursor.checkSink(routes.getClusterId(), routes.getJobId(), sinkName));
       if (!current.equals(sink)) {
         // End offsets that were confirmed before a repartitioning are not final.
         sink = current;

@@ -148,6 +148,10 @@ public final class RouteWatcher {
     return retryNanos;
   }
 
+  public long getClusterId() {
+    return version.clusterId();
+  }
+
   public long getJobId() {
     return version.jobId();
   }
@@ -321,7 +325,7 @@ public final class RouteWatcher {
     if (isStopped || !routes.version().isNewerThan(version)) {
       return;
     }
-    if (endpoints != null && routes.version().jobId() != version.jobId()) {
+    if (endpoints != null && !routes.version().isSameJob(version)) {
       fail(
           new RequestException(
               RouteRequest.UNKNOWN_JOB, "job \"" + jobName + "\" was deleted and deployed again"));

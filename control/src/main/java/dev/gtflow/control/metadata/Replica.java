@@ -174,6 +174,11 @@ public final class Replica implements ClusterView {
   }
 
   @Override
+  public long getClusterId() {
+    return getMetadata().getClusterId();
+  }
+
+  @Override
   public String getLocalNodeId() {
     return localNodeId;
   }

@@ -11,6 +11,9 @@ import java.util.Optional;
  * Main loop only; collections iterate in a deterministic order.
  */
 public interface ClusterView {
+  /** Returns the random number that distinguishes this cluster from others, or 0 if unknown. */
+  long getClusterId();
+
   String getLocalNodeId();
 
   long getLocalStartId();

@@ -165,6 +165,8 @@ public final class RouteService {
       owners.put(task, new JobRoutes.Owner(address, epoch));
     }
     Bytes endpoints = WireFormat.of(JobEndpoints.class).encode(describeEndpoints(job));
-    return new JobRoutes(new RouteVersion(job.id(), job.version(), epochSum), endpoints, owners);
+    RouteVersion version =
+        new RouteVersion(cluster.getClusterId(), job.id(), job.version(), epochSum);
+    return new JobRoutes(version, endpoints, owners);
   }
 }

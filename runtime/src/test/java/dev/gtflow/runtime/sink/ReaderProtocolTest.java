@@ -197,6 +197,24 @@ class ReaderProtocolTest {
   }
 
   @Test
+  void refusesACursorOfAnotherCluster() {
+    cluster.sendLines(producer, createLines(0, 10));
+    AsyncReader reader = createReaderAt(5);
+    assertThat(cluster.readToEnd(reader)).isEqualTo(createLines(5, 10));
+    Cursor cursor = Cursor.decode(reader.getCursor().encode());
+    Cursor foreignCursor =
+        new Cursor(cursor.clusterId() + 1, cursor.jobId(), SINK, cursor.offsets());
+
+    assertThat(cursor.clusterId()).isNotZero();
+    assertThat(
+            cluster.awaitErrorCode(
+                client
+                    .createReader(SINK, ReaderOptions.TO_END.withCursor(foreignCursor))
+                    .readNext()))
+        .isEqualTo(ReadRequest.INVALID_CURSOR);
+  }
+
+  @Test
   void invalidCursorFailsOnlyItsReader() {
     cluster.sendLines(producer, createLines(0, 10));
     Cursor ofOtherSink =

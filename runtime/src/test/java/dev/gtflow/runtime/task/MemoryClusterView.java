@@ -48,6 +48,11 @@ public final class MemoryClusterView implements ClusterView, FailureReporter {
   }
 
   @Override
+  public long getClusterId() {
+    return 1;
+  }
+
+  @Override
   public String getLocalNodeId() {
     return localNodeId;
   }
