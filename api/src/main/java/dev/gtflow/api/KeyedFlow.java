@@ -80,7 +80,7 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
    * sequence without gaps. A missing number blocks its key, whose later records are stored.
    *
    * @param firstSequence each key's first number. If an upgrade changes it, a key that has emitted
-   *     a non-negative number keeps its position
+   *     a non-negative number keeps its position; another key continues at its next record
    * @param maxLookahead how far a record may be ahead of the next expected one before the stage
    *     throws; this bounds the records stored for each key
    */

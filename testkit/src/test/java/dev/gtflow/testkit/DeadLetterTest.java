@@ -10,6 +10,7 @@ import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.operator.DeadLetter;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -213,6 +214,26 @@ class DeadLetterTest {
     assertThat(DeadLetter.OUTPUT.codec().decode(bytes, 0, bytes.length)).isEqualTo(letter);
   }
 
+  /** Kotlin and Lombok code throws these without declaring them. */
+  @Test
+  void aCheckedExceptionIsHandledLikeAnyOther() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("lines")
+                .filter("check", line -> throwUndeclared(new IOException("failed")))
+                .writeTo("output", Guarantee.unordered().exactlyOnce());
+    JobTester guarded = new JobTester(job, enableStages("check"), 0);
+    guarded.sendLines("lines", "a");
+    guarded.flush();
+    assertThat(readDeadLetters(guarded, "check"))
+        .containsExactly(new DeadLetter("check", "java.io.IOException: failed", "a"));
+
+    JobTester unguarded = new JobTester(job, Map.of(), 0);
+    unguarded.sendLines("lines", "a");
+    assertThatThrownBy(unguarded::flush).hasMessageStartingWith("stage \"check\" threw");
+  }
+
   @Test
   void aDisabledSinkStaysAndTheStageFailsAgain() {
     JobTester tester =
@@ -229,6 +250,11 @@ class DeadLetterTest {
         .hasMessageContaining("the job has no stage \"missing\"");
     assertThatThrownBy(() -> Jobs.build(CONCATENATION, enableStages("output")))
         .hasMessageContaining("names a sink");
+  }
+
+  @SuppressWarnings("unchecked") // The cast is erased, and E is inferred as RuntimeException.
+  private static <E extends Exception> boolean throwUndeclared(Exception exception) throws E {
+    throw (E) exception;
   }
 
   private static String requireValid(String line) {

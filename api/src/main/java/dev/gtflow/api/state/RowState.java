@@ -9,7 +9,7 @@ public interface RowState<F extends Enum<F>> extends KeyedState {
 
   void set(F field, long value);
 
-  /** Adds {@code amount} to a field and returns the sum. */
+  /** Adds {@code amount} to a field and returns the sum, which wraps on overflow. */
   default long add(F field, long amount) {
     long sum = get(field) + amount;
     set(field, sum);

@@ -106,7 +106,7 @@ public final class ChainInput {
         position += cursor.getLength();
         recordCount++;
       }
-    } catch (RuntimeException e) {
+    } catch (Exception e) {
       throw recordFailure(batch, position, end, e);
     }
     invocation.processedRecordCount += recordCount;
@@ -121,12 +121,12 @@ public final class ChainInput {
       }
       invocation.processedRecordCount += lines.getSize();
       return lines.getEnd(lines.getSize() - 1);
-    } catch (RuntimeException e) {
+    } catch (Exception e) {
       throw recordFailure(batch, start, end, e);
     }
   }
 
-  private StageFailure recordFailure(byte[] batch, int position, int end, RuntimeException cause) {
+  private StageFailure recordFailure(byte[] batch, int position, int end, Exception cause) {
     String bytes = HexFormat.of().formatHex(batch, position, Math.min(end, position + 64));
     return invocation.recordFailure(stageName, "0x" + bytes, cause);
   }

@@ -73,7 +73,7 @@ final class DeadLetterGuard {
     return record -> {
       try {
         invocation.checkKey(keySelector.apply(record), keyCodec);
-      } catch (RuntimeException e) {
+      } catch (Exception e) {
         // This dead letter bypasses the buffer before the operator, and may enter a later one.
         invocation.flushInputsUnlessKeyed();
         emitDeadLetter(e, formatRecord(code.inputCodecs().get(inputIndex), record));
@@ -105,7 +105,7 @@ final class DeadLetterGuard {
         CheckedEmitter.checkRecord(emission.target(), emission.record());
       }
       store.commitTransaction();
-    } catch (RuntimeException e) {
+    } catch (Exception e) {
       store.rollBackTransaction();
       emissions.clear();
       emitDeadLetter(e, formatter.apply(record));
@@ -125,7 +125,7 @@ final class DeadLetterGuard {
     }
     try {
       return formatBytes(codec.encode(record));
-    } catch (RuntimeException e) {
+    } catch (Exception e) {
       // A fused stage may pass on a record that cannot be encoded.
       return text;
     }
@@ -135,7 +135,7 @@ final class DeadLetterGuard {
     return "0x" + HexFormat.of().formatHex(bytes);
   }
 
-  private void emitDeadLetter(RuntimeException failure, String record) {
+  private void emitDeadLetter(Exception failure, String record) {
     deadLetters.emit(new DeadLetter(stage.name(), failure.toString(), record));
   }
 }

@@ -57,7 +57,7 @@ final class StageInput implements BufferedEmitter {
         }
       }
       operator.process(record);
-    } catch (RuntimeException | Error e) {
+    } catch (Exception | Error e) {
       throw invocation.recordFailure(stageName, record, e);
     }
   }
@@ -86,7 +86,7 @@ final class StageInput implements BufferedEmitter {
         keys[index] = key;
         Text encoded = invocation.encodeKey(key, codec);
         prefetcher.setKey(index, encoded.getArray(), encoded.getOffset(), encoded.getLength());
-      } catch (RuntimeException | Error e) {
+      } catch (Exception | Error e) {
         throw invocation.recordFailure(stageName, records[index], e);
       }
     }
@@ -101,7 +101,7 @@ final class StageInput implements BufferedEmitter {
           invocation.selectKey(invocation.encodeKey(keys[index], codec));
         }
         operator.process(records[index]);
-      } catch (RuntimeException | Error e) {
+      } catch (Exception | Error e) {
         throw invocation.recordFailure(stageName, records[index], e);
       }
     }

@@ -51,7 +51,7 @@ final class StageRunner implements KeyedContext<Object> {
             : invocation.store.createTimers(StateNames.ofResumptions(stage));
     try {
       operator = Objects.requireNonNull(code.operatorFactory()).apply(this);
-    } catch (RuntimeException | Error e) {
+    } catch (Exception | Error e) {
       throw invocation.recordFailure(stage.name(), "(none, in its factory)", e);
     }
   }
@@ -183,7 +183,7 @@ final class StageRunner implements KeyedContext<Object> {
     invocation.activeKeyCodec = code.keyCodec();
     try {
       applyGuard(callback, Objects.requireNonNull(code.keyCodec())).process(key);
-    } catch (RuntimeException | Error e) {
+    } catch (Exception | Error e) {
       throw invocation.recordFailure(stage.name(), "(none, in a callback for key " + key + ")", e);
     }
     invocation.activeKey = null;
