@@ -36,8 +36,8 @@ Generation found only the first. The others came from reading the code, and each
 | Dead letters were out of order | Those of a key selector bypassed the prefetch buffer |
 | An undeclared checked exception bypassed dead letters | Only `RuntimeException` was caught |
 
-The surrogate check adds about 5 ns to a Latin-1 `String` of 16 characters, and 12 to 20 ns to a Chinese one, in a plain loop on a
-shared machine. `Text` fields do not pay it.
+In a plain loop on a shared machine, the surrogate check added at most 3 ns to a Latin-1 `String` of 17 characters. In a JVM that
+also encoded Chinese strings, it added about 5 ns, and up to 20 ns to those. `Text` fields do not pay it.
 
 ## Suspicions that were wrong
 
