@@ -130,6 +130,24 @@ class RecordInterfacesTest {
   }
 
   @Test
+  void readRefusesACursorFileThatIsInUse() throws Exception {
+    Files.writeString(product.resolvePath("input"), "shared,1");
+    product.runCommand("send fleet telemetry input");
+    String command = "read fleet rejects --cursor shared-cursor";
+
+    Process follower = product.startCommand(command + " --follow");
+    try {
+      assertThat(follower.getInputStream().read()).isNotNegative();
+      Result result = product.tryCommand(command);
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.errors()).contains("another read is using the cursor file");
+    } finally {
+      follower.destroyForcibly().waitFor();
+    }
+    product.runCommand(command);
+  }
+
+  @Test
   void javaExampleOfTheManualWorks() throws Exception {
     List<String> lines = List.of("java,1", "java,2");
     List<String> records = new ArrayList<>();

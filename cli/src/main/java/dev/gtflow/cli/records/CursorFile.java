@@ -2,7 +2,9 @@ package dev.gtflow.cli.records;
 
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.config.ConfigFile;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -21,6 +23,21 @@ record CursorFile(Path path) {
   /** Returns whether the file exists and is not empty. */
   boolean hasCursor() throws IOException {
     return Files.exists(path) && Files.size(path) > 0;
+  }
+
+  /** Excludes other processes until the result is closed; both would print the same records. */
+  Closeable acquireLock() throws IOException {
+    // A lock on the cursor file itself would end when the file is replaced.
+    FileChannel channel =
+        FileChannel.open(
+            path.resolveSibling(path.getFileName() + ".lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IOException("another read is using the cursor file " + path);
+    }
+    return channel;
   }
 
   /** Replaces the file atomically. */

@@ -10,6 +10,7 @@ import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.SinkReader;
 import java.io.BufferedOutputStream;
+import java.io.Closeable;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -56,9 +57,20 @@ public final class ReadCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClientConfig config = clientOptions.loadConfig();
-    if (cursorPath != null && new CursorFile(cursorPath).hasCursor()) {
-      savedCursor = new CursorFile(cursorPath).readCursor();
+    if (cursorPath == null) {
+      readSink(config);
+    } else {
+      CursorFile cursorFile = new CursorFile(cursorPath);
+      Closeable lock = cursorFile.acquireLock();
+      try (lock) {
+        savedCursor = cursorFile.hasCursor() ? cursorFile.readCursor() : null;
+        readSink(config);
+      }
     }
+    return 0;
+  }
+
+  private void readSink(ClientConfig config) throws IOException {
     try (GtflowClient client = GtflowClient.connect(config);
         SinkReader reader =
             client.openReader(
@@ -70,7 +82,6 @@ public final class ReadCommand implements Callable<Integer> {
     } finally {
       finished.complete(true);
     }
-    return 0;
   }
 
   private void printRecords(SinkReader reader) throws IOException {
