@@ -24,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** One node's lagging view of a {@link FakeController}. */
 final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
+  final List<String> probedNodeIds = new ArrayList<>();
+
   private final Simulator simulator;
   private final FakeController controller;
   private final EventLoop loop;
@@ -157,7 +159,9 @@ final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
   }
 
   @Override
-  public void reportUnresponsive(String id) {}
+  public void reportUnresponsive(String id) {
+    probedNodeIds.add(id);
+  }
 
   @Override
   public void requestNewEpoch(TaskId task, long epoch) {

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
 import java.time.Duration;
@@ -72,6 +73,43 @@ class LogTest {
             getSegmentList().segments().stream()
                 .allMatch(segment -> segment.members().size() == serverCount));
     assertThat(readEntries(log)).isEqualTo(appendedEntries);
+  }
+
+  @Test
+  void keepsMembersWhoseConnectionsAreOpening() {
+    cluster = TestCluster.startCluster(1, 300, TestCluster.SMALL_FILES);
+    cluster.simulator.getNetwork().setConnectCost(Duration.ZERO, Duration.ofSeconds(3));
+    Log log = openLog(0);
+    appendEntries(log, 50);
+    cluster.servers.subList(1, 21).forEach(TestServer::powerOff);
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    long version = getSegmentList().version();
+
+    assertThat(measureDuration(() -> appendEntries(log, 1)))
+        .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(3));
+    assertThat(getSegmentList().version()).isEqualTo(version);
+  }
+
+  @Test
+  void probesUnconnectedMembersBeforeTheFirstAppend() {
+    cluster = TestCluster.startCluster(1, 130, TestCluster.SMALL_FILES);
+    Network network = getServer(0).getProcess().getNetwork();
+    List<String> unconnectedIds =
+        cluster.servers.stream()
+            .filter(server -> network.getLastReceiveNanos(server.getPeer()) == Network.NEVER)
+            .map(TestServer::getId)
+            .toList();
+
+    openLog(0);
+
+    assertThat(getServer(0).getReplica().probedNodeIds)
+        .isNotEmpty()
+        .isEqualTo(
+            getSegmentList().segments().get(0).members().stream()
+                .skip(1)
+                .map(Member::nodeId)
+                .filter(unconnectedIds::contains)
+                .toList());
   }
 
   @Test

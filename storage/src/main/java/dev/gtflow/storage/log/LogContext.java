@@ -9,6 +9,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.storage.StorageSettings;
 import dev.gtflow.storage.witness.PositionWitness;
@@ -33,6 +34,12 @@ record LogContext(
 
   Optional<Peer> findAddress(Member member) {
     return view.findNode(member.nodeId()).map(NodeInfo::address);
+  }
+
+  boolean isConnected(Member member) {
+    return findAddress(member)
+        .filter(address -> messenger.getLastReceiveNanos(address) != Network.NEVER)
+        .isPresent();
   }
 
   /**

@@ -186,7 +186,10 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     if (delay.silenceNanos() >= context.selector().getSlowTimeoutNanos()
         && delay.isCausedByMembers()) {
       for (Member member : delay.listMissingMembers()) {
-        context.selector().excludeMember(member);
+        // A connection gets longer to open, because the replacement may need a new one too.
+        if (context.isConnected(member) || delay.silenceNanos() >= QuorumDelay.STALL_NANOS) {
+          context.selector().excludeMember(member);
+        }
         // Replacing the members would hide that this node may be the faulty end.
         context.failures().reportUnresponsive(member.nodeId());
       }
@@ -274,6 +277,10 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     SegmentWriter next =
         new SegmentWriter(
             context, segmentList.createSegment(durableIndex, members), this::getMarks, this);
+    // The probe opens the connection, for which each stalled stage would otherwise wait in turn.
+    members.stream()
+        .filter(member -> !context.isConnected(member))
+        .forEach(member -> context.failures().reportUnresponsive(member.nodeId()));
     writer = next;
     rewriteEndIndex = getEndIndex();
     pendingEntries.forEach(entry -> next.addEntry(entry.data()));
