@@ -19,7 +19,7 @@ import java.util.Set;
  */
 final class OwnerMonitor {
   private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
-  private static final int PROBES_BEFORE_REPORT = 3;
+  private static final int PROBES_BEFORE_REPORT = 2;
 
   private final RouteWatcher routes;
   private final List<Peer> servers;

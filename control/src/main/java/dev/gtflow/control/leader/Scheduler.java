@@ -71,7 +71,8 @@ final class Scheduler {
   boolean addBrokenClientLink(LeaderInput.BrokenClientLink report) {
     NodeTable nodes = context.replica().getMetadata().getNodeTable();
 
-    long delayNanos = context.timeouts().getLinkDelayNanos(2);
+    // Clients report every 2 s. With a multiple of that, jitter would often cost another report.
+    long delayNanos = context.timeouts().getLinkDelayNanos(3) / 2;
     return nodes
         .findRecord(report.nodeId())
         .filter(node -> node.info().isRunning() && !arbiter.isUnderInvestigation(node.info()))

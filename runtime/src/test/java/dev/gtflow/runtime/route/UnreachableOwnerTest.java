@@ -6,13 +6,19 @@ import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.route.RouteRequest;
+import dev.gtflow.protocol.route.RouteVersion;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UnreachableOwnerTest {
@@ -41,6 +47,38 @@ class UnreachableOwnerTest {
     cluster.reportedOwners.clear();
     cluster.simulator.runFor(Duration.ofSeconds(10));
     assertThat(cluster.reportedOwners).isEmpty();
+  }
+
+  /** With 8,000 clients waiting at each node, the probes are 4 s apart instead of 2 s. */
+  @ParameterizedTest
+  @CsvSource({"0, 4", "8000, 8"})
+  void reportDelayGrowsWithClientCount(int clientCount, int expectedSeconds) {
+    List<Peer> servers =
+        IntStream.range(0, 3)
+            .mapToObj(partition -> cluster.getOwner(partition).getAddress())
+            .toList();
+    RouteRequest poll =
+        new RouteRequest("job", new RouteVersion(CopyJobCluster.JOB_ID, Long.MAX_VALUE, 0), 60_000);
+    Messenger otherClients = cluster.startClient().connection().getMessenger();
+    for (int index = 0; index < 3 * clientCount; index++) {
+      otherClients.call(
+          servers.get(index % 3),
+          poll,
+          RouteRequest.Response.class,
+          CopyJobCluster.TIMEOUT.toNanos());
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    RouteWatcher routes = new RouteWatcher(client.connection(), servers, "job");
+    routes.addListener(() -> {});
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+
+    Peer owner = disconnectOwner(0);
+    routes.suspectOwner(owner);
+
+    cluster.simulator.runFor(Duration.ofSeconds(expectedSeconds).minusMillis(100));
+    assertThat(cluster.reportedOwners).isEmpty();
+    cluster.simulator.runFor(Duration.ofMillis(200));
+    assertThat(cluster.reportedOwners).containsExactly(owner);
   }
 
   @Test
