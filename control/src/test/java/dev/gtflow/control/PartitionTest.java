@@ -6,6 +6,7 @@ import dev.gtflow.control.metadata.Failover;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.route.UnreachableOwnerReport;
 import dev.gtflow.simulator.SimulatedNetwork;
@@ -54,6 +55,34 @@ class PartitionTest {
         .isEqualTo(2);
     assertThat(cluster.getLeader()).isSameAs(leader);
     assertThat(cluster.listEpochs(job)).containsOnly(1L);
+  }
+
+  @Test
+  void serversCutOffFromLeaderStayUpWhileObserversConnectSlowly() {
+    TestCluster large = TestCluster.startCluster(1, 400, 0);
+    TestNode leader = large.getLeader();
+    large.simulator.getNetwork().setConnectCost(Duration.ZERO, Duration.ofMillis(3 * 400));
+    large
+        .simulator
+        .getNetwork()
+        .partition(
+            List.of(leader.address),
+            large.listFollowers().stream().limit(130).map(node -> node.address).toList());
+    large.simulator.runFor(Duration.ofSeconds(6));
+
+    assertThat(leader.getControl().getRecentFailovers()).isEmpty();
+  }
+
+  @Test
+  void serverCutOffFromLeaderAndFromOneThirdOfTheServersStaysUp() {
+    TestCluster large = TestCluster.startCluster(1, 32, 0);
+    TestNode leader = large.getLeader();
+    List<Peer> followers = large.listFollowers().stream().map(node -> node.address).toList();
+    large.simulator.getNetwork().partition(followers.subList(0, 1), List.of(leader.address));
+    large.simulator.getNetwork().partition(followers.subList(0, 1), followers.subList(1, 11));
+    large.simulator.runFor(Duration.ofMinutes(3));
+
+    assertThat(leader.getControl().getRecentFailovers()).isEmpty();
   }
 
   @Test

@@ -6,7 +6,6 @@ import dev.gtflow.control.follower.MetadataFeed;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.raft.RaftGroup;
-import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.Cancellable;
@@ -27,7 +26,7 @@ public final class HeartbeatMonitor {
   private final Replica replica;
   private final RaftGroup raft;
   private final MetadataFeed feed;
-  private final FailureReporter reachability;
+  private final ReachabilityTracker reachability;
   private final LeaderChannel channel;
   private Map<String, WatchedNode> watchedNodes = Map.of();
   private Cancellable timer = Cancellable.NONE;
@@ -37,7 +36,7 @@ public final class HeartbeatMonitor {
       ControlContext context,
       RaftGroup raft,
       MetadataFeed feed,
-      FailureReporter reachability,
+      ReachabilityTracker reachability,
       LeaderChannel channel) {
     this.context = context;
     this.loop = context.getLoop();
@@ -64,12 +63,16 @@ public final class HeartbeatMonitor {
     checkNodes();
   }
 
-  /** A connected server that ignored the election probably failed with the previous leader. */
+  /**
+   * A server that ignored the election probably failed with the previous leader, unless the
+   * connection to it is still being opened.
+   */
   private WatchedNode startWatching(NodeInfo node) {
     boolean wasAskedToVote =
         !wasLeader
             && node.role() == NodeRole.SERVER
-            && context.messenger().getLastReceiveNanos(node.address()) != Network.NEVER;
+            && (context.messenger().getLastReceiveNanos(node.address()) != Network.NEVER
+                || reachability.isProbing(node.id()));
     return new WatchedNode(node, loop.nowNanos() - (wasAskedToVote ? getThresholdNanos() : 0));
   }
 

@@ -92,6 +92,10 @@ public final class ReachabilityTracker implements FailureReporter {
     }
   }
 
+  boolean isProbing(String nodeId) {
+    return doubts.containsKey(nodeId);
+  }
+
   /** Returns a future that completes when {@code node} answers a probe or its run has ended. */
   CompletableFuture<Void> probeUntilResolved(NodeInfo node) {
     startProbing(node);

@@ -12,8 +12,8 @@ import java.util.List;
  */
 public final class StandbyConnector {
 
-  /** With 45% of the machines lost, one of these survives with probability 96%. */
-  private static final int STANDBY_COUNT = 4;
+  /** With 45% of the machines lost, one of these survives with probability 99.8%. */
+  private static final int STANDBY_COUNT = 8;
 
   private static final int STEPS_PER_ROUND = 12;
 

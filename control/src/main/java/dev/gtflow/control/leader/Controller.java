@@ -128,7 +128,7 @@ public final class Controller {
     if (!node.isRunning() || now < graceEndNanos) {
       return;
     }
-    long minDurationNanos = context.timeouts().getHeartbeatNanos() / 5;
+    long minDurationNanos = context.timeouts().getMinProbeNanos();
     long durationNanos =
         Math.max(minDurationNanos, backoff.getFailureNanos(node.id(), now) - silenceNanos);
     if (arbiter.investigateNode(node, durationNanos) && node.role() == NodeRole.SERVER) {

@@ -28,6 +28,7 @@ final class FailureArbiter {
     final NodeInfo node;
     int pendingObserverCount;
     boolean isCorroborated;
+    boolean isAlive;
     Prober.@Nullable Verdict directVerdict;
 
     Investigation(NodeInfo node) {
@@ -42,6 +43,10 @@ final class FailureArbiter {
   private final RandomGenerator random;
   private final Map<String, Investigation> investigations = new HashMap<>();
   private final Set<String> recentlyAliveIds = new HashSet<>();
+
+  /** Random observers alone would sooner or later all miss a node that has lost some links. */
+  private final Map<String, NodeInfo> successfulObserversByNodeId = new HashMap<>();
+
   private final OverloadDetector overload = new OverloadDetector();
 
   FailureArbiter(
@@ -58,13 +63,13 @@ final class FailureArbiter {
 
   /** Returns whether the node is being probed, and no earlier probes have found it alive. */
   boolean isUnderInvestigation(NodeInfo node) {
-    return investigations.containsKey(node.id()) && !recentlyAliveIds.contains(node.id());
+    return isUndecided(node) && !recentlyAliveIds.contains(node.id());
   }
 
   /** Returns whether the node may be about to be declared down. */
   boolean isInDoubt(NodeInfo node) {
     // A run that is only now being registered is not the one in doubt.
-    return (investigations.containsKey(node.id()) || reachability.isSuspected(node.id()))
+    return (isUndecided(node) || reachability.isSuspected(node.id()))
         && context.replica().getMetadata().getNodeTable().isRunning(node.id(), node.startId());
   }
 
@@ -93,10 +98,18 @@ final class FailureArbiter {
               (verdict, failure) -> {
                 investigation.pendingObserverCount--;
                 investigation.isCorroborated |= failure == null;
+                if (verdict == Prober.Verdict.ALIVE) {
+                  successfulObserversByNodeId.put(node.id(), observer);
+                }
                 weighVerdict(investigation, verdict);
               });
     }
     return true;
+  }
+
+  private boolean isUndecided(NodeInfo node) {
+    Investigation investigation = investigations.get(node.id());
+    return investigation != null && !investigation.isAlive;
   }
 
   private void weighVerdict(Investigation investigation, Prober.@Nullable Verdict verdict) {
@@ -110,8 +123,14 @@ final class FailureArbiter {
             node.id(), context.getLoop().nowNanos(), context.timeouts().getFailureNanos());
       }
     }
-    boolean hasDirectVerdict = investigation.directVerdict != null;
-    if (verdict != Prober.Verdict.ALIVE && hasDirectVerdict && investigation.isCorroborated) {
+    investigation.isAlive |= verdict == Prober.Verdict.ALIVE;
+    // Waiting for the direct probe limits the rate of investigations of a node behind a broken
+    // link.
+    if (investigation.directVerdict == null) {
+      return;
+    }
+
+    if (!investigation.isAlive && investigation.isCorroborated) {
       if (investigations.remove(node.id(), investigation) && !deferFailover(investigation)) {
         String cause =
             investigation.directVerdict == Prober.Verdict.EXITED ? "process exited" : "no response";
@@ -119,8 +138,7 @@ final class FailureArbiter {
             new Command.MarkDown(
                 node.id(), node.startId(), cause, context.environment().getWallClockMillis()));
       }
-    } else if (verdict == Prober.Verdict.ALIVE
-        || (hasDirectVerdict && investigation.pendingObserverCount == 0)) {
+    } else if (investigation.isAlive || investigation.pendingObserverCount == 0) {
       investigations.remove(node.id(), investigation);
     }
   }
@@ -148,6 +166,10 @@ final class FailureArbiter {
       candidates.removeIf(isDoubtful);
     }
     List<NodeInfo> observers = new ArrayList<>();
+    NodeInfo successfulObserver = successfulObserversByNodeId.remove(suspect.id());
+    if (successfulObserver != null && candidates.remove(successfulObserver)) {
+      observers.add(successfulObserver);
+    }
     while (observers.size() < OBSERVER_COUNT && !candidates.isEmpty()) {
       observers.add(candidates.remove(random.nextInt(candidates.size())));
     }

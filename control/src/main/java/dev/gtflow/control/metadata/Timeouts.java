@@ -64,6 +64,14 @@ public final class Timeouts {
     return serverCount.getAsInt() < MIN_SPARSE_SERVER_COUNT ? 0 : 2 * configuredFailureNanos;
   }
 
+  /**
+   * Returns the least duration of the probes that decide a suspicion. In a large cluster the
+   * observers must connect first, which took up to 3 s among 1,000 machines.
+   */
+  public long getMinProbeNanos() {
+    return Math.max(getHeartbeatNanos() / 5, getBroadcastNanos() * 9 / 4);
+  }
+
   /** Returns the head start of the first candidate in an election over the second. */
   public long getElectionSlotNanos() {
     return MIN_ELECTION_SLOT_NANOS + getBroadcastNanos();

@@ -2,8 +2,9 @@ package dev.gtflow.control.raft;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.control.metadata.NodeRecord;
+import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.metadata.Timeouts;
-import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
@@ -12,6 +13,10 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.CandidateState;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.message.RaftMessage;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +41,7 @@ final class ElectionTimer {
   private final RaftNodeImpl node;
   private final StickinessClock clock;
   private final Timeouts timeouts;
-  private final ClusterView view;
+  private final Replica replica;
   private final Map<String, Long> responseNanosByNodeId = new HashMap<>();
   private Cancellable timer = Cancellable.NONE;
   private @Nullable RaftEndpoint leader;
@@ -45,6 +50,7 @@ final class ElectionTimer {
   private long leaderSinceNanos;
   private long leaderContactNanos = Network.NEVER;
   private long deadlineNanos;
+  private long campaignStartNanos;
   private boolean hasCampaigned;
 
   ElectionTimer(
@@ -53,14 +59,14 @@ final class ElectionTimer {
       RaftNodeImpl node,
       StickinessClock clock,
       Timeouts timeouts,
-      ClusterView view) {
+      Replica replica) {
     this.loop = environment.getMainLoop();
     this.random = environment.createRandom();
     this.executor = executor;
     this.node = node;
     this.clock = clock;
     this.timeouts = timeouts;
-    this.view = view;
+    this.replica = replica;
     lastLeaderTerm = node.state().term();
   }
 
@@ -120,6 +126,11 @@ final class ElectionTimer {
     if (envelope.term() != node.state().term()) {
       return;
     }
+
+    // Only a voter that still has a leader answers with the present term instead of the next.
+    if (body instanceof RaftEnvelope.PreVote) {
+      schedulePreVoteRetry(envelope.sender());
+    }
     if (body instanceof RaftEnvelope.Append || body instanceof RaftEnvelope.InstallSnapshot) {
       leaderContactNanos = loop.nowNanos();
     } else if (!(body instanceof RaftEnvelope.RequestPreVote)
@@ -140,6 +151,36 @@ final class ElectionTimer {
         || (body instanceof RaftEnvelope.Vote vote && vote.isGranted())) {
       postponeCampaign();
     }
+  }
+
+  /**
+   * If another voter has granted the pre-vote, {@code voter} is probably about to notice the
+   * leader's loss too. Without its vote, the others would wait for a whole round.
+   */
+  private void schedulePreVoteRetry(Voter voter) {
+    CandidateState candidacy = node.state().preCandidateState();
+    if (candidacy == null || loop.nowNanos() - campaignStartNanos > computeRoundNanos()) {
+      return;
+    }
+    Runnable retry =
+        () -> {
+          if (candidacy.equals(node.state().preCandidateState()) && candidacy.voteCount() > 1) {
+            node.send(voter, createPreVoteRequest());
+          }
+        };
+    loop.schedule(timeouts.getElectionSlotNanos() / 2, () -> executor.execute(retry));
+  }
+
+  private RaftMessage createPreVoteRequest() {
+    BaseLogEntry last = node.state().log().lastLogOrSnapshotEntry();
+    return node.getModelFactory()
+        .createPreVoteRequestBuilder()
+        .setGroupId(node.getGroupId())
+        .setSender(node.getLocalEndpoint())
+        .setTerm(node.state().term() + 1)
+        .setLastLogTerm(last.getTerm())
+        .setLastLogIndex(last.getIndex())
+        .build();
   }
 
   private void postponeCampaign() {
@@ -215,11 +256,13 @@ final class ElectionTimer {
 
   private void startCampaign() {
     hasCampaigned = true;
+    campaignStartNanos = loop.nowNanos();
     postponeCampaign();
-    // With an empty log it could win only among other empty voters, and bootstrap a second cluster.
-    boolean isLatecomer =
-        node.state().log().lastLogOrSnapshotIndex() == 0 && !view.getNodes().isEmpty();
-    if (isLatecomer
+    // If it lacks a committed entry, it could win only among empty voters, and bootstrap a second
+    // cluster. Dialing 1,000 voters would also keep it from answering probes for seconds.
+    boolean lacksCommittedEntry =
+        node.state().log().lastLogOrSnapshotIndex() < replica.getMetadata().getIndex();
+    if (lacksCommittedEntry
         || node.state().role() == RaftRole.LEARNER
         || !node.state().isVotingMember(node.getLocalEndpoint())) {
       return;
@@ -267,13 +310,27 @@ final class ElectionTimer {
         .count();
   }
 
+  /** The earliest registration goes first, because a restarted server has few connections. */
   private boolean standsEarlier(RaftEndpoint voter) {
-    return computeOrder(voter) < computeOrder(node.getLocalEndpoint());
+    return Comparator.comparingLong(this::getRegistrationIndex)
+            .thenComparingLong(ElectionTimer::computeOrder)
+            .compare(voter, node.getLocalEndpoint())
+        < 0;
+  }
+
+  private long getRegistrationIndex(RaftEndpoint voter) {
+    return replica
+        .getMetadata()
+        .getNodeTable()
+        .findRecord(((Voter) voter).nodeId())
+        .map(NodeRecord::changedIndex)
+        .orElse(0L);
   }
 
   private boolean mayStand(Voter voter) {
     return !voter.equals(leader == null ? lostLeader : leader)
-        && view.findNode(voter.nodeId())
+        && replica
+            .findNode(voter.nodeId())
             .map(known -> known.isRunning() || known.startId() == 0)
             .orElse(true);
   }
