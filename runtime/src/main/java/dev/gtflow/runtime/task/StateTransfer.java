@@ -2,6 +2,8 @@ package dev.gtflow.runtime.task;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
@@ -43,13 +45,14 @@ final class StateTransfer {
         .serve(
             ReadCheckpoints.class,
             Permission.NODE,
-            (peer, request) -> readPage(tasks.findLive(request.task()), request));
+            (peer, request) ->
+                readPage(services.cluster(), tasks.findLive(request.task()), request));
   }
 
   private static CompletableFuture<CheckpointPage> readPage(
-      @Nullable TaskHandle task, ReadCheckpoints request) {
+      ClusterView cluster, @Nullable TaskHandle task, ReadCheckpoints request) {
     Log log =
-        task == null || task.getSpec().job().version() != request.jobVersion()
+        task == null || !matchesVersion(cluster, task.getSpec().job(), request.jobVersion())
             ? null
             : task.findCheckpointLog();
     if (log == null) {
@@ -62,6 +65,19 @@ final class StateTransfer {
             .thenApply(
                 entries ->
                     new CheckpointPage(entries, index + entries.size(), log.getDurableIndex()));
+  }
+
+  /** Staging an upgrade raises the job's version without a restart of its tasks. */
+  private static boolean matchesVersion(ClusterView cluster, JobInfo taskJob, long version) {
+    return taskJob.version() == version
+        || cluster
+            .findJob(taskJob.id())
+            .filter(
+                job ->
+                    job.version() == version
+                        && job.state() == taskJob.state()
+                        && job.definition().equals(taskJob.definition()))
+            .isPresent();
   }
 
   /** Repeats {@code request} at the task's present owner for as long as {@code isActive}. */

@@ -2,6 +2,8 @@ package dev.gtflow.server.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.api.graph.JobGraph;
+import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.api.plan.Repartition;
 import dev.gtflow.protocol.cluster.ClusterView;
@@ -122,14 +124,25 @@ final class RepartitionDriver {
       return CompletableFuture.completedFuture(job);
     }
     LOG.warn("abandoning the repartitioning of job {}: {}", job.name(), cause.getMessage());
-    Repartition change = getRepartition(job);
+    ExecutionPlan plan = getRepartition(job).plan();
+    // The failure message can exceed a metadata limit. An abandoned plan only reserves its group
+    // ids, so omitting its graph makes the definition smaller than the committed one.
+    ExecutionPlan planWithoutGraph =
+        new ExecutionPlan(new JobGraph(List.of(), List.of()), plan.options(), plan.chains());
+    return commitRollback(job, plan, cause.getMessage())
+        .exceptionallyCompose(
+            refusal -> commitRollback(job, planWithoutGraph, "metadata limit reached"));
+  }
+
+  private CompletableFuture<JobInfo> commitRollback(
+      JobInfo job, ExecutionPlan abandonedPlan, String failure) {
     JobDefinition definition =
         JobDefinitions.decodeDefinition(job)
             .withRepartition(
                 new Repartition(
-                    change.operationId(), change.plan(), Optional.of(cause.getMessage())));
+                    getRepartition(job).operationId(), abandonedPlan, Optional.of(failure)));
     List<TaskGroup> groups = new ArrayList<>(job.groups());
-    groups.removeAll(JobDefinitions.listChainGroups(change.plan()));
+    groups.removeAll(JobDefinitions.listChainGroups(abandonedPlan));
     return context
         .getJobCatalog()
         .updateJob(

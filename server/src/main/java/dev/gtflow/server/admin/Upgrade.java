@@ -3,9 +3,11 @@ package dev.gtflow.server.admin;
 import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.task.JobDefinitions;
 import java.util.ArrayList;
@@ -106,7 +108,18 @@ final class Upgrade {
         .updateJob(
             job.withContent(
                 job.state(), List.copyOf(groups), JobDefinitions.encodeDefinition(definition)),
-            true);
+            true)
+        .exceptionally(
+            cause -> {
+              throw convertRefusal(job, RequestException.from(cause));
+            });
+  }
+
+  /** Staging changed the job, so {@code retryConflicts} would also retry an exceeded limit. */
+  private RequestException convertRefusal(JobInfo staged, RequestException refusal) {
+    return context.getJob(staged.id()).version() == staged.version()
+        ? new RequestException(AdminErrors.INVALID_JOB, refusal.getMessage())
+        : refusal;
   }
 
   /** Returns the job's groups without any artifact other than {@code groupId}. */

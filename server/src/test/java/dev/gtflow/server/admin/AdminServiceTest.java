@@ -130,6 +130,41 @@ class AdminServiceTest {
   }
 
   @Test
+  void upgradeThatExceedsAMetadataLimitIsReportedInsteadOfRetried() {
+    deployAndSend("x,1");
+
+    assertFailure(
+        cluster.upgradeJob(Map.of("factor", "0".repeat(1 << 20))),
+        AdminErrors.INVALID_JOB,
+        "shorten the job's parameters");
+  }
+
+  @Test
+  void repartitioningThatFillsTheMetadataRollsBack() {
+    deployAndSend("x,1");
+
+    // Finds the longest parameter, within 32 bytes, with which a repartitioning can begin.
+    List<String> refusalCodes = List.of(AdminErrors.INVALID_JOB, JobCatalog.JOB_CONFLICT);
+    String code = JobCatalog.JOB_CONFLICT;
+    for (int length = (1 << 20) - 1024; refusalCodes.contains(code); length -= 32) {
+      code =
+          cluster.awaitResult(
+              cluster
+                  .upgradeJob(Map.of("factor", "0".repeat(length) + "1"))
+                  .thenCompose(
+                      upgraded -> cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()))
+                  .handle((value, failure) -> RequestException.from(failure).getCode()));
+    }
+
+    assertThat(cluster.getJob().state()).isEqualTo("running");
+    assertThat(code).isEqualTo(AdminErrors.REPARTITION_FAILED);
+    cluster.awaitResult(cluster.upgradeJob(Map.of("factor", "1")));
+    cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()));
+    cluster.awaitResult(cluster.sendLines("x,2"));
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 3L));
+  }
+
+  @Test
   void delayedRepeatOfADeployDoesNotRecreateTheDeletedJob() {
     deployAndSend("x,1");
     cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.DELETE));

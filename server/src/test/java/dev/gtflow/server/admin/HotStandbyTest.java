@@ -1,6 +1,7 @@
 package dev.gtflow.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.runtime.task.TaskSettings;
@@ -35,6 +36,17 @@ class HotStandbyTest {
     assertThat(cluster.flushAndReadTotals().values()).hasSize(KEY_COUNT).containsOnly(21L);
   }
 
+  @Test
+  void standbyFollowsItsTaskAfterAnUpgradeFailedToCommit() {
+    AdminCluster cluster = new AdminCluster(1, /* hasHotStandbys= */ true, TaskSettings.DEFAULT);
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    assertThatThrownBy(
+            () -> cluster.awaitResult(cluster.upgradeJob(Map.of("factor", "0".repeat(1 << 20)))))
+        .hasMessageContaining("bytes of metadata");
+
+    assertThat(countEntriesReadByFailover(cluster, "a")).isZero();
+  }
+
   /** The limit holds two of the three tasks' state, so the survivors have no room for standbys. */
   @Test
   void standbysYieldTheirMemoryToRunningTasks() {
@@ -55,6 +67,10 @@ class HotStandbyTest {
   private static long countEntriesReadByFailover(String victimId, boolean hasHotStandbys) {
     AdminCluster cluster = new AdminCluster(1, hasHotStandbys, TaskSettings.DEFAULT);
     cluster.awaitResult(cluster.deployJob(Map.of()));
+    return countEntriesReadByFailover(cluster, victimId);
+  }
+
+  private static long countEntriesReadByFailover(AdminCluster cluster, String victimId) {
     // The pauses outlast a planned move's standby, and its polls of an idle owner.
     for (int round = 0; round < 10; round++) {
       incrementKeys(cluster);
