@@ -49,7 +49,9 @@ final class KafkaOptions {
   }
 
   Admin createAdmin() throws IOException {
-    return Admin.create(mergeProperties(Map.of(), Map.of()));
+    // The client tries no other broker while it is connecting to one.
+    return Admin.create(
+        mergeProperties(Map.of("socket.connection.setup.timeout.ms", "2000"), Map.of()));
   }
 
   KafkaProducer<String, byte[]> createProducer(String transactionalId) throws IOException {

@@ -13,18 +13,22 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * Provides the topic for a connector's position. It must be as durable as the data topic: if the
  * position is lost while the records survive, a sink copies them again.
  */
 final class KafkaTopics {
+  private static final int TIMEOUT_STEP_MILLIS = 1_000;
+  private static final int MAX_ATTEMPT_COUNT = 5;
   private static final List<String> DURABILITY_KEYS =
       List.of(
           TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
@@ -52,9 +56,20 @@ final class KafkaTopics {
     return description;
   }
 
+  /** The client waits for a silent broker until the call's timeout, so attempts start short. */
   TopicDescription describeTopic(String name) {
-    return Objects.requireNonNull(
-        awaitResult(admin.describeTopics(List.of(name)).allTopicNames()).get(name));
+    for (int attempt = 1; ; attempt++) {
+      DescribeTopicsOptions options =
+          new DescribeTopicsOptions().timeoutMs(attempt * TIMEOUT_STEP_MILLIS);
+      try {
+        return Objects.requireNonNull(
+            awaitResult(admin.describeTopics(List.of(name), options).allTopicNames()).get(name));
+      } catch (KafkaException e) {
+        if (!(e.getCause() instanceof TimeoutException) || attempt == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
   }
 
   private void createStateTopic(String name, TopicDescription dataTopic) {

@@ -69,6 +69,10 @@ final class KafkaBroker implements AutoCloseable {
     process.waitForOutput("Kafka Server started");
   }
 
+  void pauseProcess() throws Exception {
+    process.sendSignal("STOP");
+  }
+
   void restartAfterKill() throws Exception {
     process.close();
     process = launchProcess();

@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -26,10 +28,14 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class KafkaInstanceTest {
   private static final Map<String, String> DURABILITY_CONFIG =
       Map.of(
@@ -118,6 +124,33 @@ class KafkaInstanceTest {
 
     assertThatThrownBy(() -> runSession(older, "shared")).hasMessageContaining("has taken over");
     runSession(newer, "shared");
+  }
+
+  /** Runs last, because it leaves the second broker paused. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void describesTheTopicWhileABrokerIsSilent() throws Exception {
+    List<Admin> admins = new ArrayList<>();
+    try {
+      // Each client connects to a random broker.
+      for (int index = 0; index < 12; index++) {
+        admins.add(options.createAdmin());
+        new KafkaTopics(admins.get(index)).describeTopic("data");
+      }
+      secondBroker.pauseProcess();
+
+      List<CompletableFuture<TopicDescription>> results =
+          admins.stream()
+              .map(
+                  admin ->
+                      CompletableFuture.supplyAsync(
+                          () -> new KafkaTopics(admin).describeTopic("data"),
+                          task -> new Thread(task).start()))
+              .toList();
+      assertThat(results).extracting(result -> result.join().name()).containsOnly("data");
+    } finally {
+      admins.forEach(Admin::close);
+    }
   }
 
   /** Retries as a connector does, since brokers refuse requests while metadata propagates. */
