@@ -58,7 +58,8 @@ class UnreachableOwnerTest {
             .mapToObj(partition -> cluster.getOwner(partition).getAddress())
             .toList();
     RouteRequest poll =
-        new RouteRequest("job", new RouteVersion(CopyJobCluster.JOB_ID, Long.MAX_VALUE, 0), 60_000);
+        new RouteRequest(
+            "job", new RouteVersion(1, CopyJobCluster.JOB_ID, Long.MAX_VALUE, 0), 60_000);
     Messenger otherClients = cluster.startClient().connection().getMessenger();
     for (int index = 0; index < 3 * clientCount; index++) {
       otherClients.call(
