@@ -32,7 +32,12 @@ Resume tokens are unchanged: a source compares their counts and checksums with i
 | **The name and the OID or topic id, appended to the cursor** | Chosen. A mismatch is an error, because only the operator knows whether the earlier records belong in the new target |
 
 PostgreSQL compares the OID in the statement that inserts. The Kafka connectors ask for the topic id after each poll and before each
-commit of records. A broker whose metadata lags could still answer with the old id.
+commit of records. A broker whose metadata lags could still answer with the old id. On 1.5 million records and five busy cores,
+three alternating runs showed no cost above the noise: the source took 2.9 to 4.5 s before and 2.9 to 3.7 s after, the sink 3.1 to
+4.6 s and 3.8 to 4.6 s.
+
+The first version of that check failed after 15 s when its broker was paused. **Wrong guess:** that a short `request.timeout.ms`
+makes the admin client try another broker; it still made one attempt. With attempts of 1 to 5 s, the check took about 1 s.
 
 ## Empty lines
 

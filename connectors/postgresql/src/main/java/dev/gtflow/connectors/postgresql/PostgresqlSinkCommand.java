@@ -67,7 +67,12 @@ public final class PostgresqlSinkCommand extends SinkCommand {
       copyTransactions(
           client,
           row.savedPosition().map(saved -> checkPosition(saved, target)),
-          writer::prepareTransaction);
+          (batches, cursor) -> {
+            // The writer maps the table at the first record, and it may be replaced until then.
+            String mappedTarget = writer.getInsert(batches.get(0).schema()).target();
+            row.savedPosition().ifPresent(saved -> checkPosition(saved, mappedTarget));
+            return writer.prepareTransaction(batches, cursor);
+          });
     } catch (SQLException e) {
       throw Database.convertFailure(e);
     }

@@ -51,7 +51,7 @@ final class TableWriter {
     };
   }
 
-  private TableMapping.Insert getInsert(Schema schema) {
+  TableMapping.Insert getInsert(Schema schema) {
     if (insert == null) {
       List<Schema.Field> fields =
           schema.kind() == Schema.Kind.RECORD

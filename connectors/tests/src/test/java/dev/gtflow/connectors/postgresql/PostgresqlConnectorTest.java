@@ -145,6 +145,17 @@ class PostgresqlConnectorTest {
       copyToTable(cluster, "public.february").awaitExit(0);
       assertThat(server.executeStatement("SELECT word FROM february"))
           .containsExactly(List.of("third"));
+
+      ChildProcess idle =
+          cluster.startConnector(
+              PostgresqlSinkCommand.class,
+              "postgresql-sink words counts --name=reused --table=february --url="
+                  + server.getUrl());
+      waitForRow(
+          "SELECT 1 FROM pg_stat_activity WHERE state = 'idle' AND query LIKE 'SELECT concat%'");
+      server.executeStatement("DROP TABLE february");
+      cluster.sendLine("fourth");
+      assertThat(idle.awaitExit(1)).contains("has copied records to public.february");
     }
   }
 
