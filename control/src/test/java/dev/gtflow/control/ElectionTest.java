@@ -2,6 +2,7 @@ package dev.gtflow.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.net.Network;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,22 @@ class ElectionTest {
     successor.getProcess().kill();
 
     assertThat(cluster.getLeader()).isNotSameAs(leader);
+  }
+
+  @Test
+  void eightCandidatesConnectToAllServersWithinOneRoundOfTheStart() {
+    TestCluster large = TestCluster.startCluster(1, 64, 0);
+    large.simulator.runFor(Duration.ofSeconds(7));
+
+    assertThat(large.listFollowers())
+        .map(follower -> follower.getProcess().getNetwork())
+        .filteredOn(
+            network ->
+                large.nodes.stream()
+                        .filter(peer -> network.getLastReceiveNanos(peer.address) != Network.NEVER)
+                        .count()
+                    == 63)
+        .hasSizeGreaterThanOrEqualTo(8);
   }
 
   @Test

@@ -32,7 +32,9 @@ public final class StandbyConnector {
   }
 
   private void pingServers(int step) {
-    boolean isLarge = context.replica().getServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT;
+    // The replica is empty at the start.
+    int serverCount = Math.max(context.seeds().size(), context.replica().getServers().size());
+    boolean isLarge = serverCount >= Timeouts.MIN_SPARSE_SERVER_COUNT;
     if (isLarge
         && !raft.isLeader()
         && raft.findLeader().isPresent()
