@@ -20,8 +20,14 @@ record CursorRow(String name, long epoch, Optional<SinkPosition> savedPosition) 
     // The lock serializes connectors that start together; the test spares the CREATE privilege.
     database.executeStatement(
         """
-        DO $$ BEGIN
+        DO $$ DECLARE hidden_schema name; BEGIN
           IF to_regclass('gtflow_cursors') IS NULL THEN
+            SELECT schemaname INTO hidden_schema FROM pg_tables
+              WHERE tablename = 'gtflow_cursors' AND schemaname <> ALL (current_schemas(true));
+            IF FOUND THEN
+              RAISE 'gtflow_cursors is in schema %, outside search_path, so rows could be copied twice',
+                hidden_schema USING HINT = 'Add that schema to search_path, or create a separate gtflow_cursors LIKE it, INCLUDING ALL.';
+            END IF;
             PERFORM pg_advisory_xact_lock(hashtext('gtflow_cursors'));
             CREATE TABLE IF NOT EXISTS gtflow_cursors (
               name text PRIMARY KEY, owner uuid NOT NULL, epoch bigint NOT NULL, cursor text);

@@ -321,6 +321,22 @@ class PostgresqlConnectorTest {
   }
 
   @Test
+  void refusesASearchPathThatHidesTheSavedPositions() throws SQLException {
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
+      Database database = new Database(connection);
+      CursorRow.claimRow(database, "hidden", UUID.randomUUID(), true);
+      database.executeStatement("CREATE SCHEMA tenant; SET search_path = tenant");
+
+      assertThatThrownBy(() -> CursorRow.claimRow(database, "hidden", UUID.randomUUID(), true))
+          .hasMessageContaining("gtflow_cursors is in schema public");
+
+      database.executeStatement(
+          "CREATE TABLE gtflow_cursors (LIKE public.gtflow_cursors INCLUDING ALL)");
+      assertThat(CursorRow.claimRow(database, "hidden", UUID.randomUUID(), true).epoch()).isOne();
+    }
+  }
+
+  @Test
   void pausedInstanceHoldsNoLock() throws Exception {
     try (PausingProxy proxy = new PausingProxy(server.getPort());
         Connection paused = Database.openConnection(proxy.getUrl(), new Properties());
