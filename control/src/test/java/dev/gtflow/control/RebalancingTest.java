@@ -3,6 +3,7 @@ package dev.gtflow.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +40,7 @@ class RebalancingTest {
   }
 
   @Test
-  void stalledTasksMoveOnlyWhileMostNodesCanCommit() {
+  void stalledTasksMoveOnlyWhileMostMachinesCanCommit() {
     TestCluster cluster = TestCluster.startCluster(1, 5, 0);
     JobInfo job = cluster.createJob("job", 5);
     List<TestNode> followers = cluster.listFollowers();
@@ -49,6 +50,26 @@ class RebalancingTest {
 
     assertThat(reportCommitStalls(cluster, followers.subList(0, 1), Duration.ofSeconds(6)))
         .isLessThanOrEqualTo(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void stalledTasksMoveAlthoughTheirMachineHostsMostNodes() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 0);
+    List<TestNode> slowNodes =
+        List.of(
+            cluster.nodes.get(0),
+            cluster.addNode("m0", NodeRole.WORKER),
+            cluster.addNode("m0", NodeRole.WORKER));
+    slowNodes.subList(1, 3).forEach(TestNode::startProcess);
+    cluster.waitUntilConnected();
+    cluster.createJob("job", 5);
+    assertThat(cluster.listTaskCounts()).containsOnly(1);
+
+    reportCommitStalls(cluster, slowNodes, Duration.ofSeconds(7));
+
+    assertThat(slowNodes)
+        .flatExtracting(node -> node.getView().getLocalAssignments())
+        .noneMatch(owner -> owner.epoch() == 1);
   }
 
   @Test

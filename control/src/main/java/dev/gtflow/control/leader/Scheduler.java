@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /** Decides which tasks must move and which nodes may take them; {@link Placement} pairs them. */
@@ -49,9 +48,8 @@ final class Scheduler {
     this.context = context;
     this.arbiter = arbiter;
     this.backoff = backoff;
-    IntSupplier nodeCount = () -> context.replica().getNodes().size();
-    commitStalls = new CommitStallTable(nodeCount);
-    stallHistory = new StalledNodeHistory(nodeCount);
+    commitStalls = new CommitStallTable(this::isMachineMajority);
+    stallHistory = new StalledNodeHistory(this::isMachineMajority);
     brokenLinks = new BrokenLinkTable(context.timeouts());
   }
 
@@ -95,13 +93,15 @@ final class Scheduler {
     // A takeover needs several commits, so it would stall for longer than this task does.
     rebalanceTimer.postponeStep(now, failureNanos);
     String ownerId = jobs.findAssignment(report.task()).orElseThrow().nodeId();
-    if (!commitStalls.addReport(report, ownerId, now, failureNanos)
+    NodeInfo owner = context.replica().findNode(ownerId).orElse(null);
+    if (owner == null
+        || !commitStalls.addReport(report, owner.machine(), now, failureNanos)
         || (stalledNodeIds.size() == MAX_STALLED_NODE_COUNT && !stalledNodeIds.contains(ownerId))) {
       return false;
     }
     if (stalledNodeIds.add(ownerId)) {
       backoff.recordFailure(ownerId, now);
-      stallHistory.recordStall(ownerId, now);
+      stallHistory.recordStall(owner, now);
       context.getLoop().schedule(failureNanos, () -> stalledNodeIds.remove(ownerId));
     }
     stalledEpochs.put(report.task(), report.epoch());
@@ -204,6 +204,13 @@ final class Scheduler {
     int nodeCount = draft.getNodeTable().getRecords().size();
     rebalanceTimer.postponeStep(
         nowNanos, getRebalanceIntervalNanos() + context.timeouts().getRecoveryNanos(nodeCount));
+  }
+
+  /** A single machine is never a majority, so that tasks can still move between its nodes. */
+  private boolean isMachineMajority(int machineCount) {
+    return machineCount > 1
+        && machineCount
+            > context.replica().getNodes().stream().map(NodeInfo::machine).distinct().count() / 2;
   }
 
   private boolean isSettled(NodeInfo node, long nowNanos) {
