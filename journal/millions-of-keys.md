@@ -51,6 +51,31 @@ It stays off by default, because it loses elsewhere:
 - A restarted node copies its standbys before it receives tasks, and moves relocate standbys. The heap then grows into new pages, and young
   collections pause for up to 750 ms, nearly all of it system time. Returns stall for 2.1 s instead of 1.2 s.
 - In two of five restarts, the copying node was declared down during such a collection. It had no tasks yet, but had to start its
-  copies again. The cores were saturated. Collections cover only 0.7 and 1.4 s of the 2 s of silence, and the rest was not traced.
+  copies again.
 
-Not tried: limiting the rate of a hot standby's first copy.
+### Why nodes were declared down
+
+A repeat of that series at `6600dfe`, with safepoint logs and on an overloaded host, again declared two nodes down. Both JVMs had been stopped
+for most of the failure timeout, so failure detection is unchanged.
+
+| Node | In the 2 s before the verdict |
+|---|---|
+| Restarted, copying five standbys | 1.8 s in five collections, at most 0.11 s apart |
+| Running tasks, 100 s after its start | Over 1.9 s in two collections, 0.04 s apart |
+
+**Wrong guess:** that most of the silence had another cause. No single collection was long enough, but a copy's data all survives, so
+each young collection writes up to 150 MiB of new pages. That cost about 4 ms of system time for each MiB. A test program's page faults cost
+0.1 ms for each MiB on the same virtual machine; probably its host must first provide memory that was not used recently.
+
+With `--set jvm.options="-Xms3g -XX:+AlwaysPreTouch"`, no node was falsely declared down in ten restarts. A restarted JVM was then stopped for at most
+0.36 s of any 2 s in its first 25 s, against 1.9 s. The following two runs of five kills used those options, at `bf5751d`, on a busy host that was
+busier during the default's run. The figures are the median and the worst of the longest latency.
+
+| | Default | `hot.standbys=true` |
+|---|---|---|
+| The node's keys | 3.03 s, 4.49 s | 1.24 s, 1.68 s |
+| Other keys | 0.64 s, 1.64 s | 0.59 s, 0.71 s |
+| When tasks return | 1.05 s, 1.63 s | 1.52 s, 1.80 s |
+
+So the option still wins on failovers, and stays. Pre-touching the whole heap is no default, because the three nodes are then resident with 9,563 MiB.
+Not tried: limiting the rate of a hot standby's first copy, which would not have helped the second node.
