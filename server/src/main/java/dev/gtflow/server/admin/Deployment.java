@@ -104,6 +104,9 @@ final class Deployment {
       return CompletableFuture.completedFuture(job);
     }
     requireNotDeleted();
+    int addedArtifactCount = job == null ? 1 : 0;
+    TaskLimit.checkAddedTasks(
+        context.getCluster(), TaskLimit.countTasks(plan) + countRelays() + addedArtifactCount);
     TaskGroup group = createArtifactGroup(job == null ? List.of() : job.groups());
     Bytes definition =
         JobDefinitions.encodeDefinition(
@@ -138,13 +141,16 @@ final class Deployment {
     }
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     List<TaskGroup> groups = new ArrayList<>(JobDefinitions.listChainGroups(definition.plan()));
-    int relayCount = Math.min(MAX_RELAY_PARTITIONS, context.getCluster().getServers().size());
-    groups.add(new TaskGroup(JobDefinition.RELAY_GROUP_ID, TaskGroup.Kind.RELAY, relayCount));
+    groups.add(new TaskGroup(JobDefinition.RELAY_GROUP_ID, TaskGroup.Kind.RELAY, countRelays()));
     groups.addAll(job.groups());
     JobInfo runningJob = job.withContent(JobState.RUNNING, groups, job.definition());
     return context
         .storeJar(job, definition.artifact(), jar, isActive)
         .thenCompose(stored -> context.getJobCatalog().updateJob(runningJob, false));
+  }
+
+  private int countRelays() {
+    return Math.min(MAX_RELAY_PARTITIONS, context.getCluster().getServers().size());
   }
 
   /** Keeps a delayed repeat of a finished deploy from recreating a job that was since deleted. */

@@ -53,6 +53,7 @@ final class RepartitionRequest {
     if (plan.isEmpty()) {
       return CompletableFuture.completedFuture(job);
     }
+    TaskLimit.checkPlanChange(context.getCluster(), definition.plan(), plan.get());
     Repartition change = new Repartition(request.operationId(), plan.get(), Optional.empty());
     Bytes encoded = JobDefinitions.encodeDefinition(definition.withRepartition(change));
     return context

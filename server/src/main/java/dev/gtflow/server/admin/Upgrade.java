@@ -74,6 +74,7 @@ final class Upgrade {
         || !AdminContext.isSettled(job)) {
       throw AdminContext.createConcurrentChangeError(job);
     }
+    TaskLimit.checkPlanChange(context.getCluster(), definition.plan(), plan);
     // A fresh group for each attempt. It replaces that of an abandoned attempt, if there is one.
     TaskGroup newGroup = Deployment.createArtifactGroup(job.groups());
     List<TaskGroup> groups = retainArtifact(job, definition.artifact().groupId());

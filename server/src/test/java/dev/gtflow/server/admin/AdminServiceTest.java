@@ -71,6 +71,40 @@ class AdminServiceTest {
   }
 
   @Test
+  void deployAboveTheTaskLimitCreatesNothing() {
+    DeployOptions options =
+        new DeployOptions(Map.of(), Optional.of(4096), Map.of(), true, Map.of());
+
+    assertFailure(
+        cluster.admin.deployJob(JOB, JAR, options),
+        AdminErrors.INVALID_REQUEST,
+        "8196 tasks; the limit for 3 nodes is 2304");
+
+    assertThat(cluster.getStatus().jobs()).isEmpty();
+  }
+
+  @Test
+  void upgradeAndRepartitioningAboveTheTaskLimitLeaveTheJobRunning() {
+    // Only a stage that an upgrade adds gets the default partition count.
+    Map<String, Integer> stageCounts = Map.of("lines", 1, "parse", 1, "sum", 1, "sums", 1);
+    cluster.awaitResult(
+        cluster.admin.deployJob(
+            JOB, JAR, new DeployOptions(Map.of(), Optional.of(4096), stageCounts, true, Map.of())));
+
+    assertFailure(
+        cluster.upgradeJob(Map.of("hasGrandTotal", "true")),
+        AdminErrors.INVALID_REQUEST,
+        "768 per node");
+    assertFailure(
+        cluster.admin.repartitionJob(JOB, Optional.of(4096), Map.of()),
+        AdminErrors.INVALID_REQUEST,
+        "768 per node");
+
+    cluster.awaitResult(cluster.sendLines("x,1"));
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 1L));
+  }
+
+  @Test
   void jarAndStateSurviveRestartOfAllNodes() {
     deployAndSend("x,1");
 

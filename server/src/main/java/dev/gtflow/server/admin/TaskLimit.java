@@ -1,0 +1,43 @@
+package dev.gtflow.server.admin;
+
+import dev.gtflow.api.plan.ChainPlan;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.control.metadata.JobTable;
+import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.net.RequestException;
+
+/** Refuses more tasks than the cluster's nodes can run, before a request changes any metadata. */
+final class TaskLimit {
+  /** Each task has a thread, and state for each of its peers; see journal/task-limit.md. */
+  private static final int MAX_TASKS_PER_NODE = 768;
+
+  private TaskLimit() {}
+
+  static int countTasks(ExecutionPlan plan) {
+    return plan.chains().stream().mapToInt(ChainPlan::partitionCount).sum();
+  }
+
+  static void checkPlanChange(ClusterView cluster, ExecutionPlan oldPlan, ExecutionPlan newPlan) {
+    checkAddedTasks(cluster, countTasks(newPlan) - countTasks(oldPlan));
+  }
+
+  /** Nodes that are down count too, so that an outage does not change the limit. */
+  static void checkAddedTasks(ClusterView cluster, int addedCount) {
+    int existingCount = cluster.getJobs().stream().mapToInt(job -> job.listTasks().size()).sum();
+    checkCounts(cluster.getNodes().size(), existingCount, addedCount);
+  }
+
+  static void checkCounts(int nodeCount, int existingCount, int addedCount) {
+    int limit = Math.min(JobTable.MAX_TASK_COUNT, nodeCount * MAX_TASKS_PER_NODE);
+    int taskCount = existingCount + addedCount;
+    if (addedCount > 0 && taskCount > limit) {
+      throw new RequestException(
+          AdminErrors.INVALID_REQUEST,
+          String.format(
+              "the job would bring the cluster to %s tasks; the limit for %s nodes is %s (%s per"
+                  + " node, at most %s), so use fewer partitions, delete a job or add nodes",
+              taskCount, nodeCount, limit, MAX_TASKS_PER_NODE, JobTable.MAX_TASK_COUNT));
+    }
+  }
+}
