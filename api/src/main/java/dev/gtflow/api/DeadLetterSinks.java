@@ -15,6 +15,9 @@ final class DeadLetterSinks {
   private static final Output<DeadLetter> DISABLED_OUTPUT =
       new Output<>("disabled-dead-letters", DeadLetter.OUTPUT.codec());
 
+  /** The suffix {@code -dead-letters} takes 13 of a sink name's 64 characters. */
+  private static final int MAX_STAGE_NAME_LENGTH = 51;
+
   private DeadLetterSinks() {}
 
   static void addRequestedSinks(Pipeline pipeline, JobParameters parameters) {
@@ -35,6 +38,15 @@ final class DeadLetterSinks {
     }
   }
 
+  /** Ends a long name with its hash, which distinguishes names that share a prefix. */
+  private static String shortenName(String stageName) {
+    if (stageName.length() <= MAX_STAGE_NAME_LENGTH) {
+      return stageName;
+    }
+    String hashSuffix = "-%08x".formatted(stageName.hashCode());
+    return stageName.substring(0, MAX_STAGE_NAME_LENGTH - hashSuffix.length()) + hashSuffix;
+  }
+
   private static void addSink(Pipeline pipeline, Stage stage, Output<DeadLetter> output) {
     boolean isExactlyOnce =
         stage.inputs().stream()
@@ -42,7 +54,7 @@ final class DeadLetterSinks {
     new StageOutputs<Unordered, ExactlyOnce>(pipeline, pipeline.addOutput(stage, output))
         .get(output)
         .writeTo(
-            stage.name() + "-" + DeadLetter.OUTPUT.name(),
+            shortenName(stage.name()) + "-" + DeadLetter.OUTPUT.name(),
             isExactlyOnce
                 ? Guarantee.unordered().exactlyOnce()
                 : Guarantee.unordered().atLeastOnce());

@@ -277,6 +277,21 @@ class AdminServiceTest {
   }
 
   @Test
+  void longStageNameIsShortenedInItsDeadLetterSink() {
+    String stageName = "p".repeat(64);
+    cluster.awaitResult(cluster.deployJob(Map.of("parser", stageName)));
+
+    cluster.awaitResult(
+        cluster.upgradeJob(Map.of(DeadLetter.PARAMETER_PREFIX + stageName, "true")));
+    cluster.awaitResult(cluster.sendLines("x,ff", "x,1"));
+
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 1L));
+    assertThat(cluster.readSink("p".repeat(42) + "-99b9c000-dead-letters", DeadLetter.class))
+        .extracting(DeadLetter::record)
+        .containsExactly("x,ff");
+  }
+
+  @Test
   void upgradeThatDropsStateOrAChannelLeavesTheJobUntouched() {
     deployAndSend("x,1");
 
