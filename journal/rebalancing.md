@@ -6,8 +6,8 @@ Audits saw the controller keep moving tasks while a disk was slow, and while 25 
 that converges. Separately, each failover [postponed rebalancing](many-processes.md#killing-100-workers), by 33 s among 1,000 servers, without a bound.
 
 Figures are from the simulation. It models slow disks but not starved CPUs, which reach the controller as the same commit stall reports.
-The changes are `bf5751d`. It counted nodes instead of machines, so the tasks of one faulty machine with most of the nodes never moved;
-a review found that, and a later commit fixed it.
+The changes are `bf5751d`. "Most nodes" must now also run on most machines. Counting only nodes kept the tasks on one faulty
+machine with many workers. Counting only machines (`768a047`) let a few workers block all moves, which `PartitionTest` detected.
 
 ## All disks are slow
 
@@ -24,11 +24,11 @@ The table has the means of three seeds over five minutes, with syncs of up to 3 
 | Before | 25 | 442 |
 | A stall report postpones rebalancing | 20 | 386 |
 | Stalled tasks never move. Rejected, because a fault of one node would stall its tasks indefinitely | 0.6 | 605 |
-| **The postponement, and no moves for stalls while most machines have reported one within 4 s** | 10 | 599 |
+| **The postponement, and no moves for stalls while most nodes have reported one within 4 s** | 10 | 599 |
 
 Three seeds hardly separate the output figures: single seeds range from 97 to 642. Over 12 seeds with all changes of this page, moves fell
 from 25 to 6 a minute, and output rose from 386 to 476. Nine seeds improved and three got worse. The other moves happen when fewer
-machines have reported recently. A longer window was not tried, because it delays the move of a task whose own node is faulty.
+nodes have reported recently. A longer window was not tried, because it delays the move of a task whose own node is faulty.
 
 ## One node cannot commit
 
@@ -39,7 +39,7 @@ Rebalancing now avoids the node for twice the time since its first stall, up to 
 11 min 9 s of 20 minutes before, and is for under a minute now. The cost is an idle node for up to 10 minutes after a long fault.
 
 The first version blamed every node while all disks were slow. Two minutes after they recovered, nodes had between 1 and 7 tasks.
-Stalls on most machines now clear the history. A new leader starts without it.
+Stalls on most nodes now clear the history. A new leader starts without it.
 
 ## Continuous failures
 

@@ -7,7 +7,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Decides when a task that keeps reporting that it cannot commit should try another node. */
@@ -25,26 +25,26 @@ final class CommitStallTable {
   /** Ordered by the time of the last report. */
   private final Map<TaskId, Stall> stalls = new LinkedHashMap<>();
 
-  /** The time of each machine's last report, in that order. */
-  private final Map<String, Long> machineReportNanos = new LinkedHashMap<>();
+  /** The time of each node's last report, in that order. */
+  private final Map<String, Long> ownerReportNanos = new LinkedHashMap<>();
 
-  private final IntPredicate isMachineMajority;
+  private final Predicate<Set<String>> isMajority;
 
-  CommitStallTable(IntPredicate isMachineMajority) {
-    this.isMachineMajority = isMachineMajority;
+  CommitStallTable(Predicate<Set<String>> isMajority) {
+    this.isMajority = isMajority;
   }
 
   /**
    * Returns whether the task should move now. It waits one failure timeout, in which a failed log
    * member would be replaced, and then a delay that doubles with each move. It also waits while
-   * most machines report stalls, because those have a common cause that a move only adds load to.
+   * most nodes report stalls, because those have a common cause that a move only adds load to.
    */
   boolean addReport(
-      LeaderInput.CommitStall report, String machine, long nowNanos, long failureNanos) {
+      LeaderInput.CommitStall report, String ownerId, long nowNanos, long failureNanos) {
     removeOldest(stalls, stall -> nowNanos - stall.reportedNanos() > MEMORY_NANOS);
-    removeOldest(machineReportNanos, nanos -> nowNanos - nanos > MAX_REPORT_GAP_NANOS);
-    machineReportNanos.remove(machine);
-    machineReportNanos.put(machine, nowNanos);
+    removeOldest(ownerReportNanos, nanos -> nowNanos - nanos > MAX_REPORT_GAP_NANOS);
+    ownerReportNanos.remove(ownerId);
+    ownerReportNanos.put(ownerId, nowNanos);
     Stall previous = stalls.remove(report.task());
     long delayNanos = previous == null ? MOVE_DELAY_NANOS : previous.moveDelayNanos();
     long sinceNanos =
@@ -55,7 +55,7 @@ final class CommitStallTable {
             : nowNanos;
     boolean shouldMove =
         nowNanos - sinceNanos >= failureNanos + delayNanos
-            && !isMachineMajority.test(machineReportNanos.size());
+            && !isMajority.test(ownerReportNanos.keySet());
     stalls.put(
         report.task(),
         shouldMove

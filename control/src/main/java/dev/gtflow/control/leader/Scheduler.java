@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Decides which tasks must move and which nodes may take them; {@link Placement} pairs them. */
 final class Scheduler {
@@ -48,8 +49,8 @@ final class Scheduler {
     this.context = context;
     this.arbiter = arbiter;
     this.backoff = backoff;
-    commitStalls = new CommitStallTable(this::isMachineMajority);
-    stallHistory = new StalledNodeHistory(this::isMachineMajority);
+    commitStalls = new CommitStallTable(this::isMajority);
+    stallHistory = new StalledNodeHistory(this::isMajority);
     brokenLinks = new BrokenLinkTable(context.timeouts());
   }
 
@@ -93,15 +94,13 @@ final class Scheduler {
     // A takeover needs several commits, so it would stall for longer than this task does.
     rebalanceTimer.postponeStep(now, failureNanos);
     String ownerId = jobs.findAssignment(report.task()).orElseThrow().nodeId();
-    NodeInfo owner = context.replica().findNode(ownerId).orElse(null);
-    if (owner == null
-        || !commitStalls.addReport(report, owner.machine(), now, failureNanos)
+    if (!commitStalls.addReport(report, ownerId, now, failureNanos)
         || (stalledNodeIds.size() == MAX_STALLED_NODE_COUNT && !stalledNodeIds.contains(ownerId))) {
       return false;
     }
     if (stalledNodeIds.add(ownerId)) {
       backoff.recordFailure(ownerId, now);
-      stallHistory.recordStall(owner, now);
+      stallHistory.recordStall(ownerId, now);
       context.getLoop().schedule(failureNanos, () -> stalledNodeIds.remove(ownerId));
     }
     stalledEpochs.put(report.task(), report.epoch());
@@ -206,11 +205,16 @@ final class Scheduler {
         nowNanos, getRebalanceIntervalNanos() + context.timeouts().getRecoveryNanos(nodeCount));
   }
 
-  /** A single machine is never a majority, so that tasks can still move between its nodes. */
-  private boolean isMachineMajority(int machineCount) {
-    return machineCount > 1
-        && machineCount
-            > context.replica().getNodes().stream().map(NodeInfo::machine).distinct().count() / 2;
+  /** Returns whether {@code nodeIds} are most of the nodes, and run on most of the machines. */
+  private boolean isMajority(Set<String> nodeIds) {
+    List<NodeInfo> nodes = context.replica().getNodes();
+    return nodeIds.size() > nodes.size() / 2
+        && countMachines(nodes.stream().filter(node -> nodeIds.contains(node.id())))
+            > countMachines(nodes.stream()) / 2;
+  }
+
+  private static long countMachines(Stream<NodeInfo> nodes) {
+    return nodes.map(NodeInfo::machine).distinct().count();
   }
 
   private boolean isSettled(NodeInfo node, long nowNanos) {

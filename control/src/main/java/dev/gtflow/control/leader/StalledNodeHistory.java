@@ -2,10 +2,10 @@ package dev.gtflow.control.leader;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import dev.gtflow.protocol.cluster.NodeInfo;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Keeps rebalancing off nodes that repeatedly lose tasks which cannot commit. Only a task can show
@@ -17,28 +17,26 @@ final class StalledNodeHistory {
   /** Counted from the end of an exclusion. It covers a task's return and its next stall. */
   private static final long MEMORY_NANOS = MINUTES.toNanos(2);
 
-  private record Exclusion(String machine, long firstStallNanos, long endNanos) {}
+  private record Exclusion(long firstStallNanos, long endNanos) {}
 
   private final Map<String, Exclusion> exclusions = new HashMap<>();
-  private final IntPredicate isMachineMajority;
+  private final Predicate<Set<String>> isMajority;
 
-  StalledNodeHistory(IntPredicate isMachineMajority) {
-    this.isMachineMajority = isMachineMajority;
+  StalledNodeHistory(Predicate<Set<String>> isMajority) {
+    this.isMajority = isMajority;
   }
 
   /**
-   * Excludes {@code node} for twice the time since its first remembered stall. Stalls on most
-   * machines have a common cause, and end all exclusions.
+   * Excludes {@code nodeId} for twice the time since its first remembered stall. Stalls on most
+   * nodes have a common cause, and end all exclusions.
    */
-  void recordStall(NodeInfo node, long nowNanos) {
+  void recordStall(String nodeId, long nowNanos) {
     exclusions.values().removeIf(exclusion -> nowNanos - exclusion.endNanos() > MEMORY_NANOS);
-    Exclusion previous = exclusions.get(node.id());
+    Exclusion previous = exclusions.get(nodeId);
     long firstStallNanos = previous == null ? nowNanos : previous.firstStallNanos();
     long durationNanos = Math.min(MAX_EXCLUSION_NANOS, 2 * (nowNanos - firstStallNanos));
-    exclusions.put(
-        node.id(), new Exclusion(node.machine(), firstStallNanos, nowNanos + durationNanos));
-    if (isMachineMajority.test(
-        (int) exclusions.values().stream().map(Exclusion::machine).distinct().count())) {
+    exclusions.put(nodeId, new Exclusion(firstStallNanos, nowNanos + durationNanos));
+    if (isMajority.test(exclusions.keySet())) {
       exclusions.clear();
     }
   }
