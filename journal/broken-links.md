@@ -42,13 +42,58 @@ At its default size of 100, the test had no output 90 s after the last kill on t
 Review found three more ways to stall, which have no figure of their own. A relay on a faulty node blamed every owner that it could not
 reach. A failed fetch of the jar was never reported. And a log replaced its unreachable members so quickly that it never reported them.
 
+## The last miss
+
+Seed 7 still took 33.4 s after 45% were killed, and seed 5 declared running servers down 145 times. Traces of every campaign, commit,
+report and stalled log showed these causes.
+
+| Step | Cause | Change |
+|---|---|---|
+| 1 | In seed 7 the first candidate asked for pre-votes while half the voters still had a leader. Those that granted it waited a round of 6.3 s, and the next candidate had to dial everyone | Eight connected candidates instead of four; see also step 2 |
+| 1 | In seed 5 a faulty machine became the leader, and investigated the third of the servers that it could not reach. A probe lasted 1.5 to 2.4 s, and an observer's dial up to 3 s | Probes last at least 3.4 s at this size, and an investigation is not repeated before its direct probe ends |
+| 1 | Three random observers all miss a faulty node once in 27 investigations | The last successful observer is asked again |
+| 1 | A server whose connection closed with the leader's got a whole new timeout from the successor | It is probed at once, like a connected one |
+| 1 | A reader's broken link took 7 s to time out, 6 s to report and 4 or 6 s to confirm | 4 s to report; the third report confirms |
+| 2 | The lost pre-vote of step 1 | A candidate with one supporter asks the refusing voters again every half slot |
+| 2 | A log took a member that it was still dialing for slow, and replaced it by another unconnected one. Idle logs dialed only at their next append, so each stage waited in turn | Such a member gets 1 s, and a new segment probes its members at once |
+| 3 | A server cut off from the leader campaigned. Dialing 1,000 voters blocked it for 3.2 s, and it missed its probes | A voter whose log is behind its replica does not stand |
+| 4 | The order of candidates was fixed, so restarted leaders stood first, without connections: 5 s more | The earliest registration stands first |
+| 5 | Candidates began to connect only 18 s after their start, because an empty replica looked like a small cluster | The configured servers count |
+
+Each row adds one step, and gives the median and the worst in seconds. **The changes within a step were not measured singly.** Any change
+reshuffles a seed's events, so differences of about a second are noise.
+
+| Code | Seeds | First load, without faults | Links break | 10% | 45% |
+|---|---|---|---|---|---|
+| Before (29bc2e3) | 1-9 | 18.5, 20.2 | 20.3, 23.6 | 16.4, 18.9 | 19.5, 33.4 |
+| Step 1 | 1-10 | 18.1, 20.0 | 16.9, 21.6 | 14.4, 15.7 | 18.4, 22.4 |
+| Step 2 | 1-10 | 12.4, 14.9 | 17.4, 19.1 | 13.2, 15.2 | 17.2, 22.5 |
+| Step 3 | 1-10 | 12.4, 14.9 | 17.4, 19.1 | 12.9, 17.2 | 17.2, 21.3 |
+| Step 4 | 1-10 | 12.2, 13.8 | 16.9, 18.7 | 13.3, 14.3 | 15.8, 22.9 |
+| Step 5 (7402583) | 1-9 | 12.1, 14.5 | 16.4, 18.5 | 12.7, 15.1 | 14.5, 22.5 |
+
+Step 3 gained nothing measurable: runs before and after it had up to two false verdicts, all of faulty machines. It stays because it only widens an existing condition.
+After step 4, a silent loss of 45% took 19.7 to 22.0 s instead of 18.8 to 20.4 s (three seeds). That exposed the cause of step 5, after which it took 17.2 to 18.7 s.
+
+The series ran with trace output and with decoded metadata batches shared among the replicas, which fits a run into 4.5 GiB. That reproduced
+the earlier published figures exactly, and unmodified code gave the same times for seed 7 of the final series.
+
+### Failures and wrong guesses
+
+- **That the new controller had forgotten the faulty nodes.** Seed 7's last task went to a node of its own stage that no client had reported, because
+  the affected producer had nothing for it before. No history could have known it, so none was added to the metadata.
+- **A fix for the simulator only.** Step 1 also made a voter drop a leader whose append arrived after its reset. The socket transport never
+  delivers in that order. The repeated pre-vote replaced it, and covers any reason for noticing late.
+- The simulator can also report a refused dial as a closed connection, if several frames wait for it. Up to a quarter of the killed servers are then
+  declared down by timeout. The fault model was left unchanged.
+
 ## Left as it is
 
-**Seed 7 still misses 30 s at 1,000 servers**, with 33.4 s after 45% are killed. The election took 14 s, against 6 to 7 s in two other seeds.
-The new controller then moved four tasks off faulty nodes, 29 and 32 s after the kill. Keeping the history of faulty nodes in the metadata, and
-ranking those nodes last among the candidates, are the next things to try.
-
-Another seed declared over 100 running servers down. They rejoined, and every key resumed within 20 s.
+- A faulty first candidate cannot win once 45% are lost, but the voters that it reaches wait a round for it. Seed 9's election takes 10.6 s instead of about 3.
+  A shorter wait for the connected candidates would risk split votes during a repeated pre-vote, and was not tried.
+- A failover can move a source to a node that one producer cannot reach and had no input for. Its keys then resume 12 to 16 s after that move, as in
+  seed 35 with 23.7 s. Seed 9 reassigned tasks after 14 to 17 s, so **both delays in one run would take 26 to 33 s**, by addition. No seed of the final series had both.
+- A new controller can rebalance before it has declared its predecessor down. In seed 26, such moves and a late client report stalled keys for 16.7 s.
 
 ## After a healed partition
 

@@ -49,7 +49,8 @@ With connections that cost each end 3 ms and take up to 3 s to open, three seeds
 for a killed leader and 15.4-17.9 s for 45%. Those runs include four precautions that were added together, from
 reasoning rather than from an observed failure, so none has a figure of its own: the next four candidates stay connected
 to all servers; a candidate withdraws for an earlier one; relays are chosen among connected peers; and the leader counts
-a server's silence only up to the time at which a quorum last responded.
+a server's silence only up to the time at which a quorum last responded. [broken-links.md](broken-links.md#the-last-miss)
+has the later changes to the order and number of candidates.
 
 ## Slow disks
 
