@@ -303,3 +303,24 @@ On real machines:
 | The Kafka topic's reader was 15.4 s behind after a broker's power loss, and 33.5 s in the third audit | The audit's own consumer now has a request timeout of 5 s, not 30 s. Its producer waited 11.8 s for Kafka alone |
 | With one disk at 10 IOPS, each moved task took 2.3 to 2.5 s to restore | That matches `LogRecovery`, which deliberately waits 2 s for a member that the new owner does not yet suspect. Rebalancing does not wait for a slow disk to recover |
 | After the silent loss of two of five machines, the HTTP reader was 10.5 s behind, and the other paths at most 3.5 s | The audit's HTTP client tries the servers in order with a timeout of 5 s, and the two were adjacent |
+
+## Fifth audit
+
+[Fault tests](../docs/fault-tests.md) has the results for `e794258`. No test failed, and none was repeated.
+
+Reading the product changes of `29bc2e3..e794258` found one defect. `bf5751d` kept stalled tasks in place while most *nodes*
+reported stalls, so a faulty machine that hosted most nodes would never have lost its tasks. `e794258` also requires most machines.
+One guess was wrong: that refusing unpaired surrogates would break `status` for an error message that is cut within a pair. Wire
+messages have their own string encoding, and a job that failed on 600 emoji was reported normally.
+
+| Observation | Cause |
+|---|---|
+| After power loss of all, nine machines were 19.8 s behind, and 10.9 s in the fourth audit | They had one core each, not two. In two alternating pairs on those machines, the slowest record took 21.5 and 20.4 s with `29bc2e3`, and 20.1 and 20.8 s with `e794258` |
+| Of eight `job repartition` and `job upgrade` commands, started up to 2 s before the power loss, only one had restarted any task by then | The commands start slowly on small machines. The others ran after the restart, which is the slowest case but interrupts nothing. Earlier audits used such fixed delays too, and did not record this check. A further run cut the power as soon as a node logged the change's first restarts, or a repartitioning's new tasks |
+| The HTTPS sender waited up to 10.9 s when two of five machines were cut off, and 3.0 s in the fourth audit | This matches the audit client's two timeouts of 5 s at adjacent servers |
+| After one broker's power loss, the Kafka topic's reader was 22.1 s behind, and at most 15.4 s in the fourth audit | Not isolated. The sink now describes its topic in each transaction, but logged no retry. The brokers had one core each, and Kafka's own producer lagged throughout those 22 s |
+| A slow disk cost 5.6 s on nine machines | Rebalancing moved three tasks to that node in the fault's first 4 s, and each took over 5 s to restore |
+| Three machines continued on full disks, although each logged that its journal could not be written | Not verified; at half the earlier rate, the allocated journal files probably lasted for the 20 s |
+
+Every node that a controller declared down had been cut off or had lost power. Power loss while an upgrade stores its jar was not
+confirmed on real machines.
