@@ -160,12 +160,37 @@ unchanged. Its first run found a bug: the runtime ignored the codec of a key of 
 | Ticks of 250 ms instead of 300 | 667; 960, 807 ms | 12.1 |
 | Sockets polled every 10 ms instead of 30 | 661; 1,218, 905 ms | 13.6 |
 
-The excess after a kill is about one tick, and shorter ticks meet the target. They are not the default, because no other case has run with them.
+The excess after a kill is about one tick, and shorter ticks met the target on that machine.
 
 Keeping other keys flowing past a full buffer was considered and not built. A producer's records for one partition are acknowledged in
 order, so a sender cannot skip the keys of one receiver; it has to store their records. A limit per receiver would stop the input
 sooner than the shared limit does. Spilling to disk would only raise the bound, and the backlog is also part of every snapshot. The fullest sender
 gained 47 KiB/s, so even its 4 MiB buffer outlasts the 30 s within which progress must resume.
+
+## The second after a kill
+
+On another machine (family 26), 300 ms ticks gave other keys 1,277 and 1,179 ms. The guess was that producers' batches miss their tick, and
+that a tick should wait for them. A trace of every batch, tick and commit in all 400 processes showed mostly something else:
+
+| With other load on the machine, one run | Before a kill | At each kill |
+|---|---|---|
+| Median commit of a source task, in the worst tick | 55-60 ms | 170-200 ms |
+| Cores in workers' main loops, over half a second | 5.3 | 8.6-9.8 |
+| Cores in workers' compilers | 0.1 | 5.7-6.0 |
+| Worker threads waiting for a core | About 20 | 150-200 |
+
+Each worker spends about 7 ms compiling and 6 ms more in its main loop, all at the same instant. The benchmark's status requests,
+up to five a second to every node, are part of that and were not separated. Every commit needs the nine servers, which then wait for a core too.
+
+| Variant | Other keys' p99 between the kills; after them, ms | Cores |
+|---|---|---|
+| 300 ms ticks, one run | 1,277; 1,179 | 15.1 |
+| **250 ms ticks** (ddaff0f), three runs | 1,010, 983, 1,014; 933, 916, 944 | 13.4-14.3 |
+| Also workers' compiler threads at `nice 10`, alternating with those | 962, 1,222, 1,188; 878, 950, 784 | 13.8-15.2 |
+
+The first row had more steal time than the second, 0.8 cores against 0.1 to 0.7, so its CPU figure is no saving of the shorter ticks. Narrow stripes now keep the
+configured interval, and every other case was run with it: the steady p99 fell from 604 to 552 ms. The lower priority gained nothing, and the
+waiting tick was not built.
 
 ## Measuring on a virtual machine
 
