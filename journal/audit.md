@@ -324,3 +324,6 @@ messages have their own string encoding, and a job that failed on 600 emoji was 
 
 Every node that a controller declared down had been cut off or had lost power. Power loss while an upgrade stores its jar was not
 confirmed on real machines.
+
+In the soak, the median stall after a kill rose by 13% from the first quarter to the last, and the live heap by 3 MiB. Both are within
+the test's limit, and neither was attributed. Two of the 66 pauses cost over 4 s, and the others at most 2.9 s.
