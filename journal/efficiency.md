@@ -60,3 +60,15 @@ spaces, and keep 60% to 90% of the old generation free. That raised the default 
 Timed in turn with the `baseline` tag, three runs each, all changes together gave 1.64 times its efficiency (2.13-2.30
 against 1.33-1.41 million events per CPU-second), for 90 ms more p99 latency. The target needed 3.37 million. Even with
 6 s between checkpoints the figure is only 2.56 million, so the remaining cost is per record, not per checkpoint.
+
+## A regression that was none
+
+On six cores, `e794258` gave 2.80 million events per CPU-second, where `808fe58` had given 3.29 three hours earlier. So both ran
+at the same time, twice each on separate sets of eight cores, and then again with the sets swapped.
+
+| Round | `808fe58` | `e794258` |
+|---|---|---|
+| First | 3.09, 3.13 | 3.05, 3.27 |
+| Two minutes later | 2.71, 2.81 | 2.70, 2.77 |
+
+The machine's speed had changed, not the code's. Only runs made side by side can show a difference of a few percent.
