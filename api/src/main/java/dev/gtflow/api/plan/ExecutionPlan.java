@@ -37,6 +37,10 @@ public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan>
         .orElseThrow();
   }
 
+  public int countTasks() {
+    return chains.stream().mapToInt(ChainPlan::partitionCount).sum();
+  }
+
   public Optional<Stage> findSink(String sinkName) {
     return graph.findStage(sinkName).filter(stage -> stage.kind() == StageKind.SINK);
   }

@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -175,11 +174,10 @@ public final class TaskHost {
   }
 
   private TaskHandle startTask(TaskSpec spec, @Nullable LogFollower follower) {
-    int taskCount = spec.plan().chains().stream().mapToInt(ChainPlan::partitionCount).sum();
     CheckpointIntervals intervals =
         CheckpointIntervals.scaleToCluster(
             settings,
-            taskCount,
+            spec.plan().countTasks(),
             services.cluster().getServers().size(),
             services.logService().getMaxStripeWidth());
     boolean hasSource = spec.hasSource();

@@ -106,7 +106,7 @@ final class Deployment {
     requireNotDeleted();
     int addedArtifactCount = job == null ? 1 : 0;
     TaskLimit.checkAddedTasks(
-        context.getCluster(), TaskLimit.countTasks(plan) + countRelays() + addedArtifactCount);
+        context.getCluster(), plan.countTasks() + countRelays() + addedArtifactCount);
     TaskGroup group = createArtifactGroup(job == null ? List.of() : job.groups());
     Bytes definition =
         JobDefinitions.encodeDefinition(

@@ -1,6 +1,5 @@
 package dev.gtflow.server.admin;
 
-import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.control.metadata.JobTable;
 import dev.gtflow.protocol.admin.AdminErrors;
@@ -14,12 +13,8 @@ final class TaskLimit {
 
   private TaskLimit() {}
 
-  static int countTasks(ExecutionPlan plan) {
-    return plan.chains().stream().mapToInt(ChainPlan::partitionCount).sum();
-  }
-
   static void checkPlanChange(ClusterView cluster, ExecutionPlan oldPlan, ExecutionPlan newPlan) {
-    checkAddedTasks(cluster, countTasks(newPlan) - countTasks(oldPlan));
+    checkAddedTasks(cluster, newPlan.countTasks() - oldPlan.countTasks());
   }
 
   /** Nodes that are down count too, so that an outage does not change the limit. */

@@ -2,7 +2,6 @@ package dev.gtflow.server.status;
 
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
-import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
@@ -58,12 +57,7 @@ public final class StatusCollector {
   public CompletableFuture<Map<TaskId, TaskStatus>> collectStatuses(Collection<TaskId> tasks) {
     Set<TaskId> selection = new HashSet<>(tasks);
     List<NodeInfo> owners =
-        tasks.stream()
-            .flatMap(task -> cluster.findAssignment(task).stream())
-            .map(TaskAssignment::nodeId)
-            .distinct()
-            .flatMap(nodeId -> cluster.findNode(nodeId).stream())
-            .toList();
+        tasks.stream().flatMap(task -> cluster.findOwner(task).stream()).distinct().toList();
     return collectReports(owners)
         .thenApply(
             reports -> {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.Uuid;
 
@@ -63,6 +64,19 @@ final class KafkaBroker implements AutoCloseable {
 
   String getAddress() {
     return "127.0.0.1:" + port;
+  }
+
+  /** Returns client settings with which a consumer reads all committed records. */
+  Map<String, Object> createClientConfig() {
+    return Map.of(
+        "bootstrap.servers",
+        getAddress(),
+        "isolation.level",
+        "read_committed",
+        "auto.offset.reset",
+        "earliest",
+        "max.poll.records",
+        100_000);
   }
 
   void awaitStart() throws Exception {

@@ -35,16 +35,7 @@ class KafkaConnectorTest {
   void deliversEachRecordOnceAndInOrderThroughKills() throws Exception {
     try (KafkaBroker broker = new KafkaBroker(directory)) {
       broker.awaitStart();
-      Map<String, Object> config =
-          Map.of(
-              "bootstrap.servers",
-              broker.getAddress(),
-              "isolation.level",
-              "read_committed",
-              "auto.offset.reset",
-              "earliest",
-              "max.poll.records",
-              100_000);
+      Map<String, Object> config = broker.createClientConfig();
       try (WordCountCluster cluster = new WordCountCluster(directory);
           Admin admin = Admin.create(config);
           KafkaProducer<String, String> input = createProducer(config);

@@ -44,14 +44,7 @@ class KafkaTopicChangeTest {
     broker.awaitStart();
     cluster = new WordCountCluster(directory);
     cluster.deployJob();
-    config =
-        Map.of(
-            "bootstrap.servers",
-            broker.getAddress(),
-            "isolation.level",
-            "read_committed",
-            "auto.offset.reset",
-            "earliest");
+    config = broker.createClientConfig();
   }
 
   @AfterAll
