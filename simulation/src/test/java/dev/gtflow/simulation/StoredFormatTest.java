@@ -49,7 +49,7 @@ class StoredFormatTest {
   private SimulatedCluster cluster;
 
   @ParameterizedTest
-  @ValueSource(strings = {"version-1.zip", "version-2.zip"})
+  @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip"})
   void continuesExactlyFromFixture(String fileName) throws IOException {
     startCluster(2);
     try (FileSystem fixture = FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve(fileName));

@@ -24,7 +24,7 @@ public record JobDefinition(
     List<ExecutionPlan> retiredPlans,
     Optional<Repartition> repartition) {
 
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /** The task group that relays HTTP input. Chains have lower ids, and artifacts higher ones. */
   public static final int RELAY_GROUP_ID = 1_000_000;
@@ -33,13 +33,8 @@ public record JobDefinition(
   public record Artifact(int groupId, int sizeBytes) {}
 
   public JobDefinition {
-    if (formatVersion != FORMAT_VERSION) {
-      throw new IllegalArgumentException(
-          "job definition has format "
-              + formatVersion
-              + ", but this release reads "
-              + FORMAT_VERSION);
-    }
+    // A definition that was read in an older format is written in the current one.
+    formatVersion = FORMAT_VERSION;
     parameters = Collections.unmodifiableMap(new TreeMap<>(parameters));
     retentionMillis = Collections.unmodifiableMap(new TreeMap<>(retentionMillis));
   }

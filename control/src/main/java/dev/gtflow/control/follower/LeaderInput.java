@@ -2,22 +2,28 @@ package dev.gtflow.control.follower;
 
 import dev.gtflow.control.metadata.Command;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.Tag;
 import java.util.List;
 
 /** What any node may tell the leader. Delivery is unreliable, so senders repeat it. */
 public sealed interface LeaderInput {
   /** Commands to commit. */
+  @Tag(3)
   record Proposal(List<Command> commands) implements LeaderInput {}
 
   /** A watched run of a node has been silent for {@code silenceNanos}, or refuses connections. */
+  @Tag(4)
   record Suspicion(String nodeId, long startId, long silenceNanos) implements LeaderInput {}
 
   /** The reporter has long failed to reach these nodes, although they are up in the metadata. */
+  @Tag(1)
   record BrokenLinks(String reporterId, List<String> nodeIds) implements LeaderInput {}
 
   /** A task cannot commit. */
+  @Tag(2)
   record CommitStall(TaskId task, long epoch) implements LeaderInput {}
 
   /** A client cannot reach the node. */
+  @Tag(0)
   record BrokenClientLink(String nodeId) implements LeaderInput {}
 }

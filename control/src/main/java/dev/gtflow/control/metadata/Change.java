@@ -7,29 +7,36 @@ import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.Tag;
 import java.util.List;
 import java.util.Optional;
 
 /** A call to one of the catalogs, as data. */
 public sealed interface Change {
   /** An unconditional creation, which only the Raft logs of earlier releases hold. */
+  @Tag(0)
   record CreateJob(String name, JobState state, List<TaskGroup> groups, Bytes definition)
       implements Change {}
 
   /** See {@code JobCatalog.updateJob}. Version 0 creates the job, if its id is the next one. */
+  @Tag(5)
   record UpdateJob(JobInfo job, boolean restartTasks, Optional<Long> expectedEpochSum)
       implements Change {}
 
   /** See {@code JobCatalog.deleteJob}. */
+  @Tag(1)
   record DeleteJob(long jobId) implements Change {}
 
   /** See {@code JobCatalog.restartTask}. */
+  @Tag(4)
   record RestartTask(TaskId task, long epoch) implements Change {}
 
   /** See {@code LogCatalog.publishSegments}. */
+  @Tag(3)
   record PublishSegments(LogId log, long epoch, long expectedVersion, List<Segment> segments)
       implements Change {}
 
   /** See {@code NodeCatalog}. */
+  @Tag(2)
   record DrainNode(String nodeId, boolean isRemoval) implements Change {}
 }

@@ -3,6 +3,7 @@ package dev.gtflow.control.metadata;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.Tag;
 import java.util.List;
 import java.util.Map;
 
@@ -15,6 +16,7 @@ public sealed interface Command {
    * Begins a Raft term. The first one also sets {@code clusterId}, and lists the {@code founders}
    * as servers that are down.
    */
+  @Tag(1)
   record BeginTerm(int term, String leaderId, long clusterId, List<ServerAddress> founders)
       implements Command {}
 
@@ -22,15 +24,19 @@ public sealed interface Command {
    * Announces a running node. It is ignored if the node's record changed after {@code
    * observedIndex}, so that a delayed message cannot revive an earlier run.
    */
+  @Tag(4)
   record Register(NodeInfo node, long observedIndex) implements Command {}
 
   /** Declares one run of a node failed. */
+  @Tag(2)
   record MarkDown(String nodeId, long startId, String cause, long timeMillis) implements Command {}
 
   /** Gives each task the node with the mapped identifier as its owner, under a new epoch. */
+  @Tag(0)
   record Assign(Map<TaskId, String> owners) implements Command {}
 
   /** Completes the removal of a node. */
+  @Tag(6)
   record Unregister(String nodeId) implements Command {}
 
   /**
@@ -38,10 +44,12 @@ public sealed interface Command {
    *
    * @param firstPendingSequence the sender has seen the outcome of every lower sequence
    */
+  @Tag(5)
   record Request(
       String nodeId, long startId, long sequence, long firstPendingSequence, Change change)
       implements Command {}
 
   /** Tells operators why a node that stays up loses its tasks. */
+  @Tag(3)
   record RecordFailover(String nodeId, String cause, long timeMillis) implements Command {}
 }

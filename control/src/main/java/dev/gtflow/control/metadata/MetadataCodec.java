@@ -1,6 +1,7 @@
 package dev.gtflow.control.metadata;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;
 import java.io.ByteArrayInputStream;
@@ -18,8 +19,6 @@ import java.util.zip.InflaterInputStream;
  * and a batch repeats the same member list in hundreds of commands.
  */
 public final class MetadataCodec {
-  private static final int FORMAT_VERSION = 1;
-
   private MetadataCodec() {}
 
   public static Bytes encodeBatch(List<Command> commands) {
@@ -29,7 +28,7 @@ public final class MetadataCodec {
   static <T> Bytes encodeValue(Class<T> type, T value) {
     Bytes plain = WireFormat.of(type).encode(value);
     ByteArrayOutputStream encoded = new ByteArrayOutputStream();
-    encoded.write(FORMAT_VERSION);
+    encoded.write(FormatLevel.CURRENT);
     try (OutputStream output = new DeflaterOutputStream(encoded)) {
       output.write(plain.array(), plain.offset(), plain.length());
     } catch (IOException e) {
@@ -42,9 +41,9 @@ public final class MetadataCodec {
     ByteArrayInputStream source =
         new ByteArrayInputStream(encoded.array(), encoded.offset(), encoded.length());
     int version = source.read();
-    FormatVersions.requireVersion("the metadata", version, FORMAT_VERSION);
+    FormatVersions.requireVersion("the metadata", version, FormatLevel.V1, FormatLevel.CURRENT);
     try (InputStream input = new InflaterInputStream(source)) {
-      return WireFormat.of(type).decode(Bytes.wrap(input.readAllBytes()));
+      return WireFormat.of(type).decode(Bytes.wrap(input.readAllBytes()), version);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

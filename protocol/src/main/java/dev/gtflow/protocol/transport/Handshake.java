@@ -3,6 +3,7 @@ package dev.gtflow.protocol.transport;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.Tag;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * clearly.
  */
 final class Handshake {
-  static final int WIRE_VERSION = 3;
+  static final int WIRE_VERSION = 4;
   static final int MAX_STEP_BYTES = 1024;
 
   private static final String MAC_ALGORITHM = "HmacSHA256";
@@ -45,13 +46,17 @@ final class Handshake {
 
   private sealed interface Step permits Rejection, Hello, Challenge, Proof {}
 
+  @Tag(3)
   private record Rejection(String reason) implements Step {}
 
+  @Tag(1)
   private record Hello(Peer address, long instanceId, int targetPort, Bytes nonce)
       implements Step {}
 
+  @Tag(0)
   private record Challenge(long instanceId, Bytes nonce) implements Step {}
 
+  @Tag(2)
   private record Proof(byte[] mac) implements Step {}
 
   private final NetworkSettings settings;

@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.wire;
 
+import java.lang.annotation.Annotation;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
@@ -9,18 +10,25 @@ import org.jspecify.annotations.Nullable;
 final class RecordFormat implements ValueFormat {
   private static final int MAX_DEPTH = 64;
 
+  /** Every format decodes zeros as its empty value, which an absent component gets. */
+  private static final Bytes ZEROS = Bytes.wrap(new byte[256]);
+
   private final Class<?> type;
+  private final int level;
   private final Constructor<?> constructor;
   private final Field[] fields;
   private final boolean[] isNullable;
+  private final boolean[] isAbsent;
   private volatile ValueFormat @Nullable [] formats;
 
-  RecordFormat(Class<?> type) {
+  RecordFormat(Class<?> type, int level) {
     this.type = type;
+    this.level = level;
     RecordComponent[] components = type.getRecordComponents();
     Class<?>[] componentTypes = new Class<?>[components.length];
     fields = new Field[components.length];
     isNullable = new boolean[components.length];
+    isAbsent = new boolean[components.length];
     try {
       for (int index = 0; index < components.length; index++) {
         componentTypes[index] = components[index].getType();
@@ -29,6 +37,7 @@ final class RecordFormat implements ValueFormat {
         fields[index].setAccessible(true);
         isNullable[index] =
             components[index].getAnnotatedType().isAnnotationPresent(Nullable.class);
+        isAbsent[index] = getFirstLevel(components[index]) > level;
       }
       constructor = type.getDeclaredConstructor(componentTypes);
       constructor.setAccessible(true);
@@ -65,8 +74,9 @@ final class RecordFormat implements ValueFormat {
     ValueFormat[] componentFormats = getComponentFormats();
     Object[] components = new Object[fields.length];
     for (int index = 0; index < components.length; index++) {
-      if (!isNullable[index] || reader.readBoolean()) {
-        components[index] = componentFormats[index].read(reader, depth + 1);
+      WireReader source = isAbsent[index] ? new WireReader(ZEROS) : reader;
+      if (!isNullable[index] || source.readBoolean()) {
+        components[index] = componentFormats[index].read(source, depth + 1);
       }
     }
     try {
@@ -76,13 +86,22 @@ final class RecordFormat implements ValueFormat {
     }
   }
 
+  private static int getFirstLevel(RecordComponent component) throws ReflectiveOperationException {
+    for (Annotation annotation : component.getAnnotations()) {
+      if (annotation.annotationType().getSimpleName().equals(Since.class.getSimpleName())) {
+        return (int) annotation.annotationType().getMethod("value").invoke(annotation);
+      }
+    }
+    return FormatLevel.V1;
+  }
+
   // Resolved on first use, because a record may contain its own type.
   private ValueFormat[] getComponentFormats() {
     ValueFormat[] resolved = formats;
     if (resolved == null) {
       resolved = new ValueFormat[fields.length];
       for (int index = 0; index < fields.length; index++) {
-        resolved[index] = ValueFormats.getFormat(fields[index].getGenericType());
+        resolved[index] = ValueFormats.forLevel(level).getFormat(fields[index].getGenericType());
       }
       formats = resolved;
     }

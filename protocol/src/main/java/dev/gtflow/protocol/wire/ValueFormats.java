@@ -5,17 +5,23 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
-/** Maps each declared type that {@link WireFormat} supports to its encoding. */
+/** Maps each declared type that {@link WireFormat} supports to its encoding at one level. */
 final class ValueFormats {
-  private static final ClassValue<ValueFormat> BY_CLASS =
+  private static final List<ValueFormats> LEVELS =
+      IntStream.rangeClosed(FormatLevel.V1, FormatLevel.CURRENT)
+          .mapToObj(ValueFormats::new)
+          .toList();
+
+  private final int level;
+  private final ClassValue<ValueFormat> classFormats =
       new ClassValue<>() {
         @Override
         protected ValueFormat computeValue(Class<?> type) {
@@ -27,11 +33,18 @@ final class ValueFormats {
     Object read(WireReader reader, int depth);
   }
 
-  private ValueFormats() {}
+  private ValueFormats(int level) {
+    this.level = level;
+  }
 
-  static ValueFormat getFormat(Type type) {
+  static ValueFormats forLevel(int level) {
+    FormatVersions.requireVersion("a record", level, FormatLevel.V1, FormatLevel.CURRENT);
+    return LEVELS.get(level - FormatLevel.V1);
+  }
+
+  ValueFormat getFormat(Type type) {
     if (type instanceof Class<?> plainType) {
-      return BY_CLASS.get(plainType);
+      return classFormats.get(plainType);
     }
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
@@ -46,7 +59,7 @@ final class ValueFormats {
     throw new IllegalArgumentException("type " + type + " has no wire format");
   }
 
-  private static ValueFormat createClassFormat(Class<?> type) {
+  private ValueFormat createClassFormat(Class<?> type) {
     if (type == boolean.class || type == Boolean.class) {
       return combine(
           (out, value) -> out.writeBoolean((Boolean) value), (in, depth) -> in.readBoolean());
@@ -78,32 +91,34 @@ final class ValueFormats {
           (out, value) -> writeLongs(out, Arrays.stream((int[]) value).asLongStream().toArray()),
           (in, depth) -> Arrays.stream(readLongs(in)).mapToInt(value -> (int) value).toArray());
     } else if (type.isEnum()) {
-      List<?> constants = List.of(type.getEnumConstants());
+      Map<Integer, Object> constants = new HashMap<>();
+      for (Object constant : type.getEnumConstants()) {
+        constants.put(((Enum<?>) constant).ordinal(), constant);
+      }
       return combine(
           (out, value) -> out.writeVarInt(((Enum<?>) value).ordinal()),
           (in, depth) -> readAlternative(in, constants, type));
     } else if (type.isRecord()) {
-      return new RecordFormat(type);
+      return new RecordFormat(type, level);
     } else if (type.isSealed()) {
       return createSealedFormat(type);
     }
     throw new IllegalArgumentException("type " + type.getName() + " has no wire format");
   }
 
-  private static ValueFormat createSealedFormat(Class<?> type) {
-    // The order of permitted subclasses is unspecified, and differs between versions of javac.
-    List<Class<?>> subtypes =
-        Stream.of(type.getPermittedSubclasses())
-            .sorted(Comparator.comparing(Class::getSimpleName))
-            .toList();
+  private ValueFormat createSealedFormat(Class<?> type) {
+    Map<Integer, Class<?>> subtypes = new HashMap<>();
+    for (Class<?> subtype : type.getPermittedSubclasses()) {
+      Tag tag = subtype.getAnnotation(Tag.class);
+      if (tag == null || !subtype.isRecord() || subtypes.put(tag.value(), subtype) != null) {
+        throw new IllegalArgumentException(
+            subtype.getName() + " must be a record with a unique @Tag");
+      }
+    }
     return combine(
         (out, value) -> {
-          int index = 0;
-          while (!subtypes.get(index).isInstance(value)) {
-            index++;
-          }
-          out.writeVarInt(index);
-          getFormat(subtypes.get(index)).write(out, value);
+          out.writeVarInt(value.getClass().getAnnotation(Tag.class).value());
+          getFormat(value.getClass()).write(out, value);
         },
         (in, depth) -> getFormat(readAlternative(in, subtypes, type)).read(in, depth));
   }
@@ -171,12 +186,14 @@ final class ValueFormats {
     return values;
   }
 
-  private static <T> T readAlternative(WireReader reader, List<T> alternatives, Class<?> type) {
-    int index = reader.readVarInt();
-    if (index >= alternatives.size()) {
-      throw new MalformedDataException(type.getSimpleName() + " has no alternative " + index);
+  private static <T> T readAlternative(
+      WireReader reader, Map<Integer, T> alternatives, Class<?> type) {
+    int tag = reader.readVarInt();
+    T alternative = alternatives.get(tag);
+    if (alternative == null) {
+      throw new MalformedDataException(type.getSimpleName() + " has no alternative " + tag);
     }
-    return alternatives.get(index);
+    return alternative;
   }
 
   private static ValueFormat combine(BiConsumer<WireWriter, Object> encoder, Decoder decoder) {

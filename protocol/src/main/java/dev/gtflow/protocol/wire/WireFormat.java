@@ -5,8 +5,11 @@ package dev.gtflow.protocol.wire;
  *
  * <p>Supported are boolean, int, long, double, String, {@link Bytes}, byte[], int[], long[], enums,
  * List, Map, Optional, records of these, and sealed interfaces of such records. A component may be
- * null only if it is annotated as nullable. The form is positional: changing a record's components,
- * reordering enum constants, or adding or renaming a permitted subtype, needs a new format version.
+ * null only if it is annotated as nullable.
+ *
+ * <p>A subtype is identified by its {@link Tag}, and a component or enum constant by its position.
+ * Subtypes may be added, constants appended, and components added with {@link Since}. {@code
+ * FormatDescriptionTest} refuses any other change to a released type.
  */
 public final class WireFormat<T> {
   private final Class<T> type;
@@ -14,7 +17,7 @@ public final class WireFormat<T> {
 
   private WireFormat(Class<T> type) {
     this.type = type;
-    this.format = ValueFormats.getFormat(type);
+    this.format = ValueFormats.forLevel(FormatLevel.CURRENT).getFormat(type);
   }
 
   public static <T> WireFormat<T> of(Class<T> type) {
@@ -26,7 +29,12 @@ public final class WireFormat<T> {
   }
 
   public T read(WireReader reader) {
-    return type.cast(format.read(reader, 0));
+    return read(reader, FormatLevel.CURRENT);
+  }
+
+  /** Reads a value that was written at the {@link FormatLevel} {@code level}. */
+  public T read(WireReader reader, int level) {
+    return type.cast(ValueFormats.forLevel(level).getFormat(type).read(reader, 0));
   }
 
   public Bytes encode(T value) {
@@ -37,8 +45,13 @@ public final class WireFormat<T> {
 
   /** Decodes a value that fills {@code source}. Its {@link Bytes} components are views. */
   public T decode(Bytes source) {
+    return decode(source, FormatLevel.CURRENT);
+  }
+
+  /** Decodes a value that was written at the {@link FormatLevel} {@code level}. */
+  public T decode(Bytes source, int level) {
     WireReader reader = new WireReader(source);
-    T value = read(reader);
+    T value = read(reader, level);
     if (reader.hasRemaining()) {
       throw new MalformedDataException(
           reader.getRemaining() + " bytes follow a " + type.getSimpleName());

@@ -20,11 +20,29 @@ class WireFormatTest {
     GREEN
   }
 
-  sealed interface Tree permits Leaf, Branch {}
+  sealed interface Tree permits Leaf, Branch, Absent {}
 
+  @Tag(1)
   record Leaf(Color color) implements Tree {}
 
+  @Tag(0)
   record Branch(List<Tree> children) implements Tree {}
+
+  /** Added after the others, and sorts before them. */
+  @Tag(2)
+  record Absent() implements Tree {}
+
+  sealed interface Untagged {
+    record Only() implements Untagged {}
+  }
+
+  record Original(String name, long count) {}
+
+  record Extended(
+      String name,
+      @Since(FormatLevel.V2) List<String> labels,
+      long count,
+      @Since(FormatLevel.V2) @Nullable Peer peer) {}
 
   record Sample(
       boolean flag,
@@ -89,6 +107,21 @@ class WireFormatTest {
     Bytes encoded = FORMAT.encode(createSample(-2, 300, true));
     assertThat(HexFormat.of().formatHex(encoded.toArray()))
         .isEqualTo("0103d804000000000000e03f01016e01700101680201016b01d80401d804010300010101");
+  }
+
+  @Test
+  void refusesSubtypeWithoutTag() {
+    assertThatThrownBy(() -> WireFormat.of(Untagged.class)).hasMessageContaining("unique @Tag");
+  }
+
+  @Test
+  void readsAddedComponentsAsEmptyFromOlderData() {
+    WireFormat<Extended> format = WireFormat.of(Extended.class);
+    Bytes original = WireFormat.of(Original.class).encode(new Original("a", 7));
+    assertThat(format.decode(original, FormatLevel.V1))
+        .isEqualTo(new Extended("a", List.of(), 7, null));
+    Extended extended = new Extended("a", List.of("b"), 7, new Peer("h", 1));
+    assertThat(format.decode(format.encode(extended))).isEqualTo(extended);
   }
 
   private static Sample createSample(int count, long offset, boolean flag) {

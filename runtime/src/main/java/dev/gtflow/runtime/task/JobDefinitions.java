@@ -5,7 +5,9 @@ import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireReader;
 import java.util.List;
 
 /** Converts between a {@link JobDefinition} and the form in which the controller stores it. */
@@ -15,7 +17,10 @@ public final class JobDefinitions {
   private JobDefinitions() {}
 
   public static JobDefinition decodeDefinition(JobInfo job) {
-    return FORMAT.decode(job.definition());
+    // The first component is the format version, which is also the format level.
+    int version = (int) new WireReader(job.definition()).readSignedVarLong();
+    FormatVersions.requireVersion("job " + job.name(), version, 1, JobDefinition.FORMAT_VERSION);
+    return FORMAT.decode(job.definition(), version);
   }
 
   public static Bytes encodeDefinition(JobDefinition definition) {
