@@ -2,6 +2,7 @@ package dev.gtflow.simulator;
 
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
@@ -25,6 +26,7 @@ public final class SimulatedProcess implements Environment {
   private final SimulatedEndpoint endpoint;
   private final List<Runnable> resumeActions = new ArrayList<>();
   private Consumer<Throwable> haltHandler = this::failTest;
+  private MemoryBudget memoryBudget = new MemoryBudget(768 << 20);
   private long clockOffsetMillis;
   private boolean isAlive = true;
   private boolean isPaused;
@@ -57,6 +59,16 @@ public final class SimulatedProcess implements Environment {
     return WALL_CLOCK_ORIGIN_MILLIS
         + clockOffsetMillis
         + TimeUnit.NANOSECONDS.toMillis(simulator.nowNanos());
+  }
+
+  @Override
+  public MemoryBudget getMemoryBudget() {
+    return memoryBudget;
+  }
+
+  /** Call it before creating the components of this process. */
+  public void setMemoryLimit(long limitBytes) {
+    memoryBudget = new MemoryBudget(limitBytes);
   }
 
   @Override

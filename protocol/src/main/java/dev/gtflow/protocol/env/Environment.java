@@ -20,6 +20,9 @@ public interface Environment {
   /** Creates an unpredictably seeded generator for use on one loop. */
   RandomGenerator createRandom();
 
+  /** Returns the budget from which all buffers of this process draw. */
+  MemoryBudget getMemoryBudget();
+
   Disk getDisk();
 
   Network getNetwork();

@@ -3,6 +3,7 @@ package dev.gtflow.protocol.system;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.SocketNetwork;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
 /** The {@link Environment} of a real process: threads, files and sockets. */
 public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SystemEnvironment.class);
+
+  /** Keyed state may take 40% of the heap, and the collector needs the rest. */
+  private final MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
 
   private final SecureRandom seedSource = new SecureRandom();
   private final Consumer<Throwable> haltHandler;
@@ -102,6 +106,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public long getWallClockMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public MemoryBudget getMemoryBudget() {
+    return memoryBudget;
   }
 
   @Override
