@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -22,6 +23,10 @@ import picocli.CommandLine.Parameters;
  */
 public abstract class ConnectorCommand implements Callable<Integer> {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration UNCERTAIN_FAILURE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** When the present series of uncertain failures began. */
+  private OptionalLong firstFailureNanos = OptionalLong.empty();
 
   @Parameters(index = "0", paramLabel = "JOB", description = "The job's name.")
   protected String jobName;
@@ -87,16 +92,29 @@ public abstract class ConnectorCommand implements Callable<Integer> {
     return properties;
   }
 
+  /** Restarts the timeout of uncertain failures. */
+  protected final void recordProgress() {
+    firstFailureNanos = OptionalLong.empty();
+  }
+
+  private boolean shouldRetry(RuntimeException exception) {
+    if (!(exception instanceof ConnectorException failure)) {
+      return RequestException.from(exception).isTransient();
+    }
+    if (failure.getKind() != ConnectorException.Kind.UNCERTAIN) {
+      firstFailureNanos = OptionalLong.empty();
+      return failure.getKind() == ConnectorException.Kind.TRANSIENT;
+    }
+    firstFailureNanos = OptionalLong.of(firstFailureNanos.orElseGet(System::nanoTime));
+    return System.nanoTime() - firstFailureNanos.getAsLong() < UNCERTAIN_FAILURE_TIMEOUT.toNanos();
+  }
+
   private boolean attemptCopy(GtflowClient client) throws IOException {
     try {
       copyRecords(client);
       return true;
     } catch (ConnectorException | RequestException e) {
-      boolean isRetryable =
-          e instanceof ConnectorException failure
-              ? failure.isRetryable()
-              : RequestException.from(e).isTransient();
-      if (!isRetryable) {
+      if (!shouldRetry(e)) {
         throw e;
       }
       System.err.println("gtflow: retrying after: " + e.getMessage());

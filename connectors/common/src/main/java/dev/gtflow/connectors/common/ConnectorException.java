@@ -6,16 +6,25 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectorException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private final boolean isRetryable;
+  /** Whether reconnecting may help. */
+  public enum Kind {
+    /** Retried for as long as it lasts. */
+    TRANSIENT,
+    /** Retried until it has prevented all progress for a timeout. */
+    UNCERTAIN,
+    PERMANENT
+  }
+
+  private final Kind kind;
 
   /** Creates a permanent failure. */
   public ConnectorException(String message) {
-    this(message, null, false);
+    this(message, null, Kind.PERMANENT);
   }
 
-  public ConnectorException(String message, @Nullable Throwable cause, boolean isRetryable) {
+  public ConnectorException(String message, @Nullable Throwable cause, Kind kind) {
     super(message, cause);
-    this.isRetryable = isRetryable;
+    this.kind = kind;
   }
 
   public static ConnectorException createFencedError(String connectorName) {
@@ -26,11 +35,10 @@ public final class ConnectorException extends RuntimeException {
   /** It is retryable, because the next connection checks the saved position against the new one. */
   public static ConnectorException createReplacedError(String tableOrTopic) {
     return new ConnectorException(
-        tableOrTopic + " was replaced by another of that name", null, true);
+        tableOrTopic + " was replaced by another of that name", null, Kind.TRANSIENT);
   }
 
-  /** Returns whether reconnecting may help. */
-  public boolean isRetryable() {
-    return isRetryable;
+  public Kind getKind() {
+    return kind;
   }
 }

@@ -25,6 +25,9 @@ public abstract class SinkCommand extends ConnectorCommand {
   private static final int MAX_TRANSACTION_RECORD_COUNT = 100_000;
   private static final Duration POLL_TIMEOUT = Duration.ofMinutes(1);
 
+  /** The fraction of the maximum size that a transaction may have. */
+  private volatile double sizeFactor = 1;
+
   @Parameters(index = "1", paramLabel = "SINK", description = "The sink's name.")
   protected String sinkName;
 
@@ -67,7 +70,7 @@ public abstract class SinkCommand extends ConnectorCommand {
       while (current.isPresent()) {
         CompletableFuture<Optional<Transaction>> next =
             CompletableFuture.supplyAsync(() -> readTransaction(reader, encoder), executor);
-        current.get().commit();
+        commitTransaction(current.get());
         current = next.join();
       }
     } catch (CompletionException e) {
@@ -77,8 +80,21 @@ public abstract class SinkCommand extends ConnectorCommand {
     }
   }
 
+  /** A failure may be a timeout of the other system, so it halves the size of transactions. */
+  private void commitTransaction(Transaction transaction) {
+    double previousFactor = sizeFactor;
+    try {
+      transaction.commit();
+    } catch (RuntimeException e) {
+      sizeFactor = Math.max(previousFactor / 2, 1.0 / MAX_TRANSACTION_RECORD_COUNT);
+      throw e;
+    }
+    sizeFactor = Math.min(1, previousFactor * 1.01);
+    recordProgress();
+  }
+
   /** Returns the next transaction, or empty at the end of the sink. */
-  private static Optional<Transaction> readTransaction(
+  private Optional<Transaction> readTransaction(
       SinkReader reader, BiFunction<List<SinkBatch>, Cursor, Transaction> encoder) {
     while (!reader.isAtEnd()) {
       List<SinkBatch> batches = pollBatches(reader);
@@ -89,11 +105,12 @@ public abstract class SinkCommand extends ConnectorCommand {
     return Optional.empty();
   }
 
-  private static List<SinkBatch> pollBatches(SinkReader reader) {
+  private List<SinkBatch> pollBatches(SinkReader reader) {
     List<SinkBatch> batches = new ArrayList<>();
     long byteCount = 0;
     long recordCount = 0;
-    while (byteCount < MAX_TRANSACTION_BYTES && recordCount < MAX_TRANSACTION_RECORD_COUNT) {
+    while (byteCount < MAX_TRANSACTION_BYTES * sizeFactor
+        && recordCount < MAX_TRANSACTION_RECORD_COUNT * sizeFactor) {
       Optional<SinkBatch> batch = reader.poll(batches.isEmpty() ? POLL_TIMEOUT : Duration.ZERO);
       if (batch.isEmpty()) {
         break;

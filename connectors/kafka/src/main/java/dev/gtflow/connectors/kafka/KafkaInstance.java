@@ -1,6 +1,7 @@
 package dev.gtflow.connectors.kafka;
 
 import dev.gtflow.connectors.common.ConnectorException;
+import dev.gtflow.connectors.common.ConnectorException.Kind;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -57,7 +58,7 @@ final class KafkaInstance {
   void runSession(KafkaOptions options, String connectorName, SessionBody body) throws IOException {
     TopicPartition statePartition = new TopicPartition("gtflow-connector-" + connectorName, 0);
     KafkaProducer<String, byte[]> producer = null;
-    try (Admin admin = options.createAdmin()) {
+    try (Admin admin = createAdmin(options)) {
       KafkaTopics topics = new KafkaTopics(admin);
       TopicDescription topic = topics.prepareTopics(options.getTopic(), statePartition.topic());
       if (hasClaimedOwnership) {
@@ -76,11 +77,20 @@ final class KafkaInstance {
       hasClaimedOwnership = true;
       body.copyRecords(session);
     } catch (KafkaException e) {
-      throw convertFailure(options, e);
+      throw convertFailure(options, e, !isPermanent(e));
     } finally {
       if (producer != null) {
         producer.close(Duration.ZERO);
       }
+    }
+  }
+
+  /** Creating a client reads only the configuration, its files and host names. */
+  private Admin createAdmin(KafkaOptions options) throws IOException {
+    try {
+      return options.createAdmin();
+    } catch (KafkaException e) {
+      throw convertFailure(options, e, hasClaimedOwnership);
     }
   }
 
@@ -113,16 +123,23 @@ final class KafkaInstance {
     }
   }
 
-  private static ConnectorException convertFailure(KafkaOptions options, KafkaException failure) {
-    List<Throwable> causes =
-        Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause).toList();
-    boolean isRetryable =
-        PERMANENT_FAILURES.stream().noneMatch(type -> causes.stream().anyMatch(type::isInstance));
+  private static boolean isPermanent(KafkaException failure) {
+    return listCauses(failure).stream()
+        .anyMatch(cause -> PERMANENT_FAILURES.stream().anyMatch(type -> type.isInstance(cause)));
+  }
+
+  private static List<Throwable> listCauses(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).toList();
+  }
+
+  private static ConnectorException convertFailure(
+      KafkaOptions options, KafkaException failure, boolean isRetryable) {
+    List<Throwable> causes = listCauses(failure);
     String message =
         "Kafka at "
             + options.getBootstrapServers()
             + ": "
             + causes.get(causes.size() - 1).getMessage();
-    return new ConnectorException(message, failure, isRetryable);
+    return new ConnectorException(message, failure, isRetryable ? Kind.TRANSIENT : Kind.PERMANENT);
   }
 }

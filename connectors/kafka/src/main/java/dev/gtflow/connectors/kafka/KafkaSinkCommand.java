@@ -62,15 +62,16 @@ final class KafkaSinkCommand extends SinkCommand {
 
   private Stream<ProducerRecord<String, byte[]>> convertBatch(
       SinkBatch batch, TopicDescription topic) {
-    Integer partition = keyField == null ? batch.partition() % topic.partitions().size() : null;
     return batch.toJson().stream()
         .map(
-            json ->
-                new ProducerRecord<>(
-                    topic.name(),
-                    partition,
-                    extractKey(json, batch.schema()),
-                    json.getBytes(StandardCharsets.UTF_8)));
+            json -> {
+              String key = extractKey(json, batch.schema());
+              // Kafka would spread records without a key over partitions, and lose their order.
+              Integer partition =
+                  key == null ? batch.partition() % topic.partitions().size() : null;
+              return new ProducerRecord<>(
+                  topic.name(), partition, key, json.getBytes(StandardCharsets.UTF_8));
+            });
   }
 
   private @Nullable String extractKey(String json, Schema schema) {
@@ -81,7 +82,7 @@ final class KafkaSinkCommand extends SinkCommand {
       parser.nextToken();
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
         if (parser.nextToken().isScalarValue() && field.equals(keyField)) {
-          return parser.getText();
+          return parser.getValueAsString();
         }
         parser.skipChildren();
       }

@@ -77,7 +77,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
           "Kafka no longer has the records at %s; if they expired or were deleted, --skip-deleted accepts their loss"
               .formatted(e.offsetOutOfRangePartitions()),
           e,
-          false);
+          ConnectorException.Kind.PERMANENT);
     } finally {
       forwarders.values().forEach(PartitionForwarder::abortProducer);
       forwarders.clear();

@@ -49,7 +49,7 @@ final class PartitionForwarder {
               "cannot send offset %d of Kafka partition %d: %s"
                   .formatted(record.offset(), record.partition(), e.getMessage()),
               e,
-              false);
+              ConnectorException.Kind.PERMANENT);
         }
         sentCount++;
         nextOffset++;

@@ -5,8 +5,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.gtflow.connectors.common.ConnectorException;
+import dev.gtflow.connectors.common.RecordJson;
 import java.io.IOException;
 import java.io.StringWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the PostgreSQL array literal of one column's values. */
 final class ColumnArray {
@@ -19,17 +21,24 @@ final class ColumnArray {
     JSON
   }
 
+  record Column(Encoding encoding, @Nullable ValueCheck check) {}
+
   private final StringBuilder elements = new StringBuilder();
   private final Encoding encoding;
+  private final @Nullable ValueCheck check;
 
-  ColumnArray(Encoding encoding) {
-    this.encoding = encoding;
+  ColumnArray(Column column) {
+    encoding = column.encoding();
+    check = column.check();
   }
 
   /** Adds the value that starts at the parser's current token, and moves to its last token. */
   void addValue(JsonParser parser) throws IOException {
     if (!elements.isEmpty()) {
       elements.append(',');
+    }
+    if (check != null && parser.currentToken().isScalarValue()) {
+      check.checkValue(parser);
     }
     boolean isString = parser.hasToken(JsonToken.VALUE_STRING);
     if (isString && encoding == Encoding.TEXT) {
@@ -38,6 +47,12 @@ final class ColumnArray {
       StringWriter json = new StringWriter();
       try (JsonGenerator generator = JSON.createGenerator(json)) {
         generator.copyCurrentStructure(parser);
+      }
+      if (check != null && !isString) {
+        try (JsonParser copy = RecordJson.createParser(json.toString())) {
+          copy.nextToken();
+          check.checkValue(copy);
+        }
       }
       appendQuoted(json.toString());
     } else {

@@ -13,9 +13,25 @@ import java.util.stream.Stream;
  * A connector's row in the table gtflow_cursors. Every connection raises {@code epoch}, which
  * fences older instances and also this instance's own delayed statements.
  */
-record CursorRow(String name, long epoch, Optional<SinkPosition> savedPosition) {
-  /** Claims the row. Only an instance's first connection may take it from another instance. */
-  static CursorRow claimRow(Database database, String name, UUID instanceId, boolean mayTakeOver)
+final class CursorRow {
+  /** The {@code previousEpoch} of a new instance, which takes the row from any other. */
+  static final long NEW_INSTANCE = Long.MAX_VALUE;
+
+  private final String name;
+  private final long epoch;
+  private Optional<String> savedText;
+
+  private CursorRow(String name, long epoch, Optional<String> savedText) {
+    this.name = name;
+    this.epoch = epoch;
+    this.savedText = savedText;
+  }
+
+  /**
+   * Claims the row, unless another instance has since this one claimed {@code previousEpoch}. After
+   * a failover to an asynchronous replica, the row may be back at an earlier owner and epoch.
+   */
+  static CursorRow claimRow(Database database, String name, UUID instanceId, long previousEpoch)
       throws SQLException {
     // The lock serializes connectors that start together; the test spares the CREATE privilege.
     database.executeStatement(
@@ -39,25 +55,31 @@ record CursorRow(String name, long epoch, Optional<SinkPosition> savedPosition) 
             """
             INSERT INTO gtflow_cursors AS saved VALUES (?, ?, 1, NULL)
             ON CONFLICT (name) DO UPDATE SET owner = excluded.owner, epoch = saved.epoch + 1
-            WHERE ? OR saved.owner = excluded.owner
+            WHERE saved.epoch < ? OR saved.owner = excluded.owner
             RETURNING epoch, cursor\
             """,
             name,
             instanceId,
-            mayTakeOver);
+            previousEpoch);
     if (rows.isEmpty()) {
       throw ConnectorException.createFencedError(name);
     }
     return new CursorRow(
-        name,
-        Long.parseLong(rows.get(0).get(0)),
-        Optional.ofNullable(rows.get(0).get(1)).map(SinkPosition::decode));
+        name, Long.parseLong(rows.get(0).get(0)), Optional.ofNullable(rows.get(0).get(1)));
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  Optional<SinkPosition> findSavedPosition() {
+    return savedText.map(SinkPosition::decode);
   }
 
   /**
-   * Saves the cursor and runs {@code insert}, or neither if the row has a higher epoch or the table
-   * was replaced. They form one statement, so a paused connector holds no lock that blocks its
-   * successor.
+   * Saves the cursor and runs {@code insert}, or neither if the row or the table has changed. A
+   * pooler can switch servers under an open connection, so each commit checks and sets all that it
+   * relies on. It is one statement, so a paused connector holds no lock that blocks its successor.
    */
   void commitWithInsert(
       Database database, Cursor cursor, TableMapping.Insert insert, List<String> insertParameters)
@@ -65,21 +87,39 @@ record CursorRow(String name, long epoch, Optional<SinkPosition> savedPosition) 
     String sql =
         """
         WITH claim AS (
-          UPDATE gtflow_cursors SET cursor = ? WHERE name = ? AND epoch = ? AND (%s) = ? RETURNING 1),
+          UPDATE gtflow_cursors SET cursor = ?
+          WHERE name = ? AND epoch = ? AND coalesce(cursor, '') = ? AND (%s) = ? AND NOT EXISTS (%s)
+          RETURNING 1),
         insertion AS (%s WHERE EXISTS (SELECT FROM claim))
-        SELECT 1 FROM claim\
+        SELECT set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)
+        FROM claim\
         """
-            .formatted(TableMapping.TARGET_QUERY, insert.sql());
+            .formatted(TableMapping.TARGET_QUERY, TableMapping.UNLOGGED_QUERY, insert.sql());
     String position = new SinkPosition(cursor, insert.target()).encode();
+    String table = insert.table();
     Object[] parameters =
         Stream.<Object>concat(
-                Stream.of(position, name, epoch, insert.table(), insert.target()),
+                Stream.of(
+                    position, name, epoch, savedText.orElse(""), table, insert.target(), table),
                 insertParameters.stream())
             .toArray();
     if (database.executeStatement(sql, parameters).isEmpty()) {
-      throw TableMapping.identifyTarget(database, insert.table()).equals(insert.target())
-          ? ConnectorException.createFencedError(name)
-          : ConnectorException.createReplacedError("table " + insert.table());
+      throw explainRefusal(database, insert);
     }
+    savedText = Optional.of(position);
+  }
+
+  private ConnectorException explainRefusal(Database database, TableMapping.Insert insert)
+      throws SQLException {
+    if (!TableMapping.identifyTarget(database, insert.table()).equals(insert.target())) {
+      return ConnectorException.createReplacedError("table " + insert.table());
+    }
+    String query = "SELECT 1 FROM gtflow_cursors WHERE name = ? AND epoch > ?";
+    return database.executeStatement(query, name, epoch).isEmpty()
+        ? new ConnectorException(
+            "the saved position or a table's durability has changed, as after a failover",
+            null,
+            ConnectorException.Kind.TRANSIENT)
+        : ConnectorException.createFencedError(name);
   }
 }

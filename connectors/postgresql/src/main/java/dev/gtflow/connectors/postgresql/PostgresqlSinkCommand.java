@@ -3,11 +3,16 @@ package dev.gtflow.connectors.postgresql;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.connectors.common.SinkCommand;
+import dev.gtflow.connectors.common.SinkPosition;
+import dev.gtflow.connectors.postgresql.TableWriter.AllowedChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.EnumSet;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,7 +24,7 @@ import picocli.CommandLine.Option;
     description = "Inserts each record of a sink into a PostgreSQL table, exactly once.")
 public final class PostgresqlSinkCommand extends SinkCommand {
   private final UUID instanceId = UUID.randomUUID();
-  private boolean hasClaimedOwnership;
+  private long claimedEpoch = CursorRow.NEW_INSTANCE;
 
   @Option(
       names = "--url",
@@ -46,6 +51,11 @@ public final class PostgresqlSinkCommand extends SinkCommand {
       description = "Writes U+FFFD for U+0000, which PostgreSQL cannot store, instead of stopping.")
   private boolean replacesNul;
 
+  @Option(
+      names = "--allow-rounding",
+      description = "Rounds numbers and times to their column's precision, instead of stopping.")
+  private boolean allowsRounding;
+
   public static void main(String[] arguments) {
     runCommand(arguments, new PostgresqlSinkCommand());
   }
@@ -60,21 +70,33 @@ public final class PostgresqlSinkCommand extends SinkCommand {
     properties.putIfAbsent("socketTimeout", "120");
     try (Connection connection = Database.openConnection(url, properties)) {
       Database database = new Database(connection);
-      CursorRow row = CursorRow.claimRow(database, connectorName, instanceId, !hasClaimedOwnership);
-      hasClaimedOwnership = true;
-      TableWriter writer = new TableWriter(database, row, tableName, replacesNul);
+      CursorRow row = CursorRow.claimRow(database, connectorName, instanceId, claimedEpoch);
+      claimedEpoch = row.getEpoch();
+      Optional<SinkPosition> start = row.findSavedPosition();
+      TableWriter writer = new TableWriter(database, row, tableName, listAllowedChanges());
       String target = TableMapping.identifyTarget(database, tableName);
       copyTransactions(
           client,
-          row.savedPosition().map(saved -> checkPosition(saved, target)),
+          start.map(saved -> checkPosition(saved, target)),
           (batches, cursor) -> {
             // The writer maps the table at the first record, and it may be replaced until then.
             String mappedTarget = writer.getInsert(batches.get(0).schema()).target();
-            row.savedPosition().ifPresent(saved -> checkPosition(saved, mappedTarget));
+            start.ifPresent(saved -> checkPosition(saved, mappedTarget));
             return writer.prepareTransaction(batches, cursor);
           });
     } catch (SQLException e) {
       throw Database.convertFailure(e);
     }
+  }
+
+  private Set<AllowedChange> listAllowedChanges() {
+    Set<AllowedChange> changes = EnumSet.noneOf(AllowedChange.class);
+    if (replacesNul) {
+      changes.add(AllowedChange.REPLACE_NUL);
+    }
+    if (allowsRounding) {
+      changes.add(AllowedChange.ROUND);
+    }
+    return changes;
   }
 }

@@ -19,10 +19,17 @@ final class TableMapping {
   static final String TARGET_QUERY =
       "SELECT concat(relnamespace::regnamespace, '.', relname, ':', oid) FROM pg_class WHERE oid = to_regclass(?)";
 
+  /** Selects those of a table, its partitions and the cursor table that a crash would empty. */
+  static final String UNLOGGED_QUERY =
+      """
+      SELECT oid::regclass FROM to_regclass(?) AS target, pg_class WHERE relpersistence <> 'p' AND oid = ANY (
+        ARRAY[target, to_regclass('gtflow_cursors')] || ARRAY(SELECT relid FROM pg_partition_tree(target)))\
+      """;
+
   private static final ColumnType BASE64 = new ColumnType("text", "text", Encoding.TEXT);
 
   /** An INSERT ... SELECT that takes one array parameter for each field. */
-  record Insert(String table, String target, String sql, List<Encoding> encodings) {}
+  record Insert(String table, String target, String sql, List<ColumnArray.Column> columns) {}
 
   /**
    * A column's type.
@@ -34,7 +41,8 @@ final class TableMapping {
   private TableMapping() {}
 
   /** Creates the table if it is missing, and returns the statement that inserts {@code fields}. */
-  static Insert prepareInsert(Database database, String tableName, List<Schema.Field> fields)
+  static Insert prepareInsert(
+      Database database, String tableName, List<Schema.Field> fields, boolean allowsRounding)
       throws SQLException {
     String table = quoteTableName(database, tableName);
     if (listColumns(database, table).isEmpty()) {
@@ -43,10 +51,11 @@ final class TableMapping {
     String target = identifyTarget(database, table);
     requireLoggedTable(database, table);
     Map<String, ColumnType> columnTypes = listColumns(database, table);
+    Map<String, ValueCheck> checks = ValueCheck.loadChecks(database, table, "", allowsRounding);
     List<String> targets = new ArrayList<>();
     List<String> values = new ArrayList<>();
     List<String> inputs = new ArrayList<>();
-    List<Encoding> encodings = new ArrayList<>();
+    List<ColumnArray.Column> columns = new ArrayList<>();
     for (Schema.Field field : fields) {
       String column = findColumn(table, columnTypes.keySet(), field.name());
       boolean isBinary = selectType(field.schema()).equals("bytea");
@@ -63,7 +72,9 @@ final class TableMapping {
       targets.add(Database.quoteIdentifier(column));
       values.add(value);
       inputs.add("unnest(?::%s[]) AS %s".formatted(inputType, input));
-      encodings.add(type.encoding());
+      ValueCheck check = Objects.requireNonNull(checks.get(column));
+      boolean isExact = check.acceptsAllValues() || type.name().equals(selectType(field.schema()));
+      columns.add(new ColumnArray.Column(type.encoding(), isExact ? null : check));
     }
     return new Insert(
         table,
@@ -74,7 +85,7 @@ final class TableMapping {
                 String.join(", ", targets),
                 String.join(", ", values),
                 String.join(", ", inputs)),
-        encodings);
+        columns);
   }
 
   /** Returns the result of {@link #TARGET_QUERY}, or a description of the missing table. */
@@ -105,12 +116,7 @@ final class TableMapping {
   }
 
   private static void requireLoggedTable(Database database, String table) throws SQLException {
-    String query =
-        """
-        SELECT oid::regclass FROM pg_class WHERE relpersistence <> 'p'
-        AND (oid = to_regclass(?) OR oid IN (SELECT relid FROM pg_partition_tree(to_regclass(?))))\
-        """;
-    List<List<String>> unloggedTables = database.executeStatement(query, table, table);
+    List<List<String>> unloggedTables = database.executeStatement(UNLOGGED_QUERY, table);
     if (!unloggedTables.isEmpty()) {
       throw new ConnectorException(
           "table "

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -23,23 +24,30 @@ final class TableWriter {
   /** An escaped backslash is matched too, so that the text after it is not taken for an escape. */
   private static final Pattern NUL_ESCAPE = Pattern.compile("\\\\(?:\\\\|(u0000))");
 
+  /** The changes of values that the operator has accepted. */
+  enum AllowedChange {
+    REPLACE_NUL,
+    ROUND
+  }
+
   private final Database database;
   private final CursorRow cursorRow;
   private final String tableName;
-  private final boolean replacesNul;
+  private final Set<AllowedChange> allowedChanges;
   private TableMapping.@Nullable Insert insert;
 
-  TableWriter(Database database, CursorRow cursorRow, String tableName, boolean replacesNul) {
+  TableWriter(
+      Database database, CursorRow cursorRow, String tableName, Set<AllowedChange> allowedChanges) {
     this.database = database;
     this.cursorRow = cursorRow;
     this.tableName = tableName;
-    this.replacesNul = replacesNul;
+    this.allowedChanges = allowedChanges;
   }
 
   /** Encodes {@code batches}. Only the first call uses the connection, to map the table. */
   SinkCommand.Transaction prepareTransaction(List<SinkBatch> batches, Cursor cursor) {
     TableMapping.Insert statement = getInsert(batches.get(0).schema());
-    List<ColumnArray> columns = statement.encodings().stream().map(ColumnArray::new).toList();
+    List<ColumnArray> columns = statement.columns().stream().map(ColumnArray::new).toList();
     batches.forEach(batch -> addRows(batch, columns));
     List<String> literals = columns.stream().map(ColumnArray::toLiteral).toList();
     return () -> {
@@ -58,7 +66,9 @@ final class TableWriter {
               ? schema.fields()
               : List.of(new Schema.Field(SCALAR_FIELD, schema));
       try {
-        insert = TableMapping.prepareInsert(database, tableName, fields);
+        insert =
+            TableMapping.prepareInsert(
+                database, tableName, fields, allowedChanges.contains(AllowedChange.ROUND));
       } catch (SQLException e) {
         throw Database.convertFailure(e);
       }
@@ -87,7 +97,7 @@ final class TableWriter {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     batch.writeJsonLines(output);
     String json = output.toString(StandardCharsets.UTF_8);
-    return replacesNul
+    return allowedChanges.contains(AllowedChange.REPLACE_NUL)
         ? NUL_ESCAPE.matcher(json).replaceAll(match -> match.group(1) == null ? "$0" : "\uFFFD")
         : json;
   }

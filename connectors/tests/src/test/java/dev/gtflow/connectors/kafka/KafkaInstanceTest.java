@@ -126,6 +126,24 @@ class KafkaInstanceTest {
     runSession(newer, "shared");
   }
 
+  @Test
+  void missingTruststoreIsPermanent() throws IOException {
+    Path configFile =
+        Files.writeString(
+            directory.resolve("tls.properties"),
+            "security.protocol=SSL\nssl.truststore.location=" + directory.resolve("missing.jks"));
+    KafkaOptions tlsOptions =
+        CommandLine.populateCommand(
+            new KafkaOptions(),
+            "--bootstrap-servers=" + firstBroker.getAddress(),
+            "--topic=data",
+            "--kafka-config=" + configFile);
+
+    assertThatThrownBy(() -> new KafkaInstance().runSession(tlsOptions, "tls", session -> {}))
+        .hasMessageContaining("missing.jks")
+        .hasFieldOrPropertyWithValue("kind", ConnectorException.Kind.PERMANENT);
+  }
+
   /** Runs last, because it leaves the second broker paused. */
   @Test
   @Order(Integer.MAX_VALUE)
@@ -163,7 +181,7 @@ class KafkaInstanceTest {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       } catch (ConnectorException e) {
-        if (!e.isRetryable() || System.nanoTime() > deadlineNanos) {
+        if (e.getKind() == ConnectorException.Kind.PERMANENT || System.nanoTime() > deadlineNanos) {
           throw e;
         }
       }

@@ -3,20 +3,15 @@ package dev.gtflow.connectors.postgresql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.client.Cursor;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
-import dev.gtflow.client.SinkBatch;
 import dev.gtflow.connectors.BackgroundLoad;
 import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.connectors.WordCountCluster;
 import dev.gtflow.connectors.common.SinkCommand;
 import dev.gtflow.connectors.common.SinkPosition;
-import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -32,19 +27,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 
 @EnabledIf(value = "isServerInstalled", disabledReason = "the PostgreSQL server is not installed")
-class PostgresqlConnectorTest {
-  private static final Cursor CURSOR = new Cursor(1, "sink", Map.of());
-
-  @TempDir private static Path serverDirectory;
-  private static PostgresqlServer server;
-
+class PostgresqlConnectorTest extends PostgresqlTestBase {
   record Invoice(
       String customerId,
       long amountMillicents,
@@ -64,22 +52,6 @@ class PostgresqlConnectorTest {
       double price,
       List<Integer> legs,
       Optional<Stop> stop) {}
-
-  static boolean isServerInstalled() {
-    return PostgresqlServer.findBinaryDirectory().isPresent();
-  }
-
-  @BeforeAll
-  static void startServer() throws Exception {
-    server =
-        new PostgresqlServer(PostgresqlServer.findBinaryDirectory().orElseThrow(), serverDirectory);
-    server.startServer();
-  }
-
-  @AfterAll
-  static void stopServer() throws Exception {
-    server.crashServer();
-  }
 
   @Test
   void insertsEachRecordOnceThroughKills(@TempDir Path directory) throws Exception {
@@ -324,15 +296,20 @@ class PostgresqlConnectorTest {
   void refusesASearchPathThatHidesTheSavedPositions() throws SQLException {
     try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
       Database database = new Database(connection);
-      CursorRow.claimRow(database, "hidden", UUID.randomUUID(), true);
+      CursorRow.claimRow(database, "hidden", UUID.randomUUID(), CursorRow.NEW_INSTANCE);
       database.executeStatement("CREATE SCHEMA tenant; SET search_path = tenant");
 
-      assertThatThrownBy(() -> CursorRow.claimRow(database, "hidden", UUID.randomUUID(), true))
+      assertThatThrownBy(
+              () ->
+                  CursorRow.claimRow(database, "hidden", UUID.randomUUID(), CursorRow.NEW_INSTANCE))
           .hasMessageContaining("gtflow_cursors is in schema public");
 
       database.executeStatement(
           "CREATE TABLE gtflow_cursors (LIKE public.gtflow_cursors INCLUDING ALL)");
-      assertThat(CursorRow.claimRow(database, "hidden", UUID.randomUUID(), true).epoch()).isOne();
+      assertThat(
+              CursorRow.claimRow(database, "hidden", UUID.randomUUID(), CursorRow.NEW_INSTANCE)
+                  .getEpoch())
+          .isOne();
     }
   }
 
@@ -351,7 +328,9 @@ class PostgresqlConnectorTest {
       Database database = new Database(successor);
       database.executeStatement("SET lock_timeout = '20s'");
 
-      assertThat(CursorRow.claimRow(database, "paused", UUID.randomUUID(), true).savedPosition())
+      assertThat(
+              CursorRow.claimRow(database, "paused", UUID.randomUUID(), CursorRow.NEW_INSTANCE)
+                  .findSavedPosition())
           .map(SinkPosition::cursor)
           .contains(CURSOR);
     }
@@ -374,10 +353,11 @@ class PostgresqlConnectorTest {
     try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
       Database database = new Database(connection);
       UUID superseded = UUID.randomUUID();
-      CursorRow.claimRow(database, "shared", superseded, true);
-      CursorRow.claimRow(database, "shared", UUID.randomUUID(), true);
+      long epoch =
+          CursorRow.claimRow(database, "shared", superseded, CursorRow.NEW_INSTANCE).getEpoch();
+      CursorRow.claimRow(database, "shared", UUID.randomUUID(), CursorRow.NEW_INSTANCE);
 
-      assertThatThrownBy(() -> CursorRow.claimRow(database, "shared", superseded, false))
+      assertThatThrownBy(() -> CursorRow.claimRow(database, "shared", superseded, epoch))
           .hasMessageContaining("has taken over");
     }
   }
@@ -393,30 +373,6 @@ class PostgresqlConnectorTest {
   private static void awaitProgress(ChildProcess connector, BackgroundLoad load) throws Exception {
     String query = "SELECT 1 FROM counts WHERE count > " + (load.getRoundCount() + 10) + " LIMIT 1";
     connector.waitUntil(() -> !server.executeStatement(query).isEmpty());
-  }
-
-  private static <T> void writeRecord(String table, boolean replacesNul, Codec<T> codec, T value)
-      throws SQLException {
-    writeRecords(table, replacesNul, codec, List.of(value));
-  }
-
-  private static <T> void writeRecords(
-      String table, boolean replacesNul, Codec<T> codec, List<T> values) throws SQLException {
-    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
-      prepareTransaction(connection, table, replacesNul, codec, values).commit();
-    }
-  }
-
-  private static <T> SinkCommand.Transaction prepareTransaction(
-      Connection connection, String table, boolean replacesNul, Codec<T> codec, List<T> values)
-      throws SQLException {
-    WireWriter records = new WireWriter();
-    values.forEach(value -> records.writeBytes(Bytes.wrap(codec.encode(value))));
-    SinkBatch batch = new SinkBatch(0, 0, 0, values.size(), records.toBytes(), codec.getSchema());
-    Database database = new Database(connection);
-    CursorRow row = CursorRow.claimRow(database, table, UUID.randomUUID(), true);
-    return new TableWriter(database, row, table, replacesNul)
-        .prepareTransaction(List.of(batch), CURSOR);
   }
 
   private static void waitForRow(String query) throws SQLException, InterruptedException {

@@ -1,0 +1,106 @@
+package dev.gtflow.connectors.postgresql;
+
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+
+/**
+ * The text that a PostgreSQL type stores without rounding, truncating or consulting the session's
+ * time zone or date style. The server itself refuses text that is invalid or out of range.
+ */
+record ScalarRule(Predicate<String> condition, String explanation) {
+  static final ScalarRule ANY = new ScalarRule(text -> true, "");
+
+  private static final String ROUNDING_REMEDY = "; change its type, or use --allow-rounding";
+  private static final String DATE = "\\d{4}-?\\d\\d-?\\d\\d";
+  private static final String OFFSET = " ?(Z|UTC|[+-]\\d\\d(:?\\d\\d){0,2})";
+  private static final Pattern NON_FINITE = Pattern.compile("(?i)NaN|[+-]?Infinity");
+  private static final Pattern RANGE_PUNCTUATION = Pattern.compile("^empty$| *[\\[\\](),\"] *");
+
+  /** A length or numeric type modifier includes the size of a value's header. */
+  private static final int HEADER_BYTES = 4;
+
+  /** Returns the rule of the type with {@code modifier}, which is -1 if the type has none. */
+  static ScalarRule forType(String typeName, int modifier, boolean allowsRounding) {
+    return switch (typeName) {
+      case "float4", "float8", "numeric", "money" ->
+          allowsRounding ? ANY : createNumberRule(typeName, modifier);
+      case "date" -> createPatternRule(DATE, "it needs an ISO 8601 date without a time");
+      case "time", "timetz", "timestamp", "timestamptz" ->
+          createTimeRule(typeName, modifier < 0 ? 6 : modifier, allowsRounding);
+      // The server would drop excess characters if they are spaces.
+      case "varchar", "bpchar" ->
+          modifier < 0
+              ? ANY
+              : new ScalarRule(
+                  text -> text.codePointCount(0, text.length()) <= modifier - HEADER_BYTES,
+                  "value too long");
+      case "name" -> createByteLimitRule(63);
+      case "char" -> createByteLimitRule(1);
+      default -> ANY;
+    };
+  }
+
+  boolean acceptsValue(String text) {
+    try {
+      return condition.test(text);
+    } catch (NumberFormatException e) {
+      return NON_FINITE.matcher(text).matches();
+    }
+  }
+
+  /** Returns the rule of a range of this type. */
+  ScalarRule applyToBounds() {
+    return new ScalarRule(
+        text ->
+            RANGE_PUNCTUATION
+                .splitAsStream(text)
+                .allMatch(bound -> bound.isEmpty() || acceptsValue(bound)),
+        explanation);
+  }
+
+  private static ScalarRule createNumberRule(String typeName, int modifier) {
+    return switch (typeName) {
+      case "float4" -> createRoundTripRule(text -> Float.toString(Float.parseFloat(text)));
+      case "float8" -> createRoundTripRule(text -> Double.toString(Double.parseDouble(text)));
+      case "money" -> createScaleRule(2);
+      // The scale is the signed number in the low 11 bits.
+      default -> modifier < 0 ? ANY : createScaleRule(((modifier - HEADER_BYTES) << 21) >> 21);
+    };
+  }
+
+  private static ScalarRule createRoundTripRule(UnaryOperator<String> roundTrip) {
+    return new ScalarRule(
+        text -> new BigDecimal(roundTrip.apply(text)).compareTo(new BigDecimal(text)) == 0,
+        "it would be rounded" + ROUNDING_REMEDY);
+  }
+
+  private static ScalarRule createScaleRule(int scale) {
+    return new ScalarRule(
+        text -> new BigDecimal(text).scaleByPowerOfTen(scale).stripTrailingZeros().scale() <= 0,
+        "it keeps " + scale + " decimal digits" + ROUNDING_REMEDY);
+  }
+
+  private static ScalarRule createTimeRule(String typeName, int precision, boolean allowsRounding) {
+    boolean hasOffset = typeName.endsWith("tz");
+    String fraction = allowsRounding ? "\\d+" : "\\d{0," + precision + "}0*";
+    return createPatternRule(
+        (typeName.startsWith("timestamp") ? DATE + "[T ]?" : "")
+            + "(\\d\\d:\\d\\d(:\\d\\d(\\.%s)?)?)?".formatted(fraction)
+            + (hasOffset ? OFFSET : ""),
+        "%s needs an ISO 8601 time %s an offset, and keeps %d decimal digits of a second (see --allow-rounding)"
+            .formatted(typeName, hasOffset ? "with" : "without", precision));
+  }
+
+  private static ScalarRule createPatternRule(String pattern, String explanation) {
+    return new ScalarRule(
+        Pattern.compile("(?i)-?infinity|" + pattern).asMatchPredicate(), explanation);
+  }
+
+  private static ScalarRule createByteLimitRule(int maxBytes) {
+    return new ScalarRule(
+        text -> text.getBytes(StandardCharsets.UTF_8).length <= maxBytes, "value too long");
+  }
+}
