@@ -84,7 +84,7 @@ public final class MemoryBudget implements AutoCloseable {
   }
 
   private boolean canAdmit(long byteCount) {
-    return usedBytes == 0 && parent != null
+    return (usedBytes == 0 && parent != null)
         ? parent.canAdmit(byteCount)
         : byteCount <= getAvailableBytes();
   }
