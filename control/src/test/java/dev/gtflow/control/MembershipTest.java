@@ -78,7 +78,7 @@ class MembershipTest {
       long previousIncarnation = node.incarnation;
       cluster.simulator.runFor(Duration.ofSeconds(1));
       node.getProcess().kill();
-      node.disk.delete(RAFT_FILE + ".discarded");
+      node.disk.loseFile(RAFT_FILE + ".discarded");
       node.disk.flipBit(RAFT_FILE, (int) (node.disk.getUsedBytes() * percent / 100));
       restartAndAwaitVote(node);
       assertThat(node.incarnation).isEqualTo(previousIncarnation + 1);

@@ -3,6 +3,7 @@ package dev.gtflow.simulator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -10,13 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A file's bytes in the page cache, and the history needed to return to what was synced. */
 final class FileContent {
-  private static final int SECTOR_BYTES = 512;
+  static final int SECTOR_BYTES = 512;
 
   /** A write of {@code data}, or a truncation at {@code position} if that is null. */
   private record Change(
       int position, byte @Nullable [] data, byte[] previousData, int previousSize) {}
 
   private final List<Change> unsyncedChanges = new ArrayList<>();
+  private final BitSet unreadableSectors = new BitSet();
   private byte[] bytes = new byte[0];
   private int size;
 
@@ -31,12 +33,29 @@ final class FileContent {
   void write(int position, byte[] data) {
     recordChange(position, data, position + data.length);
     applyWrite(position, data, 0, data.length);
+    // A drive remaps a bad sector when it is written.
+    unreadableSectors.clear(position / SECTOR_BYTES, countSectors(position + data.length));
+  }
+
+  void markSectorUnreadable(int position) {
+    unreadableSectors.set(Objects.checkIndex(position, size) / SECTOR_BYTES);
+  }
+
+  boolean isReadable(int position, int length) {
+    int sector = unreadableSectors.nextSetBit(position / SECTOR_BYTES);
+    return length == 0 || sector < 0 || sector >= countSectors(position + length);
+  }
+
+  void overwriteSector(int position, byte[] sector) {
+    int start = Objects.checkIndex(position, size) / SECTOR_BYTES * SECTOR_BYTES;
+    System.arraycopy(sector, 0, bytes, start, Math.min(SECTOR_BYTES, size - start));
   }
 
   void truncate(int newSize) {
     if (newSize < size) {
       recordChange(newSize, null, size);
       resize(newSize);
+      unreadableSectors.clear(countSectors(newSize), Integer.MAX_VALUE);
     }
   }
 
@@ -46,6 +65,10 @@ final class FileContent {
 
   void flipBit(int position, int bit) {
     bytes[Objects.checkIndex(position, size)] ^= (byte) (1 << bit);
+  }
+
+  boolean hasSameBytes(FileContent other) {
+    return Arrays.equals(bytes, 0, size, other.bytes, 0, other.size);
   }
 
   FileContent copy() {
@@ -74,6 +97,10 @@ final class FileContent {
       applyTornWrite(unsyncedChanges.get(keptCount), random);
     }
     unsyncedChanges.clear();
+  }
+
+  private static int countSectors(int byteCount) {
+    return (byteCount + SECTOR_BYTES - 1) / SECTOR_BYTES;
   }
 
   private void applyTornWrite(Change change, RandomGenerator random) {

@@ -7,15 +7,29 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
-/** A disk in memory that outlives its processes, and that can be slow, full, old or corrupt. */
+/** A disk in memory that outlives its processes, and that can be slow, full, failing or corrupt. */
 public final class SimulatedDisk implements Disk {
+  private static final int MAX_RECORDED_WRITE_COUNT = 512;
+
+  /** The byte range of one write. */
+  public record Write(String path, int position, int length) {}
+
+  private record ContentWrite(FileContent content, int position, int length) {}
+
+  private final Deque<ContentWrite> recentWrites = new ArrayDeque<>();
   private final Simulator simulator;
   private final RandomGenerator random;
   private final NavigableMap<String, FileContent> files = new TreeMap<>();
@@ -25,6 +39,11 @@ public final class SimulatedDisk implements Disk {
   private boolean losesPowerAtNextSync;
   private boolean failsNextSync;
   private Predicate<String> failsOpen = path -> false;
+  private Predicate<String> failsRead = path -> false;
+  private Predicate<String> failsWrite = path -> false;
+  private Consumer<String> writeListener = path -> {};
+  private long hangEndNanos;
+  private long writtenByteCount;
   private long syncCount;
 
   SimulatedDisk(Simulator simulator, RandomGenerator random) {
@@ -34,7 +53,10 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public DiskFile open(String path) throws IOException {
-    requirePower();
+    beginAccess();
+    if (!files.containsKey(path)) {
+      beginChange(path);
+    }
     if (failsOpen.test(path)) {
       throw new IOException("Too many open files");
     }
@@ -58,7 +80,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void rename(String sourcePath, String targetPath) throws IOException {
-    requirePower();
+    beginChange(targetPath);
     FileContent content = files.remove(sourcePath);
     if (content == null) {
       throw new NoSuchFileException(sourcePath);
@@ -67,9 +89,12 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public void delete(String path) {
-    requirePower();
-    files.remove(path);
+  public void delete(String path) throws IOException {
+    beginAccess();
+    if (files.containsKey(path)) {
+      beginChange(path);
+      files.remove(path);
+    }
   }
 
   @Override
@@ -114,13 +139,76 @@ public final class SimulatedDisk implements Disk {
     failsOpen = condition;
   }
 
+  /** Makes every read fail whenever {@code condition} accepts the path. */
+  public void failReadsIf(Predicate<String> condition) {
+    failsRead = condition;
+  }
+
+  /** Makes creation, writing, truncation, renaming and deletion fail for the accepted paths. */
+  public void failWritesIf(Predicate<String> condition) {
+    failsWrite = condition;
+  }
+
+  /** Blocks each loop that accesses a file until {@code duration} from now has passed. */
+  public void hangFor(Duration duration) {
+    hangEndNanos = simulator.nowNanos() + duration.toNanos();
+  }
+
+  /** Calls {@code listener} with the path before each change, inside the writer's action. */
+  public void setWriteListener(Consumer<String> listener) {
+    writeListener = listener;
+  }
+
+  public long getWrittenByteCount() {
+    return writtenByteCount;
+  }
+
+  /** Returns the recent writes whose range still exists, oldest first, under the present paths. */
+  public List<Write> listWrites() {
+    Map<FileContent, String> paths = new HashMap<>();
+    files.forEach((path, content) -> paths.put(content, path));
+    List<Write> writes = new ArrayList<>();
+    for (ContentWrite write : recentWrites) {
+      String path = paths.get(write.content());
+      if (path != null && write.position() + write.length() <= write.content().getSize()) {
+        writes.add(new Write(path, write.position(), write.length()));
+      }
+    }
+    return writes;
+  }
+
+  /** Makes reads of the 512-byte sector at {@code position} fail until it is written again. */
+  public void markSectorUnreadable(String path, int position) {
+    getContent(path).markSectorUnreadable(position);
+  }
+
+  /** Fills the 512-byte sector at {@code position} with zeros, or else with random bytes. */
+  public void overwriteSector(String path, int position, boolean isZeroed) {
+    byte[] sector = new byte[FileContent.SECTOR_BYTES];
+    if (!isZeroed) {
+      random.nextBytes(sector);
+    }
+    getContent(path).overwriteSector(position, sector);
+  }
+
+  /** Removes a file from outside any process, as a file system repair may. */
+  public void loseFile(String path) {
+    files.remove(path);
+  }
+
+  public boolean hasSameContent(SimulatedDisk other) {
+    return files.keySet().equals(other.files.keySet())
+        && files.keySet().stream()
+            .allMatch(path -> getContent(path).hasSameBytes(other.getContent(path)));
+  }
+
   public void cancelSyncFaults() {
     losesPowerAtNextSync = false;
     failsNextSync = false;
   }
 
   public void flipBit(String path, int position) {
-    Objects.requireNonNull(files.get(path), path).flipBit(position, random.nextInt(Byte.SIZE));
+    getContent(path).flipBit(position, random.nextInt(Byte.SIZE));
   }
 
   /** Returns an independent disk with the present content, as a backup would. */
@@ -137,6 +225,25 @@ public final class SimulatedDisk implements Disk {
   void setPowerSwitch(Runnable powerSwitch) {
     this.powerSwitch = powerSwitch;
     cancelSyncFaults();
+  }
+
+  private FileContent getContent(String path) {
+    return Objects.requireNonNull(files.get(path), path);
+  }
+
+  private void beginAccess() {
+    requirePower();
+    if (hangEndNanos > simulator.nowNanos() && SimulatedProcess.findRunning().isPresent()) {
+      simulator.chargeTime(hangEndNanos - simulator.nowNanos());
+    }
+  }
+
+  private void beginChange(String path) throws IOException {
+    writeListener.accept(path);
+    beginAccess();
+    if (failsWrite.test(path)) {
+      throw new IOException("Read-only file system");
+    }
   }
 
   // Code that catches every Throwable must still not write after its process has ended.
@@ -168,16 +275,27 @@ public final class SimulatedDisk implements Disk {
         throw new EOFException(
             path + " ends at " + getSize() + ", before " + (position + target.remaining()));
       }
+      if (failsRead.test(path) || !content.isReadable((int) position, target.remaining())) {
+        throw new IOException("Input/output error");
+      }
       content.read((int) position, target);
     }
 
     @Override
     public void write(long position, ByteBuffer source) throws IOException {
+      beginChange(path);
       long growth = position + source.remaining() - getSize();
       long excess = growth > 0 ? Math.max(0, growth - getFreeBytes()) : 0;
       byte[] data = new byte[(int) Math.max(0, source.remaining() - excess)];
       source.get(data);
       content.write(Math.toIntExact(position), data);
+      writtenByteCount += data.length;
+      if (data.length > 0) {
+        recentWrites.add(new ContentWrite(content, (int) position, data.length));
+      }
+      if (recentWrites.size() > MAX_RECORDED_WRITE_COUNT) {
+        recentWrites.remove();
+      }
       if (excess > 0) {
         throw new IOException("No space left on device");
       }
@@ -185,6 +303,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void truncate(long size) throws IOException {
+      beginChange(path);
       content.truncate((int) Math.min(size, getSize()));
     }
 
@@ -212,7 +331,7 @@ public final class SimulatedDisk implements Disk {
     }
 
     private void requireOpen() throws IOException {
-      requirePower();
+      beginAccess();
       if (isClosed) {
         throw new IOException(path + " is closed");
       }

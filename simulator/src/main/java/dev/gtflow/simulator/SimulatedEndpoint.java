@@ -15,12 +15,19 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedEndpoint implements Network {
   private static final class Connection {
     final SimulatedEndpoint remote;
+
+    // The accepting end is known by the address that was dialed, which a redirection makes differ
+    // from its own.
+    final Peer localName;
+    final Peer remoteName;
     long lastArrivalNanos;
     long lastReceiveNanos = NEVER;
     long lastSendNanos;
     long queuedBytes;
 
-    Connection(SimulatedEndpoint remote) {
+    Connection(SimulatedEndpoint remote, Peer localName, Peer remoteName) {
+      this.localName = localName;
+      this.remoteName = remoteName;
       this.remote = remote;
     }
   }
@@ -63,6 +70,7 @@ final class SimulatedEndpoint implements Network {
 
   @Override
   public void send(Peer peer, List<Bytes> parts, boolean isUrgent) {
+    network.getFrameListener().onSend(address, peer);
     if (!isOpen) {
       return;
     }
@@ -74,7 +82,8 @@ final class SimulatedEndpoint implements Network {
       return;
     }
     boolean isEstablished = connections.containsKey(peer);
-    Connection connection = connections.computeIfAbsent(peer, key -> new Connection(listener));
+    Connection connection =
+        connections.computeIfAbsent(peer, key -> new Connection(listener, address, peer));
     if (!isEstablished) {
       connection.lastArrivalNanos = network.chargeConnection();
     }
@@ -86,7 +95,7 @@ final class SimulatedEndpoint implements Network {
     connection.lastArrivalNanos =
         network.transmitFrame(
             address,
-            peer,
+            connection.remote.address,
             frame.getSize(),
             connection.lastArrivalNanos,
             () -> handleArrival(connection, frame.toBytes(), isEstablished));
@@ -130,7 +139,7 @@ final class SimulatedEndpoint implements Network {
     sendsResets = resetsConnections;
     if (resetsConnections) {
       for (Connection connection : connections.values()) {
-        connection.remote.receiveReset(this, DisconnectCause.CLOSED);
+        connection.remote.receiveReset(this, connection.localName, DisconnectCause.CLOSED);
       }
     }
     connections.clear();
@@ -140,51 +149,59 @@ final class SimulatedEndpoint implements Network {
   private void handleArrival(Connection connection, Bytes frame, boolean wasEstablished) {
     SimulatedEndpoint remote = connection.remote;
     if (remote.isOpen) {
-      remote.receiveFrame(this, frame);
+      remote.receiveFrame(this, connection, frame);
     } else if (remote.sendsResets || network.findEndpoint(remote.address) != remote) {
-      receiveReset(remote, wasEstablished ? DisconnectCause.CLOSED : DisconnectCause.REFUSED);
+      receiveReset(
+          remote,
+          connection.remoteName,
+          wasEstablished ? DisconnectCause.CLOSED : DisconnectCause.REFUSED);
     }
   }
 
-  private void receiveFrame(SimulatedEndpoint sender, Bytes frame) {
+  private void receiveFrame(SimulatedEndpoint sender, Connection outbound, Bytes frame) {
     loop.enqueue(
         () -> {
           frameCount++;
           simulator.chargeTime(network.getReceiveCostNanos());
           receivedByteCount += frame.length();
-          acceptConnection(sender);
-          if (receiver != null && !receiver.onFrame(sender.address, sender.permission, frame)) {
+          acceptConnection(sender, outbound.localName, outbound.remoteName);
+          if (receiver != null && !receiver.onFrame(outbound.localName, sender.permission, frame)) {
             throw new AssertionError(
                 address + " received a malformed frame from " + sender.address);
           }
         });
   }
 
-  private void acceptConnection(SimulatedEndpoint sender) {
+  private void acceptConnection(SimulatedEndpoint sender, Peer senderName, Peer localName) {
     if (!sender.isOpen) {
       return;
     }
-    Connection previous = connections.get(sender.address);
+    Connection previous = connections.get(senderName);
     if (previous == null) {
       network.chargeConnection();
     }
     if (previous != null && previous.remote != sender && receiver != null) {
-      connections.remove(sender.address);
-      receiver.onDisconnect(sender.address, DisconnectCause.CLOSED, "the peer restarted");
+      connections.remove(senderName);
+      if (previous.remote.isOpen) {
+        previous.remote.receiveReset(this, previous.localName, DisconnectCause.CLOSED);
+      }
+      receiver.onDisconnect(senderName, DisconnectCause.CLOSED, "the peer restarted");
     }
-    connections.computeIfAbsent(sender.address, key -> new Connection(sender)).lastReceiveNanos =
-        simulator.nowNanos();
+    Connection connection =
+        connections.computeIfAbsent(
+            senderName, key -> new Connection(sender, localName, senderName));
+    connection.lastReceiveNanos = loop.nowNanos();
   }
 
-  private void receiveReset(SimulatedEndpoint remote, DisconnectCause cause) {
+  private void receiveReset(SimulatedEndpoint remote, Peer remoteName, DisconnectCause cause) {
     network.transmitControl(
         remote.address,
         address,
         () -> {
-          Connection connection = connections.get(remote.address);
+          Connection connection = connections.get(remoteName);
           if (connection != null && connection.remote == remote) {
-            connections.remove(remote.address);
-            reportDisconnect(remote.address, cause);
+            connections.remove(remoteName);
+            reportDisconnect(remoteName, cause);
           }
         });
   }

@@ -48,7 +48,7 @@ final class SimulatedLoop implements EventLoop {
 
   @Override
   public long nowNanos() {
-    return simulator.nowNanos();
+    return process.getMonotonicNanos();
   }
 
   @Override

@@ -20,6 +20,8 @@ public final class SimulatedNetwork {
   private final Map<Peer, SimulatedEndpoint> endpoints = new HashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<Peer> isolatedPeers = new HashSet<>();
+  private final Map<Peer, Peer> redirections = new HashMap<>();
+  private FrameListener frameListener = (source, target) -> {};
   private NetworkFaults faults = NetworkFaults.NONE;
   private long minLatencyNanos = 100_000;
   private long maxLatencyNanos = 700_000;
@@ -91,6 +93,18 @@ public final class SimulatedNetwork {
     isolatedPeers.clear();
   }
 
+  /**
+   * Makes new connections to {@code address} reach the process at {@code target}, as when that
+   * process has taken over the IP address. Equal arguments end the redirection.
+   */
+  public void redirectAddress(Peer address, Peer target) {
+    redirections.put(address, target);
+  }
+
+  public void setFrameListener(FrameListener listener) {
+    frameListener = listener;
+  }
+
   public long getFrameCount() {
     return frameCount;
   }
@@ -109,15 +123,27 @@ public final class SimulatedNetwork {
 
   SimulatedEndpoint attach(Peer address, Permission permission, SimulatedLoop loop) {
     SimulatedEndpoint endpoint = new SimulatedEndpoint(simulator, this, address, permission, loop);
-    SimulatedEndpoint previous = endpoints.put(address, endpoint);
-    if (previous != null && previous.isOpen()) {
-      throw new IllegalStateException("a process is already running at " + address);
-    }
+    bindAddress(endpoint);
     return endpoint;
   }
 
+  void bindAddress(SimulatedEndpoint endpoint) {
+    endpoints.put(endpoint.getLocalPeer(), endpoint);
+  }
+
+  void requireUnboundAddress(Peer address) {
+    SimulatedEndpoint endpoint = endpoints.get(address);
+    if (endpoint != null && endpoint.isOpen()) {
+      throw new IllegalStateException("a process is already running at " + address);
+    }
+  }
+
+  FrameListener getFrameListener() {
+    return frameListener;
+  }
+
   @Nullable SimulatedEndpoint findEndpoint(Peer address) {
-    return endpoints.get(address);
+    return endpoints.get(redirections.getOrDefault(address, address));
   }
 
   /**

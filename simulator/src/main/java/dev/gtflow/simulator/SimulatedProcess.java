@@ -28,6 +28,7 @@ public final class SimulatedProcess implements Environment {
   private Consumer<Throwable> haltHandler = this::failTest;
   private MemoryBudget memoryBudget = new MemoryBudget(768 << 20);
   private long clockOffsetMillis;
+  private long monotonicOffsetNanos;
   private boolean isAlive = true;
   private boolean isPaused;
 
@@ -146,6 +147,22 @@ public final class SimulatedProcess implements Environment {
 
   public void stepWallClock(Duration step) {
     clockOffsetMillis += step.toMillis();
+  }
+
+  /**
+   * Gives the monotonic clock an origin of its own. Call it before the process reads that clock.
+   */
+  public void setMonotonicOffset(Duration offset) {
+    monotonicOffsetNanos = offset.toNanos();
+  }
+
+  /** Makes new connections to this address reach this process instead of its duplicate. */
+  public void rebindAddress() {
+    simulator.getNetwork().bindAddress(endpoint);
+  }
+
+  long getMonotonicNanos() {
+    return simulator.nowNanos() + monotonicOffsetNanos;
   }
 
   void runOnResume(Runnable action) {

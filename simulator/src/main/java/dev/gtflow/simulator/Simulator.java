@@ -50,6 +50,15 @@ public final class Simulator {
 
   /** Starts a node process. To restart one, pass the same address and disk again. */
   public SimulatedProcess startNode(Peer address, SimulatedDisk disk) {
+    network.requireUnboundAddress(address);
+    return startDuplicateNode(address, disk);
+  }
+
+  /**
+   * Starts a node process under a host name that may be in use. New connections reach the new
+   * process; the previous one keeps its connections, and can open more.
+   */
+  public SimulatedProcess startDuplicateNode(Peer address, SimulatedDisk disk) {
     return new SimulatedProcess(this, address, Permission.NODE, disk);
   }
 

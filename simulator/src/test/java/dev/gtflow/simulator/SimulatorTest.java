@@ -1,6 +1,7 @@
 package dev.gtflow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.env.DiskFile;
 import dev.gtflow.protocol.net.DisconnectCause;
@@ -11,11 +12,13 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -109,6 +112,54 @@ class SimulatorTest {
       outcomes.add(node.getDisk().readFile("file").orElseThrow().decodeUtf8());
     }
     assertThat(outcomes).containsExactly("ab", "abc", "abcd");
+  }
+
+  @Test
+  void aDuplicateProcessReceivesOnlyNewConnections() {
+    Pair pair = new Pair(1);
+    pair.sendMessages(1);
+    List<Integer> duplicateReceived = new ArrayList<>();
+    new Messenger(pair.simulator.startDuplicateNode(ADDRESS, pair.simulator.createDisk()))
+        .subscribe(
+            Numbered.class,
+            Permission.ANY,
+            (peer, message) -> duplicateReceived.add(message.number()));
+
+    new Messenger(pair.simulator.startClient(Permission.READ)).send(ADDRESS, new Numbered(7));
+    pair.sendMessages(1);
+
+    assertThat(pair.received).containsExactly(0, 0);
+    assertThat(duplicateReceived).containsExactly(7);
+  }
+
+  @Test
+  void aRedirectedConnectionAnswersUnderTheDialedAddress() {
+    Simulator simulator = new Simulator(1);
+    new Messenger(simulator.startNode(ADDRESS, simulator.createDisk()))
+        .serve(
+            Numbered.class,
+            Permission.ANY,
+            (peer, request) -> CompletableFuture.completedFuture(request));
+    Peer formerAddress = new Peer("former", 1);
+    simulator.getNetwork().redirectAddress(formerAddress, ADDRESS);
+    Messenger client = new Messenger(simulator.startClient(Permission.READ));
+
+    var response = client.call(formerAddress, new Numbered(7), Numbered.class, SECOND.toNanos());
+
+    assertThat(simulator.await(response, SECOND)).isEqualTo(new Numbered(7));
+  }
+
+  @Test
+  void aSectorIsUnreadableUntilItIsWritten() throws IOException {
+    SimulatedDisk disk = new Simulator(1).createDisk();
+    DiskFile file = disk.open("file");
+    file.write(0, ByteBuffer.allocate(1024));
+    disk.markSectorUnreadable("file", 600);
+
+    file.read(0, ByteBuffer.allocate(512));
+    assertThatThrownBy(() -> disk.readFile("file")).isInstanceOf(IOException.class);
+    file.write(512, ByteBuffer.allocate(512));
+    assertThat(disk.readFile("file")).isPresent();
   }
 
   private static List<Integer> receiveWithFaults(long seed) {

@@ -266,7 +266,7 @@ class LogTest {
         .hasMessageContaining("belongs to server \"s000\", not \"s001\"");
 
     server.powerOff();
-    server.getDisk().delete("journal/positions");
+    server.getDisk().loseFile("journal/positions");
     cluster.startServers(cluster.servers);
     assertThat(readEntries(openLog(1))).isEqualTo(appendedEntries);
   }
@@ -324,7 +324,7 @@ class LogTest {
     appendEntries(openLog(1), 5);
 
     server.powerOff();
-    outputFiles.forEach(server.getDisk()::delete);
+    outputFiles.forEach(server.getDisk()::loseFile);
     cluster.startServers(cluster.servers);
 
     assertThat(server.getIncarnation()).isGreaterThan(Member.FIRST_INCARNATION);
