@@ -19,6 +19,10 @@ paths:
           required: true
           description: The number of records that this producer sent before this body.
           schema: { type: integer, format: int64, minimum: 0 }
+        - name: replay
+          in: query
+          description: States that the client replays its own journal, so that repeats which are too old to compare are skipped.
+          schema: { type: boolean, default: false }
       requestBody:
         required: true
         content:
@@ -96,13 +100,13 @@ components:
   responses:
     Error:
       description: |
-        - 400: a malformed request, parameter or cursor
+        - 400: a malformed request, parameter or cursor, or an unknown parameter
         - 401, 403: an unknown token, or one without the permission
         - 404: an unknown path, job, source or sink
-        - 409: a sequence gap, or a producer id that was used with other input or through the Java client
+        - 409: a sequence gap, a repeat that is too old to compare, or a producer id that was used with other input or through the Java client
         - 410: a cursor before the trimmed start, or a retired producer
         - 413: a body or line over its limit
-        - 415: a compressed or multipart body
+        - 415: a body that is compressed, multipart or not UTF-8
         - 429: too many producers
         - 503: a temporary failure; repeat the same request, on any node
       content:

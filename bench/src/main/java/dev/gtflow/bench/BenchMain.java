@@ -1,5 +1,6 @@
 package dev.gtflow.bench;
 
+import dev.gtflow.client.config.CommandArguments;
 import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -19,6 +20,7 @@ public final class BenchMain {
   private BenchMain() {}
 
   public static void main(String[] arguments) {
+    CommandArguments.exitIfUndecodable(arguments);
     System.exit(runCommand(arguments));
   }
 

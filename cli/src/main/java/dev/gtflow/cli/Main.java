@@ -4,6 +4,7 @@ import dev.gtflow.cli.records.ReadCommand;
 import dev.gtflow.cli.records.RetireProducerCommand;
 import dev.gtflow.cli.records.SendCommand;
 import dev.gtflow.cli.records.TrimCommand;
+import dev.gtflow.client.config.CommandArguments;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.net.RequestException;
 import java.io.IOException;
@@ -70,6 +71,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    CommandArguments.exitIfUndecodable(arguments);
     System.exit(createCommandLine().execute(arguments));
   }
 

@@ -88,6 +88,14 @@ public final class GtflowClient implements AutoCloseable {
         });
   }
 
+  /** Returns text that differs for every deployment of a job, on this or any other cluster. */
+  public String identifyJob(String jobName) {
+    return callWithRoutes(
+        jobName,
+        routes ->
+            CompletableFuture.completedFuture(routes.getClusterId() + "/" + routes.getJobId()));
+  }
+
   /** Makes a source refuse a producer id from now on. Needs an administration token. */
   public void retireProducer(String jobName, String sourceName, String producerId) {
     ProducerRequest.checkProducerId(producerId);

@@ -9,7 +9,8 @@ import java.util.Arrays;
 
 /**
  * Divides one input into records. Lines end at LF, and one CR before it is removed. Empty lines and
- * a leading byte order mark are dropped; an unterminated last line is a record.
+ * a leading byte order mark are dropped; an unterminated last line is a record. An input in another
+ * format throws {@link UnsupportedInputException} before its first record.
  */
 public final class LineSplitter {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
@@ -56,6 +57,7 @@ public final class LineSplitter {
       int tailStart = splitter.emitTerminatedLines(buffer, 0, length, length + readCount);
       length += readCount - tailStart;
       if (length > MAX_RAW_LINE_BYTES) {
+        splitter.checkFormat(buffer, tailStart, tailStart + length);
         throw splitter.createLengthError();
       }
       if (tailStart > 0) {
@@ -81,6 +83,7 @@ public final class LineSplitter {
   }
 
   private void emitLine(byte[] array, int lineStart, int end) {
+    checkFormat(array, lineStart, end);
     int markEnd = Math.min(lineStart + BYTE_ORDER_MARK.length, end);
     boolean hasMark =
         lineNumber == 1
@@ -93,6 +96,12 @@ public final class LineSplitter {
       consumer.accept(array, start, end - start);
     }
     lineNumber++;
+  }
+
+  private void checkFormat(byte[] array, int lineStart, int end) {
+    if (lineNumber == 1) {
+      UnsupportedInputException.checkFirstLine(array, lineStart, end);
+    }
   }
 
   private IllegalArgumentException createLengthError() {

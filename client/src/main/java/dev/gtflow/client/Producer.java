@@ -6,7 +6,6 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
-import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.client.producer.RecordBuffer;
@@ -32,6 +31,7 @@ public final class Producer implements AutoCloseable {
   private final EventLoop loop;
   private final AsyncProducer producer;
   private final JobEndpoints.Endpoint source;
+  private final SourceTypeChecker typeChecker;
   private final boolean isWide;
   private final int handoverBytes;
   private final long previouslyStoredCount;
@@ -54,6 +54,7 @@ public final class Producer implements AutoCloseable {
     this.loop = loop;
     this.producer = producer;
     source = producer.getSource();
+    typeChecker = new SourceTypeChecker(source);
     previouslyStoredCount = producer.getOverlapCount();
     isWide = producer.hasWideFanOut();
     int maxHandoverBytes = isWide ? MAX_WIDE_HANDOVER_BYTES : MAX_HANDOVER_BYTES;
@@ -89,20 +90,21 @@ public final class Producer implements AutoCloseable {
    * that {@link ResumeToken#recordCount} counts the calls.
    */
   public void sendLine(String line) {
-    checkSchema(Codecs.TEXT);
+    typeChecker.checkCodec(Codecs.TEXT);
     byte[] record = Text.of(line).getArray();
     send(record, 0, record.length);
   }
 
   /** Sends one value to a source without keys. */
   public <T> void send(Codec<T> codec, T value) {
-    checkSchema(codec);
+    typeChecker.checkCodec(codec);
     byte[] record = codec.encode(value);
     send(record, 0, record.length);
   }
 
   /** Sends one encoded record; for a source of text, a line without its terminator. */
   public void send(byte[] record, int offset, int length) {
+    typeChecker.checkEncodedRecord(record, offset, length);
     addRecord(
         RecordBuffer.computeRoutingHash(source.keyRule(), record, offset, length),
         record,
@@ -112,11 +114,8 @@ public final class Producer implements AutoCloseable {
 
   /** Sends one value to a source whose producers supply the key. */
   public <K, T> void sendKeyed(Codec<K> keyCodec, K key, Codec<T> codec, T value) {
-    if (source.keyRule().kind() != SourceKeyRule.Kind.PRODUCER_SUPPLIED) {
-      throw new IllegalArgumentException(
-          "source \"" + source.name() + "\" takes no key from its producers; use send");
-    }
-    checkSchema(codec);
+    typeChecker.checkKeyCodec(keyCodec);
+    typeChecker.checkCodec(codec);
     byte[] keyBytes = keyCodec.encode(key);
     byte[] record = codec.encode(value);
     addRecord(
@@ -166,26 +165,28 @@ public final class Producer implements AutoCloseable {
 
   /** Ends the producer without flushing. Unacknowledged records may or may not be stored. */
   public void abort() {
+    endProducer(producer::close);
+  }
+
+  /**
+   * Flushes, ends the producer and makes the source delete its id. Call it only for an id that will
+   * never be used again, since its records would no longer be recognized as repeats.
+   */
+  public void releaseId() {
+    flush();
+    endProducer(() -> producer.close(/* releasesId= */ true));
+  }
+
+  private void endProducer(Runnable closeAction) {
     bridge
         .submit(
             loop,
             () -> {
-              producer.close();
+              closeAction.run();
               return producer.whenClosed();
             })
         .handle((unused, cause) -> true)
         .join();
-  }
-
-  private void checkSchema(Codec<?> codec) {
-    if (!codec.getSchema().equals(source.schema())) {
-      throw new IllegalArgumentException(
-          "source \"%s\" takes %s, not %s"
-              .formatted(
-                  source.name(),
-                  source.schema().describeStructure(),
-                  codec.getSchema().describeStructure()));
-    }
   }
 
   private void addRecord(int routingHash, byte[] record, int offset, int length) {

@@ -7,11 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -53,6 +58,38 @@ class LineSplitterTest {
             () -> splitStream("a\n\n" + LONGEST_LINE + "x".repeat(excessBytes) + "\n", 50_000))
         .hasMessageContaining("line 3 ")
         .hasMessageContaining("1048576");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
+  void refusesWideEncodingsWithOrWithoutByteOrderMark(String charset) throws IOException {
+    assertRefused("\uFEFFa\nb\n".getBytes(charset), charset.substring(0, 6));
+    assertRefused("Müller,1\nb,2\n".getBytes(charset), charset.substring(0, 6));
+  }
+
+  @Test
+  void refusesCompressedInput() throws IOException {
+    ByteArrayOutputStream gzip = new ByteArrayOutputStream();
+    ByteArrayOutputStream zip = new ByteArrayOutputStream();
+    try (OutputStream gzipStream = new GZIPOutputStream(gzip);
+        ZipOutputStream zipStream = new ZipOutputStream(zip)) {
+      gzipStream.write("a,1\n".getBytes(UTF_8));
+      zipStream.putNextEntry(new ZipEntry("input.csv"));
+      zipStream.write("a,1\n".getBytes(UTF_8));
+    }
+
+    assertRefused(gzip.toByteArray(), "gzip");
+    assertRefused(zip.toByteArray(), "zip");
+  }
+
+  private static void assertRefused(byte[] input, String formatName) {
+    List<String> lines = new ArrayList<>();
+    assertThatThrownBy(() -> LineSplitter.splitLines(Bytes.wrap(input), collectInto(lines)))
+        .hasMessageContaining("is " + formatName);
+    assertThatThrownBy(
+            () -> LineSplitter.splitLines(new ByteArrayInputStream(input), collectInto(lines)))
+        .hasMessageContaining("is " + formatName);
+    assertThat(lines).isEmpty();
   }
 
   private static List<String> splitStream(String text, int readSize) throws IOException {

@@ -17,7 +17,7 @@ class TokenTextTest {
   void roundTripsAsUrlSafeText() {
     ResumeToken token =
         new ResumeToken(
-            7, "lines", "gateway", 1L << 33, Map.of(TASK, new StreamPosition(1L << 33, -5)));
+            9, 7, "lines", "gateway", 1L << 33, Map.of(TASK, new StreamPosition(1L << 33, -5)));
 
     assertThat(CURSOR.encode()).matches("[A-Za-z0-9_-]+");
     assertThat(Cursor.decode(CURSOR.encode() + "\r\n")).isEqualTo(CURSOR);
@@ -29,6 +29,15 @@ class TokenTextTest {
     Cursor cursor = Cursor.decode("AQIGY291bnRzAQICANgEJR0Z0w");
 
     assertThat(cursor).isEqualTo(new Cursor(1, "counts", Map.of(new TaskId(1, 1, 0), 300L)));
+  }
+
+  @Test
+  void decodesAResumeTokenOfVersion1() {
+    ResumeToken.Version1 stored =
+        new ResumeToken.Version1(7, "lines", "gateway", 3, Map.of(TASK, new StreamPosition(3, -5)));
+
+    assertThat(ResumeToken.decode(TokenText.encode(ResumeToken.Version1.class, 1, stored)))
+        .isEqualTo(new ResumeToken(0, 7, "lines", "gateway", 3, stored.positions()));
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.server.relay.NumberedRecords;
 import dev.gtflow.server.relay.RelayClient;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -62,9 +63,8 @@ final class HttpProducerClient {
                             routes,
                             routes.getSource(ChannelTypesJob.SOURCE),
                             input.getProducerId(),
-                            firstIndex,
-                            endIndex - firstIndex,
-                            body.toBytes())));
+                            new NumberedRecords(firstIndex, endIndex - firstIndex, body.toBytes()),
+                            /* isReplay= */ false)));
     response.whenComplete(
         (unused, failure) -> {
           if (failure == null || !RequestException.from(failure).isTransient()) {

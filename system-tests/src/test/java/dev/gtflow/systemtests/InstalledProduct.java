@@ -54,6 +54,7 @@ final class InstalledProduct {
   private ProcessBuilder createBuilder(List<String> command) {
     ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().put("GTFLOW_CONFIG", "data/client.properties");
+    builder.environment().put("XDG_STATE_HOME", resolvePath("state").toString());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     return builder;
   }

@@ -96,7 +96,7 @@ class RecordInterfacesTest {
   }
 
   @Test
-  void sendStopsAtAnOversizedLine() throws Exception {
+  void sendStopsAtAnOversizedLineAndResumesThere() throws Exception {
     Files.write(
         product.resolvePath("input"), List.of("long,1", "long," + "x".repeat(1 << 20), "long,3"));
 
@@ -105,10 +105,16 @@ class RecordInterfacesTest {
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errors()).contains("line 2 is longer than the limit of 1048576 bytes");
     assertThat(readOverHttp("long,")).containsExactly("long,1");
+
+    // The unfinished run resumes; after its success, the file is new input.
+    Files.write(product.resolvePath("input"), List.of("long,1", "long,2"));
+    product.runCommand("send fleet telemetry input");
+    product.runCommand("send fleet telemetry input");
+    assertThat(readOverHttp("long,")).containsExactly("long,1", "long,2", "long,1", "long,2");
   }
 
   @Test
-  void terminatedReadLeavesAnExactCursorOrWarns() throws Exception {
+  void cursorNeverPassesRecordsThatWentIntoAPipe() throws Exception {
     // Each record exceeds a pipe's capacity, so read cannot finish its batch unless it is consumed.
     String padding = "x".repeat(120_000);
     List<String> lines =
@@ -117,21 +123,32 @@ class RecordInterfacesTest {
     product.runCommand("send fleet telemetry input");
     String command = "read fleet rejects --cursor signal-cursor";
 
+    Process refused = product.startCommand(command);
+    assertThat(refused.waitFor()).isEqualTo(2);
+    assertThat(refused.getErrorStream()).asString(UTF_8).contains(">> FILE", "--exec COMMAND");
+
     Process blocked = product.startCommand(command + "-2 --follow");
     terminateAfterOutput(blocked, "signal,");
-    assertThat(blocked.getErrorStream()).asString(UTF_8).contains("may repeat records");
+    blocked.waitFor();
+    assertThat(product.tryCommand(command + "-2").errors()).contains("signal-cursor-2.unconfirmed");
+    Files.delete(product.resolvePath("signal-cursor-2.unconfirmed"));
+    assertThat(
+            selectLines(product.runCommand(command + "-2 --exec cat").lines().toList(), "signal,"))
+        .isEqualTo(lines);
 
     Process reader = product.startCommand(command + " --follow");
     String firstOutput =
         terminateAfterOutput(reader, "signal,")
             + new String(reader.getInputStream().readAllBytes(), UTF_8);
+    Files.move(
+        product.resolvePath("signal-cursor.unconfirmed"), product.resolvePath("signal-cursor"));
     assertThat(selectLines((firstOutput + product.runCommand(command)).lines().toList(), "signal,"))
         .isEqualTo(lines);
   }
 
   @Test
   void readRefusesACursorFileThatIsInUse() throws Exception {
-    Files.writeString(product.resolvePath("input"), "shared,1");
+    Files.writeString(product.resolvePath("input"), "shared,1\n");
     product.runCommand("send fleet telemetry input");
     String command = "read fleet rejects --cursor shared-cursor";
 
@@ -144,6 +161,7 @@ class RecordInterfacesTest {
     } finally {
       follower.destroyForcibly().waitFor();
     }
+    Files.delete(product.resolvePath("shared-cursor.unconfirmed"));
     product.runCommand(command);
   }
 
@@ -201,6 +219,7 @@ class RecordInterfacesTest {
     assertThat(callApi(path + 3, "http,4\n" + "x".repeat(2 << 20)).describe())
         .isEqualTo("413 record_too_large");
     assertThat(callApi(path + 0, "http,x").describe()).isEqualTo("409 input_mismatch");
+    assertThat(callApi(path + 1, "http,x").describe()).isEqualTo("409 input_mismatch");
     Reply gap = callApi(path + 4, "http,5");
     assertThat(gap.describe()).isEqualTo("409 sequence_gap");
     assertThat(gap.body().get("expectedSequence").asLong()).isEqualTo(3);
@@ -234,6 +253,7 @@ class RecordInterfacesTest {
         .hasMessageContaining("not valid UTF-8");
     assertThat(callApi("fleet/sources/other/records?producer=p&sequence=0", "a").describe())
         .isEqualTo("404 unknown_source");
+    assertThat(callApi(SINK + "?curser=abc", "").describe()).isEqualTo("400 bad_request");
     assertThat(callApi(SINK + "?cursor=abc", "").describe()).isEqualTo("400 invalid_cursor");
     assertThat(callApi("fleet/sinks/other/records", "").describe()).isEqualTo("404 unknown_sink");
     assertThat(callApi("other/sinks/rejects/records", "").describe()).isEqualTo("404 unknown_job");

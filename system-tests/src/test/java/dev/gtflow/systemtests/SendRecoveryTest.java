@@ -89,6 +89,7 @@ class SendRecoveryTest {
             Main.class.getName());
     builder.command().addAll(List.of(arguments.split(" ")));
     builder.environment().put("GTFLOW_CONFIG", scenario.cluster.getClientConfigFile().toString());
+    builder.environment().put("XDG_STATE_HOME", directory.toString());
     Process process = builder.directory(directory.toFile()).start();
     processes.add(process);
     return process;

@@ -1,11 +1,13 @@
 package dev.gtflow.api.plan;
 
 import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.graph.KeySpec;
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.graph.StageKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The part of a job that producers and readers see. It omits the parameters, which may be secret.
@@ -17,10 +19,15 @@ public record JobEndpoints(List<Endpoint> sources, List<Endpoint> sinks) {
   /**
    * A source or a sink.
    *
+   * @param key the key of a keyed source
    * @param generations oldest first; all but the last are read-only
    */
   public record Endpoint(
-      String name, Schema schema, SourceKeyRule keyRule, List<Generation> generations) {
+      String name,
+      Schema schema,
+      Optional<KeySpec> key,
+      SourceKeyRule keyRule,
+      List<Generation> generations) {
     public boolean hasGroup(int groupId) {
       return generations.stream().anyMatch(generation -> generation.groupId() == groupId);
     }
@@ -54,6 +61,7 @@ public record JobEndpoints(List<Endpoint> sources, List<Endpoint> sinks) {
                 new Endpoint(
                     stage.name(),
                     stage.getExternalSchema(),
+                    stage.key(),
                     stage.keyRule(),
                     listGenerations(stage, history)))
         .toList();

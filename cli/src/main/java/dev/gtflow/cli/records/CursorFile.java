@@ -1,5 +1,7 @@
 package dev.gtflow.cli.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.config.ConfigFile;
 import java.io.Closeable;
@@ -7,7 +9,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 
 /** A file that holds a reader's cursor. */
@@ -42,13 +43,23 @@ record CursorFile(Path path) {
 
   /** Replaces the file atomically. */
   void writeCursor(Cursor cursor) throws IOException {
-    Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
-    Files.writeString(
-        temporary,
-        cursor.encode() + "\n",
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.DSYNC);
-    Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.replaceFile(path, (cursor.encode() + "\n").getBytes(UTF_8));
+  }
+
+  /** Returns the file for a cursor after records that a consumer may not have processed. */
+  CursorFile getUnconfirmedFile() {
+    return new CursorFile(DurableFiles.addSuffix(path, ".unconfirmed"));
+  }
+
+  /** Refuses to choose between losing and repeating the records of an earlier run. */
+  void requireConfirmed() throws IOException {
+    Path unconfirmed = getUnconfirmedFile().path();
+    if (Files.exists(unconfirmed)) {
+      throw new IOException(
+          ("an earlier read passed records to a pipe or command without learning whether they were"
+                  + " processed. Delete %s to read them again, or rename it to %s to skip them. Appending to an"
+                  + " output file (>> FILE) is exact without this step")
+              .formatted(unconfirmed, path));
+    }
   }
 }

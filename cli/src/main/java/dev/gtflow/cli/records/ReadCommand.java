@@ -10,6 +10,7 @@ import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.SinkReader;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -24,16 +25,26 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Prints the records of a sink. */
 @Command(name = "read", description = "Prints a sink's committed records as JSON lines.")
 public final class ReadCommand implements Callable<Integer> {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
+  private static final int MAX_CHUNK_BYTES = 8 << 20;
+  private static final Path STANDARD_OUTPUT = Path.of("/dev/stdout");
+
+  // The file type bits of stat(2).
+  private static final int FILE_TYPE_MASK = 0xF000;
+  private static final int CHARACTER_DEVICE_TYPE = 0x2000;
 
   @Mixin private ClientOptions clientOptions;
+  @Spec private CommandSpec command;
 
   @Parameters(index = "0", paramLabel = "JOB")
   private String jobName;
@@ -47,84 +58,132 @@ public final class ReadCommand implements Callable<Integer> {
   @Option(
       names = "--cursor",
       paramLabel = "FILE",
-      description = "Start at the position in FILE if it exists, and keep FILE current.")
+      description =
+          "Start at the position in FILE if it exists, and keep FILE current. Use it with an output file or --exec.")
   private @Nullable Path cursorPath;
+
+  @Option(
+      names = "--exec",
+      paramLabel = "COMMAND",
+      description =
+          "Pass the records to this shell command, and move the cursor when it exits with 0.")
+  private @Nullable String commandLine;
 
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
   private volatile boolean isStopRequested;
-  private @Nullable Cursor savedCursor;
 
   @Override
   public Integer call() throws IOException {
     ClientConfig config = clientOptions.loadConfig();
     if (cursorPath == null) {
-      readSink(config);
-    } else {
-      CursorFile cursorFile = new CursorFile(cursorPath);
-      Closeable lock = cursorFile.acquireLock();
-      try (lock) {
-        savedCursor = cursorFile.hasCursor() ? cursorFile.readCursor() : null;
-        readSink(config);
+      if (commandLine != null) {
+        throw new ParameterException(command.commandLine(), "--exec needs --cursor");
       }
+      readSink(config, Optional.empty(), this::printRecords);
+      return 0;
+    }
+    CursorFile cursorFile = new CursorFile(cursorPath);
+    RecordOutput output = selectOutput(cursorFile);
+    Closeable lock = cursorFile.acquireLock();
+    try (lock) {
+      cursorFile.requireConfirmed();
+      Optional<Cursor> start = FileOutput.completeInterruptedAppend(cursorFile, output);
+      if (start.isEmpty() && cursorFile.hasCursor()) {
+        start = Optional.of(cursorFile.readCursor());
+      }
+      readSink(config, start, reader -> deliverRecords(reader, output));
     }
     return 0;
   }
 
-  private void readSink(ClientConfig config) throws IOException {
+  private RecordOutput selectOutput(CursorFile cursorFile) throws IOException {
+    if (commandLine != null) {
+      return new CommandOutput(commandLine, cursorFile, isFollowing);
+    }
+    if (Files.isRegularFile(STANDARD_OUTPUT)) {
+      return new FileOutput(
+          cursorFile,
+          STANDARD_OUTPUT.toFile().getCanonicalFile().toPath(),
+          new FileOutputStream(FileDescriptor.out).getChannel());
+    }
+    int fileType = (int) Files.getAttribute(STANDARD_OUTPUT, "unix:mode") & FILE_TYPE_MASK;
+    boolean isPipe = fileType != CHARACTER_DEVICE_TYPE;
+    if (isPipe) {
+      String message =
+          "--cursor cannot tell whether the reader of a pipe has processed the records;"
+              + " append to an output file (>> FILE), or run the consumer with --exec COMMAND";
+      if (!isFollowing) {
+        throw new ParameterException(command.commandLine(), message);
+      }
+      System.err.println("gtflow: " + message + ". The next read will ask where to continue");
+    }
+    OutputStream stream = openStandardOutput();
+    return (lines, cursor) -> {
+      if (isPipe && lines.length > 0) {
+        cursorFile.getUnconfirmedFile().writeCursor(cursor);
+      }
+      stream.write(lines);
+      stream.flush();
+      if (!isPipe) {
+        cursorFile.writeCursor(cursor);
+      }
+    };
+  }
+
+  private void readSink(ClientConfig config, Optional<Cursor> start, ReadLoop loop)
+      throws IOException {
     try (GtflowClient client = GtflowClient.connect(config);
         SinkReader reader =
-            client.openReader(
-                jobName,
-                sinkName,
-                new ReaderOptions(isFollowing, Optional.ofNullable(savedCursor)))) {
+            client.openReader(jobName, sinkName, new ReaderOptions(isFollowing, start))) {
       Runtime.getRuntime().addShutdownHook(new Thread(this::stopAfterBatch));
-      printRecords(reader);
+      loop.readRecords(reader);
     } finally {
       finished.complete(true);
     }
   }
 
   private void printRecords(SinkReader reader) throws IOException {
-    // Unlike System.out, this stream reports a closed pipe, so the cursor never passes lost output.
-    OutputStream output =
-        new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
-    long nextSaveNanos = System.nanoTime();
+    OutputStream output = openStandardOutput();
     while (!reader.isAtEnd() && !isStopRequested) {
-      if (System.nanoTime() - nextSaveNanos >= 0) {
-        saveCursor(reader);
-        nextSaveNanos = System.nanoTime() + POLL_TIMEOUT.toNanos();
-      }
       Optional<SinkBatch> batch = reader.poll(POLL_TIMEOUT);
       if (batch.isPresent()) {
         batch.get().writeJsonLines(output);
       }
     }
-    saveCursor(reader);
   }
 
-  private void saveCursor(SinkReader reader) throws IOException {
-    if (cursorPath != null) {
-      Cursor cursor = reader.getCursor();
-      if (!cursor.equals(savedCursor)) {
-        // The cursor is durable, so a power loss would otherwise lose the lines before it.
-        if (Files.isRegularFile(Path.of("/dev/stdout"))) {
-          FileDescriptor.out.sync();
-        }
-        new CursorFile(cursorPath).writeCursor(cursor);
-        savedCursor = cursor;
+  /** Delivers all the batches that have arrived as one chunk, since each delivery costs syncs. */
+  private void deliverRecords(SinkReader reader, RecordOutput output) throws IOException {
+    ByteArrayOutputStream chunk = new ByteArrayOutputStream();
+    Cursor deliveredCursor = null;
+    do {
+      Optional<SinkBatch> batch = reader.poll(POLL_TIMEOUT);
+      while (batch.isPresent()) {
+        batch.get().writeJsonLines(chunk);
+        batch = chunk.size() < MAX_CHUNK_BYTES ? reader.poll(Duration.ZERO) : Optional.empty();
       }
-    }
+      Cursor cursor = reader.getCursor();
+      if (!cursor.equals(deliveredCursor)) {
+        output.writeLines(chunk.toByteArray(), cursor);
+        deliveredCursor = cursor;
+        chunk.reset();
+      }
+    } while (!reader.isAtEnd() && !isStopRequested);
+    output.finishOutput();
   }
 
-  /** On SIGINT or SIGTERM, leaves whole lines and an exact cursor, unless the output is blocked. */
+  /** Unlike {@link System#out}, this stream reports a closed pipe. */
+  private static OutputStream openStandardOutput() {
+    return new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
+  }
+
+  private interface ReadLoop {
+    void readRecords(SinkReader reader) throws IOException;
+  }
+
+  /** On SIGINT or SIGTERM, leaves whole lines, unless the output is blocked. */
   private void stopAfterBatch() {
     isStopRequested = true;
-    boolean hasFinished =
-        finished.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, SECONDS).join();
-    if (!hasFinished && cursorPath != null) {
-      System.err.printf(
-          "gtflow: standard output was blocked for %d s; the next read with cursor %s may repeat records%n",
-          SHUTDOWN_TIMEOUT_SECONDS, cursorPath);
-    }
+    finished.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, SECONDS).join();
   }
 }

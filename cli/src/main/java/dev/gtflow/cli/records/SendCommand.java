@@ -6,10 +6,17 @@ import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.LineSplitter;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.net.RequestException;
+import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,6 +32,8 @@ import picocli.CommandLine.Spec;
     name = "send",
     description = "Sends lines to a source, and exits when all of them are acknowledged.")
 public final class SendCommand implements Callable<Integer> {
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(5);
+
   @Mixin private ClientOptions clientOptions;
   @Spec private CommandSpec command;
 
@@ -51,6 +60,12 @@ public final class SendCommand implements Callable<Integer> {
   @Option(names = "--rate", paramLabel = "LINES_PER_SECOND", description = "Default: no limit.")
   private double linesPerSecond = Double.POSITIVE_INFINITY;
 
+  @Option(
+      names = "--follow",
+      description =
+          "Keep sending lines as they are appended to FILE, and never an unterminated one.")
+  private boolean isFollowing;
+
   @Override
   public Integer call() throws IOException {
     if (linesPerSecond <= 0 || Double.isNaN(linesPerSecond)) {
@@ -58,14 +73,78 @@ public final class SendCommand implements Callable<Integer> {
           command.commandLine(), "--rate must be positive, got " + linesPerSecond);
     }
     ClientConfig config = clientOptions.loadConfig();
+    boolean isStandardInput = file.toString().equals("-");
+    Path path = isStandardInput ? Path.of("/dev/stdin") : file;
+    try (FileInputStream input =
+            isStandardInput
+                ? new FileInputStream(FileDescriptor.in)
+                : new FileInputStream(file.toFile());
+        GtflowClient client = GtflowClient.connect(config)) {
+      boolean isRegularFile = Files.isRegularFile(path);
+      if (isFollowing && !isRegularFile) {
+        throw new ParameterException(
+            command.commandLine(), "--follow needs a regular file, which " + path + " is not");
+      }
+      // A shell passes a here-document as a deleted file, which has no name to resume by.
+      if (producerId == null
+          && isRegularFile
+          && Files.isRegularFile(
+              path.toFile().getCanonicalFile().toPath(), LinkOption.NOFOLLOW_LINKS)) {
+        sendUnnamedFile(client, input, path.toRealPath());
+      } else {
+        sendLines(
+            client, producerId, isRegularFile ? watchFile(input, path) : input, producer -> {});
+      }
+    }
+    return 0;
+  }
+
+  /** Resumes an unfinished run of this file, unless the lines that it stored have changed. */
+  private void sendUnnamedFile(GtflowClient client, FileInputStream input, Path path)
+      throws IOException {
+    String inputName = String.join("\n", client.identifyJob(jobName), sourceName, path.toString());
+    try (UnfinishedSend state =
+        UnfinishedSend.lockState(UnfinishedSend.findStateDirectory(), inputName)) {
+      Completion completion =
+          producer -> {
+            state.markFinished();
+            producer.releaseId();
+          };
+      Optional<String> earlierId = state.findProducerId();
+      if (earlierId.isPresent()) {
+        long startOffset = input.getChannel().position();
+        try {
+          sendLines(client, earlierId.get(), watchFile(input, path), completion);
+          return;
+        } catch (RequestException e) {
+          if (!e.getCode().equals(ProducerErrors.INPUT_MISMATCH)) {
+            throw e;
+          }
+          command
+              .commandLine()
+              .getErr()
+              .printf(
+                  "gtflow: %s has changed since an unfinished send stored part of it; all of it is new input%n",
+                  path)
+              .flush();
+          input.getChannel().position(startOffset);
+        }
+      }
+      sendLines(client, state.createProducerId(), watchFile(input, path), completion);
+    }
+  }
+
+  private InputStream watchFile(InputStream input, Path path) throws IOException {
+    return new GrowingFileStream(
+        input, path, isFollowing ? Optional.empty() : Optional.of(QUIET_PERIOD));
+  }
+
+  private void sendLines(
+      GtflowClient client, @Nullable String id, InputStream input, Completion completion)
+      throws IOException {
     ProducerOptions options =
-        producerId == null
-            ? ProducerOptions.DEFAULT
-            : ProducerOptions.DEFAULT.withProducerId(producerId);
-    try (InputStream input =
-            file.toString().equals("-") ? System.in : new FileInputStream(file.toFile());
-        GtflowClient client = GtflowClient.connect(config);
-        SendProgress progress = new SendProgress(command.commandLine().getErr());
+        id == null ? ProducerOptions.DEFAULT : ProducerOptions.DEFAULT.withProducerId(id);
+    try (SendProgress progress = new SendProgress(command.commandLine().getErr());
         Producer producer =
             client.openProducer(
                 jobName,
@@ -76,6 +155,10 @@ public final class SendCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "source \"" + sourceName + "\" does not take plain lines; use the Java client");
       }
+      if (isFollowing && input instanceof GrowingFileStream followed) {
+        // Fails if the file is shorter than what the id already sent.
+        followed.runAtFirstEnd(producer::flush);
+      }
       // Lines that an earlier run stored are only compared, so they need no pacing.
       RateLimiter limiter = new RateLimiter(linesPerSecond, producer.getPreviouslyStoredCount());
       LineSplitter.splitLines(
@@ -85,7 +168,13 @@ public final class SendCommand implements Callable<Integer> {
             producer.send(array, offset, length);
             progress.countLine();
           });
+      producer.flush();
+      completion.finishSend(producer);
     }
-    return 0;
+  }
+
+  /** Runs when every line is acknowledged. */
+  private interface Completion {
+    void finishSend(Producer producer) throws IOException;
   }
 }

@@ -14,7 +14,6 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProduceStatus;
-import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
@@ -210,12 +209,17 @@ public final class AsyncProducer {
 
   /** Stops without flushing. Unacknowledged records may or may not be stored. */
   public void close() {
+    close(options.producerId().isEmpty());
+  }
+
+  /** Like {@link #close()}; {@code releasesId} deletes the id's positions at the source. */
+  public void close(boolean releasesId) {
     if (failure != null) {
       return;
     }
     List<TaskId> tasks = sequence.getCurrentStreams().stream().map(stream -> stream.task).toList();
     stop(createClosedError());
-    if (options.producerId().isPresent()) {
+    if (!releasesId) {
       closed.complete(null);
       return;
     }
@@ -234,7 +238,11 @@ public final class AsyncProducer {
     }
     JobEndpoints.Endpoint current = routes.getSource(session.sourceName);
     if (source == null || !source.generations().equals(current.generations())) {
-      options.resumeToken().ifPresent(this::checkResumeToken);
+      options
+          .resumeToken()
+          .ifPresent(
+              token ->
+                  token.checkSource(routes.getClusterId(), routes.getJobId(), session.sourceName));
       source = current;
       isActive = false;
       session
@@ -245,16 +253,6 @@ public final class AsyncProducer {
     } else if (isActive) {
       sequence.getCurrentStreams().forEach(stream -> stream.sender.followRoutes());
       sendAllBatches();
-    }
-  }
-
-  private void checkResumeToken(ResumeToken token) {
-    if ((token.recordCount() > 0 && token.jobId() != routes.getJobId())
-        || !token.sourceName().equals(session.sourceName)) {
-      throw new RequestException(
-          ProducerErrors.POSITION_AHEAD,
-          "the resume token is for source \"%s\" of job %s, not source \"%s\" of job %s"
-              .formatted(token.sourceName(), token.jobId(), session.sourceName, routes.getJobId()));
     }
   }
 
@@ -286,14 +284,16 @@ public final class AsyncProducer {
     sender.handleStatus(status);
     lingerPolicy.setSenderCount(session.fanIn.getSenderCount());
     lingerPolicy.setCheckpointIntervalNanos(status.checkpointIntervalNanos());
-    sender.sendBatches();
+    if (sequence.getOverlapCount() == 0) {
+      sender.sendBatches();
+    }
     reportAcknowledgments();
     capacityListener.run();
   }
 
   private void sendAllBatches() {
-    // While the buffer lasts, store nothing until the input is known to repeat the earlier one.
-    if (sequence.getOverlapCount() == 0 || !hasCapacity()) {
+    // Nothing is stored until the input is known to repeat the earlier one.
+    if (sequence.getOverlapCount() == 0) {
       sequence.getCurrentStreams().forEach(stream -> stream.sender.sendBatches());
     }
     scheduleTick();

@@ -3,9 +3,6 @@ package dev.gtflow.client.producer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-
 /**
  * Detects a standing queue: the acknowledged prefix keeps advancing, but the first record after it
  * is always old. That excludes a stalled partition, the replay after a failover, and the wait for a
@@ -18,32 +15,22 @@ final class BacklogEstimator {
   /** Exceeds the longest extended checkpoint interval. */
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
-  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-
-  /** The records below {@code endCount} that were appended within one sample interval. */
-  private record Sample(long startNanos, long endCount) {}
-
-  private final Deque<Sample> samples = new ArrayDeque<>(2);
+  private final AppendTimes appendTimes = new AppendTimes();
 
   private long lastAdvanceNanos;
   private long queueStartNanos;
   private long ageNanos;
 
   void recordAppend(long nowNanos, long appendedCount) {
-    boolean isSameSample =
-        !samples.isEmpty() && nowNanos - samples.getLast().startNanos() < SAMPLE_INTERVAL_NANOS;
-    samples.add(
-        new Sample(isSameSample ? samples.removeLast().startNanos() : nowNanos, appendedCount));
+    appendTimes.recordAppend(nowNanos, appendedCount);
   }
 
   void recordAdvance(long nowNanos, long acknowledgedCount) {
-    while (!samples.isEmpty() && samples.element().endCount() <= acknowledgedCount) {
-      samples.remove();
-    }
+    appendTimes.recordAcknowledgment(acknowledgedCount);
     if (!hasQueue(nowNanos)) {
       queueStartNanos = nowNanos;
     }
-    ageNanos = samples.isEmpty() ? 0 : nowNanos - samples.element().startNanos();
+    ageNanos = appendTimes.getAgeNanos(nowNanos);
     lastAdvanceNanos = nowNanos;
   }
 

@@ -63,6 +63,8 @@ final class PartitionSender {
   private final Deque<StreamBatch> inFlight = new ArrayDeque<>(2);
   private final Deque<StreamBatch> unsent = new ArrayDeque<>(2);
 
+  private final AppendTimes appendTimes = new AppendTimes();
+
   private @Nullable Peer address;
   private long taskEpoch;
   private StreamPosition acknowledged;
@@ -100,6 +102,7 @@ final class PartitionSender {
 
   void addBatch(StreamBatch batch) {
     unsent.add(batch);
+    appendTimes.recordAppend(loop.nowNanos(), batch.end().recordCount());
     session.batchBytes += computeCost(batch);
   }
 
@@ -244,6 +247,7 @@ final class PartitionSender {
     while (endsBy(processed.peek(), status.durableCount())) {
       StreamBatch batch = processed.remove();
       acknowledged = batch.end();
+      appendTimes.recordAcknowledgment(acknowledged.recordCount());
       session.batchBytes -= computeCost(batch);
     }
   }
@@ -327,6 +331,7 @@ final class PartitionSender {
               grantId,
               attempt,
               isFlush,
+              appendTimes.getAgeNanos(loop.nowNanos()),
               session.backlog.getBacklogNanos(loop.nowNanos()),
               session.isCompressed ? batch.compress() : batch));
     }

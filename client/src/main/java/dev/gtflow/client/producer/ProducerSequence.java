@@ -6,8 +6,10 @@ import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.RecordCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,7 +50,10 @@ final class ProducerSequence {
   private final Deque<Span> spans = new ArrayDeque<>();
   private final Map<TaskId, StreamPosition> acknowledgedPositions = new HashMap<>();
 
-  /** The earlier instance had these spans in its buffer too, so the same input needs no more. */
+  /**
+   * Bounds the new records that are held during an overlap. The earlier instance had them in its
+   * buffer too, so the same input needs no more than that, and a margin for other batch sizes.
+   */
   private final long maxPinnedBytes;
 
   private long appendedCount;
@@ -57,7 +62,9 @@ final class ProducerSequence {
 
   ProducerSequence(ProducerSession session, ProducerOptions options) {
     this.session = session;
-    maxPinnedBytes = Math.max(options.bufferBytes(), ProducerOptions.DEFAULT.bufferBytes());
+    maxPinnedBytes =
+        Math.max(options.bufferBytes(), ProducerOptions.DEFAULT.bufferBytes())
+            + ProducerOptions.DEFAULT.bufferBytes() / 2;
     Optional<ResumeToken> resumeToken = options.resumeToken();
     appendedCount = resumeToken.map(ResumeToken::recordCount).orElse(0L);
     acknowledgedCount = appendedCount;
@@ -72,9 +79,9 @@ final class ProducerSequence {
     return acknowledgedCount;
   }
 
-  /** Returns the memory that acknowledgments will free. Spans are pinned during an overlap. */
+  /** Returns the memory that acknowledgments will free, which is none during an overlap. */
   long getBufferedBytes() {
-    return session.batchBytes + (getOverlapCount() == 0 ? spanBytes : 0);
+    return getOverlapCount() == 0 ? session.batchBytes + spanBytes : 0;
   }
 
   /** Returns how many records of earlier instances have not been appended again yet. */
@@ -92,6 +99,7 @@ final class ProducerSequence {
 
   ResumeToken createResumeToken() {
     return new ResumeToken(
+        session.routes.getClusterId(),
         session.routes.getJobId(),
         session.sourceName,
         session.producerId,
@@ -111,6 +119,13 @@ final class ProducerSequence {
       }
       generations.add(new StreamGroup(streams));
     }
+    // A cluster that was restored from older disks may lack a whole generation.
+    acknowledgedPositions.forEach(
+        (task, position) -> {
+          if (!states.containsKey(task)) {
+            throw session.createPositionError(task, 0, position.recordCount());
+          }
+        });
     if (knownCount > 0) {
       rerouteRecords(knownCount - 1, states);
     }
@@ -126,8 +141,12 @@ final class ProducerSequence {
     appendedCount += records.getRecordCount();
     span.endSequence = appendedCount;
     routeRecords(records, 0, span);
-    if (spanBytes > maxPinnedBytes && getOverlapCount() > 0) {
-      throw session.createMismatchError("lacks " + getOverlapCount() + " records of");
+    if (session.batchBytes + spanBytes - maxPinnedBytes > 0 && getOverlapCount() > 0) {
+      throw new RequestException(
+          ProducerErrors.INPUT_MISMATCH,
+          ("new records have filled the buffer, but %s that producer \"%s\" already sent were not repeated;"
+                  + " repeat the same input with a buffer as large as before, or use a new producer id")
+              .formatted(getOverlapCount(), session.producerId));
     }
   }
 

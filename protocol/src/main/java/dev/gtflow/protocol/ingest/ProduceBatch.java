@@ -8,6 +8,7 @@ import dev.gtflow.protocol.net.MessageType;
  *
  * @param attempt rises whenever the producer rewinds, so that it rewinds once for each loss
  * @param isFlush whether the producer is waiting, so that the task should checkpoint now
+ * @param lagNanos the age of the producer's oldest unacknowledged record for this partition, or 0
  * @param backlogNanos how long the producer's records wait for its slowest partition, if that has
  *     been behind for seconds; otherwise 0
  */
@@ -19,6 +20,7 @@ public record ProduceBatch(
     long grantId,
     int attempt,
     boolean isFlush,
+    long lagNanos,
     long backlogNanos,
     StreamBatch batch)
     implements Message {}

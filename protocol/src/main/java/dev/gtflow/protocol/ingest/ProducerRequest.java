@@ -24,6 +24,9 @@ public record ProducerRequest(
   /** Starts the ids under which relay tasks forward, which nobody else may use. */
   public static final String RELAY_ID_PREFIX = "~relay/";
 
+  /** Starts the ids that {@code send} generates for a file, and releases when it succeeds. */
+  public static final String SEND_ID_PREFIX = "~send/";
+
   /** What to do. The response to a change is sent once the change is durable. */
   public enum Action {
     /** Reads the epoch and the durable position. */

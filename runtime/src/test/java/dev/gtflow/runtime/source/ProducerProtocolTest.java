@@ -4,7 +4,9 @@ import static dev.gtflow.runtime.route.CopyJobCluster.appendLines;
 import static dev.gtflow.runtime.route.CopyJobCluster.createLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
@@ -15,6 +17,7 @@ import dev.gtflow.protocol.ingest.RetireProducerRequest;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.route.RouteRequest;
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.route.CopyJobCluster;
 import dev.gtflow.simulator.NetworkFaults;
 import dev.gtflow.simulator.SimulatedProcess;
@@ -70,6 +73,45 @@ class ProducerProtocolTest {
     assertThat(cluster.awaitErrorCode(producer.flush())).isEqualTo(ProducerErrors.INPUT_MISMATCH);
     assertThat(producer.getAcknowledgedCount()).isZero();
     cluster.verifyOutput(createLines(0, 100));
+  }
+
+  @Test
+  void mismatchAfterTheBufferHasFilledStoresNothing() {
+    cluster.sendLines(cluster.openProducer(GATEWAY), List.of("key0,1", "key0,2"));
+    AsyncProducer producer = cluster.openProducer(GATEWAY.withBufferBytes(100));
+    List<String> otherPartitions =
+        createLines(0, 400).stream()
+            .filter(line -> selectPartition(line) != selectPartition("key0"))
+            .toList();
+
+    appendLines(producer, otherPartitions);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    appendLines(producer, List.of("key0,1", "key0,changed"));
+
+    assertThat(cluster.awaitErrorCode(producer.flush())).isEqualTo(ProducerErrors.INPUT_MISMATCH);
+    cluster.verifyOutput(List.of("key0,1", "key0,2"));
+  }
+
+  @Test
+  void resumeTokenOfAnotherHistoryIsRefused() {
+    CopyJobCluster other = new CopyJobCluster(2, 3);
+    other.repartitionJob(2);
+    AsyncProducer producer = other.openProducer(GATEWAY);
+    other.sendLines(producer, createLines(0, 100));
+    ResumeToken ofMissingGeneration = producer.getResumeToken();
+    producer = cluster.openProducer(GATEWAY);
+    cluster.sendLines(producer, createLines(0, 100));
+    ResumeToken local = producer.getResumeToken();
+    ResumeToken ofOtherCluster =
+        new ResumeToken(
+            local.clusterId() + 1, local.jobId(), "keyed", "gateway", 100, local.positions());
+
+    for (ResumeToken token : List.of(ofMissingGeneration, ofOtherCluster)) {
+      AsyncProducer resumed =
+          cluster.startClient().createProducer("keyed", GATEWAY.withResumeToken(token));
+      assertThat(cluster.awaitErrorCode(resumed.whenOpen()))
+          .isEqualTo(ProducerErrors.POSITION_AHEAD);
+    }
   }
 
   @Test
@@ -229,5 +271,10 @@ class ProducerProtocolTest {
             cluster.awaitErrorCode(
                 client.createProducer("keyed", GATEWAY.withProducerId("~relay/0")).whenOpen()))
         .isEqualTo(ProducerErrors.WRONG_PATH);
+  }
+
+  private static int selectPartition(String line) {
+    Bytes record = Bytes.encodeUtf8(line);
+    return SourceKeyRule.ofField(',', 0).computePartition(record.array(), 0, record.length(), 3);
   }
 }

@@ -3,6 +3,7 @@ package dev.gtflow.server.http;
 import dev.gtflow.protocol.net.Permission;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,12 +15,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pathTemplate a path in which a segment in braces is a parameter
  * @param permission what the bearer token must allow, or null if no token is required
+ * @param queryParameters the names that the query may have
  */
 public record HttpRoute(
     String method,
     String pathTemplate,
     @Nullable Permission permission,
+    List<String> queryParameters,
     Function<HttpCall, CompletableFuture<HttpReply>> handler) {
+  /** Creates a route without query parameters. */
+  public HttpRoute(
+      String method,
+      String pathTemplate,
+      @Nullable Permission permission,
+      Function<HttpCall, CompletableFuture<HttpReply>> handler) {
+    this(method, pathTemplate, permission, List.of(), handler);
+  }
 
   /** Returns the path parameters if the percent-encoded {@code rawPath} matches the template. */
   Optional<Map<String, String>> matchPath(String rawPath) {

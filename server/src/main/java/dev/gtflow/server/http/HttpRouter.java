@@ -6,9 +6,9 @@ import dev.gtflow.protocol.wire.Bytes;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -26,13 +26,20 @@ final class HttpRouter {
 
   /** An authorized request that awaits its body. */
   record Match(
-      HttpRoute route, Map<String, String> pathParameters, Map<String, String> queryParameters) {
+      HttpRoute route,
+      Map<String, String> pathParameters,
+      Map<String, String> queryParameters,
+      Charset charset) {
 
     /** Runs the handler; a failure becomes an error reply. */
     CompletableFuture<HttpReply> invokeHandler(Bytes body, Executor executor) {
       return CompletableFuture.completedFuture(
               new HttpCall(pathParameters, queryParameters, body, executor))
-          .thenCompose(route.handler())
+          .thenCompose(
+              call -> {
+                BodyEncoding.checkCharset(body, charset);
+                return route.handler().apply(call);
+              })
           .exceptionallyAsync(HttpRouter::convertFailure, executor);
     }
   }
@@ -52,6 +59,10 @@ final class HttpRouter {
         QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
     List<String> allowedMethods = new ArrayList<>();
     try {
+      // Raw bytes have no defined charset, so one name could stand for two producers.
+      if (request.uri().chars().anyMatch(character -> character > Byte.MAX_VALUE)) {
+        throw new IllegalArgumentException("non-ASCII characters must be percent-encoded UTF-8");
+      }
       for (HttpRoute route : routes) {
         Optional<Map<String, String>> parameters = route.matchPath(uri.rawPath());
         if (parameters.isEmpty()) {
@@ -59,8 +70,11 @@ final class HttpRouter {
         }
         if (route.method().equals(request.method().name())) {
           authorizeRequest(request, route.permission());
-          requirePlainBody(request);
-          return new Match(route, parameters.get(), collectParameters(uri));
+          return new Match(
+              route,
+              parameters.get(),
+              collectParameters(uri, route),
+              BodyEncoding.checkHeaders(request.headers()));
         }
         allowedMethods.add(route.method());
       }
@@ -75,11 +89,21 @@ final class HttpRouter {
   }
 
   /** Returns the query's values by name, in any letter case. */
-  private static Map<String, String> collectParameters(QueryStringDecoder uri) {
+  private static Map<String, String> collectParameters(QueryStringDecoder uri, HttpRoute route) {
     Map<String, String> parameters = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     uri.parameters()
         .forEach(
             (name, values) -> {
+              // Routes without a token are pages and probes, to which other software adds
+              // parameters.
+              if (route.permission() != null
+                  && route.queryParameters().stream().noneMatch(name::equalsIgnoreCase)) {
+                throw new HttpException(
+                    400,
+                    "bad_request",
+                    "unknown query parameter \"%s\"; this endpoint takes %s"
+                        .formatted(name, route.queryParameters()));
+              }
               for (String value : values) {
                 if (!parameters.computeIfAbsent(name, key -> value).equals(value)) {
                   throw new IllegalArgumentException(
@@ -88,20 +112,6 @@ final class HttpRouter {
               }
             });
     return parameters;
-  }
-
-  /** Refuses a body that would be acknowledged although its lines are not the sender's records. */
-  private static void requirePlainBody(HttpRequest request) {
-    String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
-    String type = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
-    boolean isMultipart = type.toLowerCase(Locale.ROOT).startsWith("multipart/");
-    if (isMultipart || !encoding.equalsIgnoreCase("identity")) {
-      throw new HttpException(
-          415,
-          "unsupported_body",
-          "the body must be plain lines, not "
-              + (isMultipart ? "multipart" : "Content-Encoding " + encoding));
-    }
   }
 
   private void authorizeRequest(HttpRequest request, @Nullable Permission required) {

@@ -8,6 +8,7 @@ import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.LineSplitter;
+import dev.gtflow.client.UnsupportedInputException;
 import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.env.Cancellable;
@@ -20,6 +21,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.server.relay.NumberedRecords;
 import dev.gtflow.server.relay.RelayClient;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,8 @@ public final class RecordEndpoints {
           409,
           ProducerErrors.INPUT_MISMATCH,
           409,
+          ProducerErrors.UNVERIFIABLE_REPEAT,
+          409,
           ProducerErrors.TOO_MANY_PRODUCERS,
           429);
 
@@ -74,9 +78,14 @@ public final class RecordEndpoints {
             "POST",
             "/v1/jobs/{job}/sources/{source}/records",
             Permission.PRODUCE,
+            List.of("producer", "sequence", "replay"),
             this::sendRecords),
         new HttpRoute(
-            "GET", "/v1/jobs/{job}/sinks/{sink}/records", Permission.READ, this::readRecords));
+            "GET",
+            "/v1/jobs/{job}/sinks/{sink}/records",
+            Permission.READ,
+            List.of("cursor", "waitMillis"),
+            this::readRecords));
   }
 
   private CompletableFuture<HttpReply> sendRecords(HttpCall call) {
@@ -91,6 +100,11 @@ public final class RecordEndpoints {
     } catch (IllegalArgumentException e) {
       throw createBadRequest(requireNonNull(e.getMessage()));
     }
+    String replay = call.findQueryParameter("replay").orElse("false");
+    boolean isReplay = replay.equalsIgnoreCase("true");
+    if (!isReplay && !replay.equalsIgnoreCase("false")) {
+      throw createBadRequest("replay must be true or false, got \"" + replay + "\"");
+    }
     RecordBuffer lines = splitBody(call.body());
     return callWithRoutes(
             call,
@@ -104,7 +118,11 @@ public final class RecordEndpoints {
                         + "\" does not take plain lines; use the Java client");
               }
               return RelayClient.submitRecords(
-                  routes, source, producerId, sequence, lines.getRecordCount(), lines.toBytes());
+                  routes,
+                  source,
+                  producerId,
+                  new NumberedRecords(sequence, lines.getRecordCount(), lines.toBytes()),
+                  isReplay);
             })
         .thenApply(
             nextSequence ->
@@ -180,6 +198,8 @@ public final class RecordEndpoints {
       LineSplitter.splitLines(
           body,
           (array, offset, length) -> lines.addRecord(SourceKeyRule.NONE, array, offset, length));
+    } catch (UnsupportedInputException e) {
+      throw BodyEncoding.createError(e.getFormatName());
     } catch (IllegalArgumentException e) {
       throw new HttpException(413, "record_too_large", e.getMessage() + "; nothing was saved");
     }

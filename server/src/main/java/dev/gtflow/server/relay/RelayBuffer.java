@@ -6,6 +6,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
@@ -34,10 +35,13 @@ final class RelayBuffer implements CheckpointParticipant {
   private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
 
   private record Section(
-      ResumeToken token, Map<String, HttpProducerState> producers, List<RelayedRecords> requests) {}
+      ResumeToken.Version1 token,
+      Map<String, HttpProducerState> producers,
+      List<RelayedRecords> requests) {}
 
   private final TaskContext context;
   private final RelayForwarder forwarder;
+  private final RequestHistory history;
   private final Map<String, HttpProducerState> producers = new LinkedHashMap<>();
   private final Map<String, HttpProducerState> changedProducers = new LinkedHashMap<>();
 
@@ -52,7 +56,12 @@ final class RelayBuffer implements CheckpointParticipant {
   private long forwardedSequence;
   private boolean isSnapshotDue;
 
-  RelayBuffer(TaskContext context, String sourceName, ClusterConnection connection) {
+  RelayBuffer(
+      TaskContext context,
+      String sourceName,
+      ClusterConnection connection,
+      RequestHistory history) {
+    this.history = history;
     this.context = context;
     waiters = new OffsetWaiters(context.getLoop());
     forwarder = new RelayForwarder(connection);
@@ -70,18 +79,27 @@ final class RelayBuffer implements CheckpointParticipant {
     HttpProducerState state =
         producers.getOrDefault(request.producerId(), HttpProducerState.INITIAL);
     long storedCount = state.getPosition().recordCount();
-    if (request.sequence() > storedCount) {
+    if (request.body().sequence() > storedCount) {
       // A superseded relay would report a gap that does not exist.
       return context.confirmOwnership().thenCompose(unused -> respondWhenAcknowledged(state));
     }
-    if (state.contradicts(request)) {
+    RequestHistory.Comparison comparison =
+        history.compareRepeat(request.producerId(), request.body(), state.getPosition());
+    if (comparison == RequestHistory.Comparison.DIFFERENT) {
       throw new RequestException(
           ProducerErrors.INPUT_MISMATCH,
           "the body differs from what producer \"%s\" already sent from sequence %s; new records start at sequence %s"
-              .formatted(request.producerId(), request.sequence(), storedCount));
+              .formatted(request.producerId(), request.body().sequence(), storedCount));
+    }
+    if (comparison == RequestHistory.Comparison.UNKNOWN && !request.isReplay()) {
+      throw new RequestException(
+          ProducerErrors.UNVERIFIABLE_REPEAT,
+          ("the records of producer \"%s\" from sequence %s are too old to compare with the body; use a"
+                  + " new producer id for new input, or replay=true if these are the same records")
+              .formatted(request.producerId(), request.body().sequence()));
     }
     return respondWhenAcknowledged(
-        request.sequence() + request.recordCount() > storedCount
+        request.body().sequence() + request.body().recordCount() > storedCount
             ? admitRecords(request, state)
             : state);
   }
@@ -107,7 +125,16 @@ final class RelayBuffer implements CheckpointParticipant {
     List<RelayedRecords> requests =
         List.copyOf(pending.tailMap(isSnapshotDue ? 0 : checkpointedSequence, false).values());
     Bytes section =
-        FORMAT.encode(new Section(token, isSnapshotDue ? producers : changedProducers, requests));
+        FORMAT.encode(
+            new Section(
+                new ResumeToken.Version1(
+                    token.jobId(),
+                    token.sourceName(),
+                    token.producerId(),
+                    token.recordCount(),
+                    token.positions()),
+                isSnapshotDue ? producers : changedProducers,
+                requests));
     changedProducers.clear();
     isSnapshotDue = false;
     long endSequence = getEndSequence();
@@ -119,8 +146,16 @@ final class RelayBuffer implements CheckpointParticipant {
   public void restoreSection(Bytes data) {
     Section section = FORMAT.decode(data);
     producers.putAll(section.producers());
+    section
+        .producers()
+        .forEach(
+            (id, state) -> {
+              if (state.boundaries().size() > 1) {
+                history.restoreBoundaries(id, state.boundaries());
+              }
+            });
     section.requests().forEach(this::addPending);
-    advanceToken(section.token());
+    advanceToken(section.token().toToken());
   }
 
   @Override
@@ -138,14 +173,17 @@ final class RelayBuffer implements CheckpointParticipant {
       throw new RequestException(
           RequestException.UNAVAILABLE, "the relay is stopped or its buffer is full");
     }
-    long overlapCount = state.getPosition().recordCount() - request.sequence();
-    int recordCount = (int) (request.recordCount() - overlapCount);
+    long overlapCount = state.getPosition().recordCount() - request.body().sequence();
+    int recordCount = (int) (request.body().recordCount() - overlapCount);
     Bytes records =
         overlapCount == 0
-            ? request.records()
-            : Bytes.wrap(RecordCursor.skipRecords(request.records(), overlapCount).toArray());
+            ? request.body().records()
+            : Bytes.wrap(
+                RecordCursor.skipRecords(request.body().records(), overlapCount).toArray());
     addPending(new RelayedRecords(getEndSequence() + recordCount, records));
-    HttpProducerState advanced = state.addRecords(records, recordCount, getEndSequence());
+    StreamPosition end =
+        history.addRequest(request.producerId(), state.getPosition(), records, recordCount);
+    HttpProducerState advanced = new HttpProducerState(List.of(end), getEndSequence());
     producers.put(request.producerId(), advanced);
     changedProducers.put(request.producerId(), advanced);
     return advanced;

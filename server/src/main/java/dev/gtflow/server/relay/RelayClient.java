@@ -8,7 +8,6 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.ProducerRequest.Action;
 import dev.gtflow.protocol.ingest.SourcePartition;
-import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,14 +25,12 @@ public final class RelayClient {
       RouteWatcher routes,
       JobEndpoints.Endpoint source,
       String producerId,
-      long sequence,
-      int recordCount,
-      Bytes records) {
+      NumberedRecords body,
+      boolean isReplay) {
     List<TaskId> relays = routes.listTasks(JobDefinition.RELAY_GROUP_ID);
     TaskId relay = relays.get(Math.floorMod(producerId.hashCode(), relays.size()));
     RelayRequest request =
-        new RelayRequest(
-            new SourcePartition(relay, source.name()), producerId, sequence, recordCount, records);
+        new RelayRequest(new SourcePartition(relay, source.name()), producerId, body, isReplay);
     CompletableFuture<Long> result = new CompletableFuture<>();
     cancelAfter(result, reserveProducerId(routes, source, producerId))
         .thenCompose(

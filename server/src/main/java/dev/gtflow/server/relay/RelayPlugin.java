@@ -71,7 +71,9 @@ public final class RelayPlugin implements TaskPlugin {
     Map<String, RelayBuffer> buffers = new LinkedHashMap<>();
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
-      RelayBuffer buffer = new RelayBuffer(context, source.name(), connection);
+      RequestHistory history = new RequestHistory();
+      RelayBuffer buffer = new RelayBuffer(context, source.name(), connection, history);
+      context.addParticipant("relay-history/" + source.name(), history);
       context.addParticipant("relay/" + source.name(), buffer);
       buffers.put(source.name(), buffer);
     }

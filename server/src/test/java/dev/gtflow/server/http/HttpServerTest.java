@@ -50,7 +50,11 @@ class HttpServerTest {
                 null,
                 call -> CompletableFuture.failedFuture(Retries.createUnavailable("starting"))),
             new HttpRoute(
-                "POST", "/echo/{name}", Permission.PRODUCE, HttpServerTest::echoAfterDelay));
+                "POST",
+                "/echo/{name}",
+                Permission.PRODUCE,
+                List.of("q"),
+                HttpServerTest::echoAfterDelay));
     server = new HttpServer(routes, token -> Optional.ofNullable(TOKENS.get(token)), null);
     port = server.bind(new Peer("127.0.0.1", 0), ACCEPT_LOOP);
   }
@@ -87,6 +91,8 @@ class HttpServerTest {
     "POST /echo/a, bearer reader, 403, forbidden",
     "POST /echo/%zz, Bearer producer, 400, bad_request",
     "POST /echo/a?q=1&Q=2, Bearer producer, 400, bad_request",
+    "POST /echo/a?qq=1, Bearer producer, 400, bad_request",
+    "POST /echo/a?q=Müller, Bearer producer, 400, bad_request",
     "GET /echo/a, Bearer producer, 405, method_not_allowed",
     "GET /missing, Bearer producer, 404, not_found",
     "GET /starting, '', 503, unavailable"
@@ -108,13 +114,38 @@ class HttpServerTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"Content-Encoding: gzip", "Content-Type: multipart/form-data; boundary=b"})
+      strings = {
+        "Content-Encoding: gzip",
+        "Content-Encoding: identity\r\nContent-Encoding: br",
+        "Content-Type: text/plain; Charset=\"UTF-16LE\"",
+        "Content-Type: text/plain; charset=unknown",
+        "Content-Type: multipart/form-data; boundary=b"
+      })
   void refusesABodyThatIsNotPlainLines(String header) throws IOException {
     String request = AUTHORIZED_POST + header + "\r\nContent-Length: 1\r\n\r\na";
 
     assertThat(exchangeText(request + FINAL_REQUEST))
         .startsWith("HTTP/1.1 415")
         .contains("unsupported_body");
+  }
+
+  @Test
+  void refusesACompressedTransferEncoding() throws IOException {
+    String request =
+        AUTHORIZED_POST + "Transfer-Encoding: gzip, chunked\r\n\r\n1\r\na\r\n0\r\n\r\n";
+
+    assertThat(exchangeText(request + FINAL_REQUEST)).startsWith("HTTP/1.1 415").contains("gzip");
+  }
+
+  @Test
+  void acceptsAnotherCharsetOnlyWhereItAgreesWithUtf8() throws IOException {
+    String head =
+        AUTHORIZED_POST
+            + "Content-Type: text/plain; charset=ISO-8859-1\r\nContent-Length: 2\r\n\r\n";
+
+    assertThat(exchangeText(head + "ab" + head + "ü" + FINAL_REQUEST))
+        .startsWith("HTTP/1.1 200")
+        .containsSubsequence("\"ab\"", "HTTP/1.1 415", "ISO-8859-1");
   }
 
   @Test

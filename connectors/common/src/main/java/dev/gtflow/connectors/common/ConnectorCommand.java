@@ -2,6 +2,7 @@ package dev.gtflow.connectors.common;
 
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.config.CommandArguments;
 import dev.gtflow.client.config.ConfigFile;
 import dev.gtflow.protocol.net.RequestException;
 import java.io.IOException;
@@ -60,6 +61,7 @@ public abstract class ConnectorCommand implements Callable<Integer> {
 
   /** Runs the one of {@code commands} that the first argument names, and exits. */
   public static void runCommand(String[] arguments, ConnectorCommand... commands) {
+    CommandArguments.exitIfUndecodable(arguments);
     CommandLine parser = new CommandLine(CommandLine.Model.CommandSpec.create().name("gtflow"));
     Stream.of(commands).forEach(parser::addSubcommand);
     System.exit(parser.setExpandAtFiles(false).execute(arguments));

@@ -1,0 +1,133 @@
+package dev.gtflow.cli.records;
+
+import dev.gtflow.client.Cursor;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatVersions;
+import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireReader;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/**
+ * Appends each record to a regular file exactly once. Lines are first saved in a journal beside the
+ * cursor file, from which the next run completes an interrupted append.
+ */
+final class FileOutput implements RecordOutput {
+  private static final int FORMAT_VERSION = 1;
+  private static final WireFormat<Append> FORMAT = WireFormat.of(Append.class);
+
+  /**
+   * The journal's header, which the lines follow.
+   *
+   * @param startCursor the cursor file's text before the append, to which alone the journal applies
+   */
+  record Append(
+      int formatVersion, String startCursor, String endCursor, String outputPath, long offset) {}
+
+  private final CursorFile cursorFile;
+  private final Path journal;
+  private final Path outputPath;
+  private final FileChannel output;
+
+  /** Creates the output for {@code output}, which is open on the file at {@code outputPath}. */
+  FileOutput(CursorFile cursorFile, Path outputPath, FileChannel output) {
+    this.cursorFile = cursorFile;
+    this.outputPath = outputPath;
+    this.output = output;
+    journal = getJournal(cursorFile);
+  }
+
+  /**
+   * Writes the lines that an interrupted run did not append to {@code output}.
+   *
+   * @return the cursor after them, if there was such a run
+   */
+  static Optional<Cursor> completeInterruptedAppend(CursorFile cursorFile, RecordOutput output)
+      throws IOException {
+    Path journal = getJournal(cursorFile);
+    if (!Files.exists(journal)) {
+      return Optional.empty();
+    }
+    WireReader reader = new WireReader(Bytes.wrap(Files.readAllBytes(journal)));
+    Append append = FORMAT.read(reader);
+    FormatVersions.requireVersion(journal.toString(), append.formatVersion(), FORMAT_VERSION);
+    if (!append.startCursor().equals(readCursorText(cursorFile))) {
+      Files.delete(journal);
+      return Optional.empty();
+    }
+    Bytes lines = reader.readRaw(reader.getRemaining());
+    int writtenBytes =
+        truncateToWholeLines(append, lines)
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        ("an earlier read was interrupted while it appended to %s, which has changed since."
+                                + " Restore that file, or delete %s to read the records in it again")
+                            .formatted(append.outputPath(), journal)));
+    Cursor cursor = Cursor.decode(append.endCursor());
+    output.writeLines(lines.slice(writtenBytes, lines.length() - writtenBytes).toArray(), cursor);
+    return Optional.of(cursor);
+  }
+
+  @Override
+  public void writeLines(byte[] lines, Cursor cursor) throws IOException {
+    if (lines.length > 0) {
+      // The end, because completing an interrupted append may have truncated the file.
+      output.position(output.size());
+      Append append =
+          new Append(
+              FORMAT_VERSION,
+              readCursorText(cursorFile),
+              cursor.encode(),
+              outputPath.toString(),
+              output.position());
+      DurableFiles.replaceFile(journal, FORMAT.encode(append).toArray(), lines);
+      Channels.newOutputStream(output).write(lines);
+      output.force(true);
+    }
+    cursorFile.writeCursor(cursor);
+    Files.deleteIfExists(journal);
+  }
+
+  /**
+   * Removes a cut last line, and returns how many bytes of {@code lines} the file then holds. The
+   * result is empty if it holds neither all of them nor, at its end, a prefix.
+   */
+  private static OptionalInt truncateToWholeLines(Append append, Bytes lines) throws IOException {
+    Path path = Path.of(append.outputPath());
+    if (!Files.isRegularFile(path) || Files.size(path) < append.offset()) {
+      return OptionalInt.empty();
+    }
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      byte[] written = new byte[(int) Math.min(file.length() - append.offset(), lines.length())];
+      file.seek(append.offset());
+      file.readFully(written);
+      if (!lines.slice(0, written.length).equals(Bytes.wrap(written))) {
+        return OptionalInt.empty();
+      }
+      int length = written.length;
+      while (length > 0 && written[length - 1] != '\n') {
+        length--;
+      }
+      if (length < written.length) {
+        file.setLength(append.offset() + length);
+      }
+      file.getFD().sync();
+      return OptionalInt.of(length);
+    }
+  }
+
+  private static String readCursorText(CursorFile cursorFile) throws IOException {
+    return cursorFile.hasCursor() ? Files.readString(cursorFile.path()) : "";
+  }
+
+  private static Path getJournal(CursorFile cursorFile) {
+    return DurableFiles.addSuffix(cursorFile.path(), ".pending");
+  }
+}

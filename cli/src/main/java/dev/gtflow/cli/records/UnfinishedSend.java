@@ -1,0 +1,98 @@
+package dev.gtflow.cli.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.gtflow.protocol.ingest.ProducerRequest;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The generated producer id under which a file is sent without {@code --producer}. It is kept in a
+ * locked state file until the run succeeds, so that a repeat of an unfinished run resumes.
+ */
+final class UnfinishedSend implements Closeable {
+  private static final int MAX_ID_BYTES = 256;
+
+  private final Path stateFile;
+  private final FileChannel channel;
+
+  private UnfinishedSend(Path stateFile, FileChannel channel) {
+    this.stateFile = stateFile;
+    this.channel = channel;
+  }
+
+  /** Returns the user's state directory, or a temporary one for a user without a writable home. */
+  static Path findStateDirectory() {
+    String stateHome = System.getenv().getOrDefault("XDG_STATE_HOME", "");
+    Path home = Path.of(System.getenv().getOrDefault("HOME", System.getProperty("user.home")));
+    if (!stateHome.isEmpty()) {
+      return Path.of(stateHome, "gtflow");
+    }
+    return Files.isWritable(home)
+        ? home.resolve(".local/state/gtflow")
+        : Path.of(
+            System.getProperty("java.io.tmpdir"), "gtflow-" + System.getProperty("user.name"));
+  }
+
+  /**
+   * Locks the state for {@code inputName}, which identifies a file and its destination. A run that
+   * is still alive keeps its state, so a concurrent one is new input.
+   */
+  static UnfinishedSend lockState(Path directory, String inputName) throws IOException {
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    UUID name = UUID.nameUUIDFromBytes(inputName.getBytes(UTF_8));
+    for (int runIndex = 0; ; runIndex++) {
+      Path stateFile = directory.resolve("send-" + name + "-" + runIndex);
+      FileChannel channel =
+          FileChannel.open(
+              stateFile,
+              StandardOpenOption.CREATE,
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              LinkOption.NOFOLLOW_LINKS);
+      // A run that has just succeeded deletes the file before it releases the lock.
+      if (channel.tryLock() != null && Files.exists(stateFile)) {
+        return new UnfinishedSend(stateFile, channel);
+      }
+      channel.close();
+    }
+  }
+
+  /** Returns the id of an earlier run that did not succeed. */
+  Optional<String> findProducerId() throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(MAX_ID_BYTES);
+    channel.read(content, 0);
+    return Optional.of(UTF_8.decode(content.flip()).toString())
+        .filter(id -> id.startsWith(ProducerRequest.SEND_ID_PREFIX));
+  }
+
+  /** Generates an id, and returns it once it is durable. */
+  String createProducerId() throws IOException {
+    String producerId = ProducerRequest.SEND_ID_PREFIX + UUID.randomUUID();
+    channel.truncate(0).write(UTF_8.encode(producerId), 0);
+    channel.force(true);
+    DurableFiles.syncParent(stateFile);
+    return producerId;
+  }
+
+  /** Makes the next run new input. */
+  void markFinished() throws IOException {
+    DurableFiles.deleteFile(stateFile);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.gtflow.cli.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.client.LineSplitter;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GrowingFileStreamTest {
+  @TempDir Path directory;
+  private final List<String> lines = new ArrayList<>();
+
+  @Test
+  void unterminatedLineWaitsForItsWriter() throws IOException {
+    Path path = Files.writeString(directory.resolve("input"), "alice,1\nbob,12");
+
+    splitFile(path, Optional.of(Duration.ofMinutes(1)), "50.75\n", StandardOpenOption.APPEND);
+
+    assertThat(lines).containsExactly("alice,1", "bob,1250.75");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1L << 42})
+  void unterminatedLineOfAnUnchangedFileIsARecord(long modificationMillis) throws IOException {
+    Path path = Files.writeString(directory.resolve("input"), "bob,12");
+    Files.setLastModifiedTime(path, FileTime.fromMillis(modificationMillis));
+
+    splitFile(path, Optional.of(Duration.ofMillis(100)), "", StandardOpenOption.APPEND);
+
+    assertThat(lines).containsExactly("bob,12");
+  }
+
+  @Test
+  void followingFailsAtATruncationWithoutTheUnterminatedLine() throws IOException {
+    Path path = Files.writeString(directory.resolve("input"), "alice,1\nbob,12");
+
+    assertThatThrownBy(
+            () -> splitFile(path, Optional.empty(), "", StandardOpenOption.TRUNCATE_EXISTING))
+        .hasMessageContaining("truncated or replaced after 14 bytes");
+    assertThat(lines).containsExactly("alice,1");
+  }
+
+  /** Collects the file's lines, and writes {@code laterText} to it when the stream first waits. */
+  private void splitFile(
+      Path path, Optional<Duration> quietPeriod, String laterText, StandardOpenOption mode)
+      throws IOException {
+    try (GrowingFileStream input =
+        new GrowingFileStream(new FileInputStream(path.toFile()), path, quietPeriod)) {
+      input.runAtFirstEnd(
+          () ->
+              assertThatCode(() -> Files.writeString(path, laterText, mode))
+                  .doesNotThrowAnyException());
+      LineSplitter.splitLines(
+          input, (array, offset, length) -> lines.add(new String(array, offset, length, UTF_8)));
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.gtflow.cli.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.client.Cursor;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecordOutputTest {
+  private static final Cursor FIRST = new Cursor(1, "out", Map.of(new TaskId(1, 1, 0), 1L));
+  private static final Cursor THIRD = new Cursor(1, "out", Map.of(new TaskId(1, 1, 0), 3L));
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 6, 8, 9})
+  void interruptedAppendIsCompletedExactlyOnce(int survivingBytes) throws IOException {
+    Path path = interruptAppend(survivingBytes);
+
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.APPEND)) {
+      RecordOutput output = new FileOutput(getCursorFile(), path, channel);
+      assertThat(FileOutput.completeInterruptedAppend(getCursorFile(), output)).contains(THIRD);
+      assertThat(FileOutput.completeInterruptedAppend(getCursorFile(), output)).isEmpty();
+    }
+
+    assertThat(path).content().isEqualTo("11\n22\n33\n");
+    assertThat(getCursorFile().readCursor()).isEqualTo(THIRD);
+  }
+
+  @Test
+  void outputThatChangedAfterAnInterruptionIsNotModified() throws IOException {
+    Path path = interruptAppend(4);
+    Files.writeString(path, "other", StandardOpenOption.APPEND);
+
+    assertThatThrownBy(
+            () -> FileOutput.completeInterruptedAppend(getCursorFile(), (lines, cursor) -> {}))
+        .hasMessageContaining("has changed since");
+    assertThat(path).content().isEqualTo("11\n2other");
+  }
+
+  @Test
+  void cursorMovesOnlyWhenTheCommandSucceeds() throws IOException {
+    RecordOutput failing = new CommandOutput("cat >/dev/null; exit 7", getCursorFile(), false);
+    failing.writeLines("11\n".getBytes(UTF_8), FIRST);
+    assertThatThrownBy(getCursorFile()::requireConfirmed)
+        .hasMessageContaining("cursor.unconfirmed");
+    assertThatThrownBy(failing::finishOutput).hasMessageContaining("exited with 7");
+    assertThat(getCursorFile().hasCursor()).isFalse();
+    getCursorFile().requireConfirmed();
+
+    Path path = directory.resolve("output");
+    new CommandOutput("cat >" + path, getCursorFile(), true)
+        .writeLines("11\n".getBytes(UTF_8), FIRST);
+
+    assertThat(path).content().isEqualTo("11\n");
+    assertThat(getCursorFile().readCursor()).isEqualTo(FIRST);
+  }
+
+  /** Leaves the files as a crash does after the second append has written some of its bytes. */
+  private Path interruptAppend(int survivingBytes) throws IOException {
+    Path path = Files.createFile(directory.resolve("output"));
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.APPEND)) {
+      RecordOutput output = new FileOutput(getCursorFile(), path, channel);
+      output.writeLines("11\n".getBytes(UTF_8), FIRST);
+      Path blockingDirectory = Files.createDirectory(directory.resolve("cursor.tmp"));
+      assertThatThrownBy(() -> output.writeLines("22\n33\n".getBytes(UTF_8), THIRD))
+          .isInstanceOf(IOException.class);
+      Files.delete(blockingDirectory);
+      channel.truncate(survivingBytes);
+    }
+    return path;
+  }
+
+  private CursorFile getCursorFile() {
+    return new CursorFile(directory.resolve("cursor"));
+  }
+}

@@ -1,0 +1,242 @@
+package dev.gtflow.server.relay;
+
+import dev.gtflow.protocol.ingest.RunningPosition;
+import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatVersions;
+import dev.gtflow.protocol.wire.RecordCursor;
+import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Checksums of the latest requests of a relay's HTTP producers, against which repeats are verified.
+ * A repeat can be verified if the running checksum is known at both of its ends. That is so at the
+ * boundaries of each producer's last requests, and after every record of the most recent ones.
+ */
+final class RequestHistory implements CheckpointParticipant {
+  static final int MIN_REQUESTS_PER_PRODUCER = 8;
+  static final int MAX_REQUESTS_PER_PRODUCER = 256;
+  static final int MAX_HASHES_PER_PRODUCER = 128 << 10;
+  static final int MAX_HASH_COUNT = 512 << 10;
+
+  /** The heap cost of a request's objects, in hashes. */
+  private static final int REQUEST_OVERHEAD = 32;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
+
+  /** How the repeated part of a request compares with the stored records. */
+  enum Comparison {
+    EQUAL,
+    DIFFERENT,
+    UNKNOWN
+  }
+
+  /**
+   * The new records of one request.
+   *
+   * @param hashes the running checksum after each of its last records, four bytes each
+   */
+  record Row(String producerId, StreamPosition start, StreamPosition end, Bytes hashes) {
+    /** Returns the lowest record count from which every position up to the end is known. */
+    long getFirstHashedCount() {
+      return end.recordCount() - Math.max(0, hashes.length() / Integer.BYTES - 1);
+    }
+
+    StreamPosition findNearestHashedPosition(long recordCount) {
+      long count = Math.max(recordCount, getFirstHashedCount());
+      if (count >= end.recordCount()) {
+        return end;
+      }
+      int offset = (int) (count - getFirstHashedCount()) * Integer.BYTES;
+      return new StreamPosition(count, hashes.asByteBuffer().getInt(hashes.offset() + offset));
+    }
+
+    int computeCost() {
+      return hashes.isEmpty() ? 0 : hashes.length() / Integer.BYTES + REQUEST_OVERHEAD;
+    }
+  }
+
+  record Section(int formatVersion, boolean isSnapshot, List<String> removedIds, List<Row> rows) {}
+
+  private static final class ProducerHistory {
+    /** Oldest first, like {@link #hashedRows}, which follow these. */
+    final Deque<Row> unhashedRows = new ArrayDeque<>(1);
+
+    final Deque<Row> hashedRows = new ArrayDeque<>(1);
+    int hashCost;
+
+    Stream<Row> streamRows() {
+      return Stream.concat(unhashedRows.stream(), hashedRows.stream());
+    }
+  }
+
+  private record RowKey(String producerId, long endCount) {
+    RowKey(Row row) {
+      this(row.producerId(), row.end().recordCount());
+    }
+  }
+
+  private final Map<String, ProducerHistory> producers = new LinkedHashMap<>();
+
+  /** Oldest first. */
+  private final Map<RowKey, ProducerHistory> hashedRowOwners = new LinkedHashMap<>();
+
+  private final List<Row> addedRows = new ArrayList<>();
+  private final List<String> removedIds = new ArrayList<>();
+  private int hashCost;
+  private boolean isSnapshotDue;
+
+  /** Records the new records of a request, and returns the position after them. */
+  StreamPosition addRequest(
+      String producerId, StreamPosition start, Bytes records, int recordCount) {
+    int hashCount = Math.min(recordCount, MAX_HASHES_PER_PRODUCER - REQUEST_OVERHEAD);
+    ByteBuffer hashes = ByteBuffer.allocate(hashCount * Integer.BYTES);
+    RunningPosition position = new RunningPosition(start);
+    RecordCursor cursor = new RecordCursor(records);
+    for (int index = 0, offset = records.offset(); cursor.advance(); index++) {
+      int endOffset = cursor.getOffset() + cursor.getLength();
+      position.addRecords(records.array(), offset, endOffset - offset, 1);
+      offset = endOffset;
+      if (index >= recordCount - hashCount) {
+        hashes.putInt(position.toPosition().hash());
+      }
+    }
+    Row row = new Row(producerId, start, position.toPosition(), Bytes.wrap(hashes.array()));
+    addedRows.add(row);
+    addRow(row);
+    return row.end();
+  }
+
+  /**
+   * Compares the records of {@code request} that are numbered below {@code stored}, the producer's
+   * position, with those that were stored.
+   */
+  Comparison compareRepeat(String producerId, NumberedRecords request, StreamPosition stored) {
+    long startCount = request.sequence();
+    long endCount = Math.min(startCount + request.recordCount(), stored.recordCount());
+    if (startCount >= endCount) {
+      return Comparison.EQUAL;
+    }
+    Stream<StreamPosition> rowPositions =
+        producers
+            .getOrDefault(producerId, new ProducerHistory())
+            .streamRows()
+            .flatMap(
+                row ->
+                    Stream.of(
+                        row.start(),
+                        row.findNearestHashedPosition(startCount),
+                        row.findNearestHashedPosition(endCount)));
+    List<StreamPosition> known =
+        Stream.concat(Stream.of(StreamPosition.START, stored), rowPositions)
+            .filter(
+                position ->
+                    position.recordCount() >= startCount && position.recordCount() <= endCount)
+            .sorted(Comparator.comparingLong(StreamPosition::recordCount))
+            .toList();
+    if (known.isEmpty()) {
+      return Comparison.UNKNOWN;
+    }
+    StreamPosition first = known.get(0);
+    StreamPosition last = known.get(known.size() - 1);
+    int comparedCount = (int) (last.recordCount() - first.recordCount());
+    Bytes rest = RecordCursor.skipRecords(request.records(), first.recordCount() - startCount);
+    if (!first.advance(RecordCursor.takeRecords(rest, comparedCount), comparedCount).equals(last)) {
+      return Comparison.DIFFERENT;
+    }
+    return comparedCount == endCount - startCount ? Comparison.EQUAL : Comparison.UNKNOWN;
+  }
+
+  /** Sets a producer's history from format 1 of the relay's section, which had no other. */
+  void restoreBoundaries(String producerId, List<StreamPosition> boundaries) {
+    removeRows(producerId);
+    for (int index = 1; index < boundaries.size(); index++) {
+      addRow(new Row(producerId, boundaries.get(index - 1), boundaries.get(index), Bytes.EMPTY));
+    }
+  }
+
+  @Override
+  public boolean hasChanges() {
+    return !addedRows.isEmpty() || !removedIds.isEmpty();
+  }
+
+  @Override
+  public CheckpointSection writeSection() {
+    List<Row> rows =
+        isSnapshotDue
+            ? producers.values().stream().flatMap(ProducerHistory::streamRows).toList()
+            : addedRows;
+    Bytes section = FORMAT.encode(new Section(FORMAT_VERSION, isSnapshotDue, removedIds, rows));
+    addedRows.clear();
+    removedIds.clear();
+    isSnapshotDue = false;
+    return new CheckpointSection(section, () -> {});
+  }
+
+  @Override
+  public void restoreSection(Bytes data) {
+    Section section = FORMAT.decode(data);
+    FormatVersions.requireVersion(
+        "an HTTP request history", section.formatVersion(), FORMAT_VERSION);
+    (section.isSnapshot() ? List.copyOf(producers.keySet()) : section.removedIds())
+        .forEach(this::removeRows);
+    for (Row row : section.rows()) {
+      addRow(new Row(row.producerId(), row.start(), row.end(), row.hashes().compact()));
+    }
+  }
+
+  @Override
+  public void beginSnapshot() {
+    isSnapshotDue = true;
+  }
+
+  @Override
+  public boolean isSnapshotComplete() {
+    return !isSnapshotDue;
+  }
+
+  private void addRow(Row row) {
+    ProducerHistory history =
+        producers.computeIfAbsent(row.producerId(), unused -> new ProducerHistory());
+    history.hashedRows.add(row);
+    history.hashCost += row.computeCost();
+    hashCost += row.computeCost();
+    hashedRowOwners.put(new RowKey(row), history);
+    while (history.hashCost > MAX_HASHES_PER_PRODUCER
+        || history.hashedRows.size() > MAX_REQUESTS_PER_PRODUCER) {
+      discardOldestHashes(history);
+    }
+    while (hashCost > MAX_HASH_COUNT) {
+      discardOldestHashes(hashedRowOwners.values().iterator().next());
+    }
+  }
+
+  private void discardOldestHashes(ProducerHistory history) {
+    Row row = history.hashedRows.remove();
+    history.hashCost -= row.computeCost();
+    hashCost -= row.computeCost();
+    hashedRowOwners.remove(new RowKey(row));
+    history.unhashedRows.add(new Row(row.producerId(), row.start(), row.end(), Bytes.EMPTY));
+    if (history.unhashedRows.size() > MIN_REQUESTS_PER_PRODUCER) {
+      history.unhashedRows.remove();
+    }
+  }
+
+  private void removeRows(String producerId) {
+    ProducerHistory history = producers.remove(producerId);
+    while (history != null && !history.hashedRows.isEmpty()) {
+      discardOldestHashes(history);
+    }
+  }
+}

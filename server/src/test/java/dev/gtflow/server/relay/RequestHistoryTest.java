@@ -1,0 +1,91 @@
+package dev.gtflow.server.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.server.relay.RequestHistory.Comparison;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RequestHistoryTest {
+  private RequestHistory history = new RequestHistory();
+  private final Map<String, StreamPosition> positions = new HashMap<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void verifiesEveryRangeOfRecentRequestsAfterARestore(boolean isSnapshot) {
+    addRecords("a", 5);
+    addRecords("a", 1);
+    addRecords("a", 6);
+    if (isSnapshot) {
+      history.beginSnapshot();
+    }
+    Bytes section = Bytes.concatenate(history.writeSection().parts());
+    history = new RequestHistory();
+    history.restoreSection(section);
+
+    for (int start = 0; start < 12; start++) {
+      for (int end = start + 1; end < 15; end++) {
+        assertThat(compareRecords("a", start, end, -1)).isEqualTo(Comparison.EQUAL);
+        for (int changed = start; changed < Math.min(end, 12); changed++) {
+          assertThat(compareRecords("a", start, end, changed)).isEqualTo(Comparison.DIFFERENT);
+        }
+      }
+    }
+  }
+
+  @Test
+  void oldRequestsAreUnknownUnlessTheRepeatReachesKnownPositions() {
+    for (int index = 0; index < 300; index++) {
+      addRecords("a", 2);
+    }
+
+    assertThat(compareRecords("a", 0, 2, -1)).isEqualTo(Comparison.UNKNOWN);
+    assertThat(compareRecords("a", 2, 600, -1)).isEqualTo(Comparison.UNKNOWN);
+    assertThat(compareRecords("a", 2, 600, 590)).isEqualTo(Comparison.DIFFERENT);
+    assertThat(compareRecords("a", 0, 599, -1)).isEqualTo(Comparison.EQUAL);
+  }
+
+  @Test
+  void otherProducersEvictRecordHashesButNotRequestBoundaries() {
+    addRecords("a", 10);
+    addRecords("a", 10);
+    for (int index = 0; index < 8; index++) {
+      addRecords("bulk" + index, 140_000);
+    }
+
+    assertThat(compareRecords("a", 10, 25, -1)).isEqualTo(Comparison.EQUAL);
+    assertThat(compareRecords("a", 10, 16, 12)).isEqualTo(Comparison.UNKNOWN);
+    assertThat(compareRecords("bulk7", 100_001, 100_003, -1)).isEqualTo(Comparison.EQUAL);
+    history.beginSnapshot();
+    assertThat(Bytes.concatenate(history.writeSection().parts()).length())
+        .isLessThan(5 * RequestHistory.MAX_HASH_COUNT);
+  }
+
+  private void addRecords(String producerId, int recordCount) {
+    StreamPosition start = positions.getOrDefault(producerId, StreamPosition.START);
+    Bytes records =
+        encodeRecords((int) start.recordCount(), (int) start.recordCount() + recordCount, -1);
+    positions.put(producerId, history.addRequest(producerId, start, records, recordCount));
+  }
+
+  private Comparison compareRecords(String producerId, int start, int end, int changedIndex) {
+    return history.compareRepeat(
+        producerId,
+        new NumberedRecords(start, end - start, encodeRecords(start, end, changedIndex)),
+        positions.get(producerId));
+  }
+
+  private static Bytes encodeRecords(int start, int end, int changedIndex) {
+    WireWriter records = new WireWriter();
+    for (int index = start; index < end; index++) {
+      records.writeString(index == changedIndex ? "changed" : "r" + index);
+    }
+    return records.toBytes();
+  }
+}
