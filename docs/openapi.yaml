@@ -140,6 +140,7 @@ components:
       properties:
         id: { type: string }
         machine: { type: string }
+        zone: { type: string }
         role: { type: string }
         address: { type: string }
         pid: { type: integer, format: int64 }

@@ -137,7 +137,7 @@ function renderFailovers(failovers) {
 
 function renderStatus(status) {
   computeRates(status);
-  const upCount = status.nodes.filter((node) => node.state !== "down").length;
+  const upCount = status.nodes.filter((node) => ["up", "draining"].includes(node.state)).length;
   getElement("summary").textContent =
     `${upCount} of ${status.nodes.length} nodes up · machines that may fail now: ` +
     `${Math.max(0, status.tolerance.present)} · as seen by ${status.reportingNode}`;

@@ -48,7 +48,9 @@ final class StatusCommand implements Callable<Integer> {
   private static void printNodes(ClusterStatus status, PrintWriter output) {
     output.printf(
         "Nodes up: %d of %d. Machines that may fail now: %d of %d by design.%n",
-        status.nodes().stream().filter(node -> !node.state().equals("down")).count(),
+        status.nodes().stream()
+            .filter(node -> List.of("up", "draining").contains(node.state()))
+            .count(),
         status.nodes().size(),
         Math.max(0, status.tolerance().present()),
         status.tolerance().configured());
@@ -58,7 +60,7 @@ final class StatusCommand implements Callable<Integer> {
     for (ClusterStatus.NodeSummary node : status.nodes()) {
       table.addRow(
           node.id(),
-          node.machine(),
+          node.machine() + (node.zone().isEmpty() ? "" : " in " + node.zone()),
           node.role() + (node.controller() ? ", controller" : ""),
           node.state(),
           node.pid(),

@@ -9,6 +9,7 @@ import dev.gtflow.control.failure.ReachabilityTracker;
 import dev.gtflow.control.failure.StandbyConnector;
 import dev.gtflow.control.follower.Catalogs;
 import dev.gtflow.control.follower.CommandClient;
+import dev.gtflow.control.follower.FaultPublisher;
 import dev.gtflow.control.follower.LeaderChannel;
 import dev.gtflow.control.follower.LeaderInput;
 import dev.gtflow.control.follower.MetadataFeed;
@@ -18,6 +19,7 @@ import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Failover;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.metadata.Timeouts;
+import dev.gtflow.control.metadata.VoterSummary;
 import dev.gtflow.control.raft.DiskRaftStore;
 import dev.gtflow.control.raft.RaftGroup;
 import dev.gtflow.control.raft.Voter;
@@ -58,6 +60,7 @@ public final class ControlPlane {
   private final LeaderChannel channel;
   private final CommandClient client;
   private final Catalogs catalogs;
+  private final FaultPublisher faultPublisher;
   private final Prober prober;
   private final ReachabilityTracker reachability;
   private final CompletableFuture<Void> removal = new CompletableFuture<>();
@@ -88,6 +91,7 @@ public final class ControlPlane {
         new LeaderChannel(context, this::findLeaderAddress, follower, this::handleLeaderInput);
     client = new CommandClient(context, channel);
     catalogs = new Catalogs(replica, client);
+    faultPublisher = new FaultPublisher(replica, client);
     prober = new Prober(context);
     reachability = new ReachabilityTracker(context, prober, channel, catalogs);
     new LinkChecker(context, reachability).start();
@@ -158,6 +162,15 @@ public final class ControlPlane {
     return reachability.listReportedByClients(CLIENT_REPORT_LIFETIME_NANOS);
   }
 
+  /** Publishes why this node fails its self-check; an empty {@code fault} means that it passes. */
+  public void setFault(String fault) {
+    faultPublisher.setFault(fault);
+  }
+
+  public VoterSummary getVoters() {
+    return replica.getMetadata().getVoters();
+  }
+
   /** Returns the Raft leader, or empty if this node has no contact with one. */
   public Optional<String> findLeaderId() {
     return Optional.of(replica.getMetadata().getLeaderId())
@@ -200,16 +213,17 @@ public final class ControlPlane {
 
   private NodeInfo describeNode(long incarnation) {
     return new NodeInfo(
-        settings.nodeId(),
-        settings.machine(),
-        settings.role(),
-        context.messenger().getLocalPeer(),
-        incarnation,
-        replica.getLocalStartId(),
-        NodeState.UP,
-        settings.pid(),
-        settings.dataDirectory(),
-        settings.httpUrl());
+            settings.nodeId(),
+            settings.machine(),
+            settings.role(),
+            context.messenger().getLocalPeer(),
+            incarnation,
+            replica.getLocalStartId(),
+            NodeState.UP,
+            settings.pid(),
+            settings.dataDirectory(),
+            settings.httpUrl())
+        .withProfile(settings.profile());
   }
 
   private long getClusterId() {

@@ -1,5 +1,6 @@
 package dev.gtflow.control;
 
+import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.ServerAddress;
 import java.time.Duration;
@@ -27,7 +28,8 @@ public record ControlSettings(
     boolean hasHotStandbys,
     long pid,
     String dataDirectory,
-    String httpUrl) {
+    String httpUrl,
+    NodeProfile profile) {
   public static final Duration DEFAULT_FAILURE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration MIN_FAILURE_TIMEOUT = Duration.ofMillis(200);
 
@@ -54,5 +56,43 @@ public record ControlSettings(
               + MIN_FAILURE_TIMEOUT.toMillis()
               + " ms");
     }
+  }
+
+  /** Creates settings with the default profile. */
+  public ControlSettings(
+      String nodeId,
+      String machine,
+      NodeRole role,
+      List<ServerAddress> servers,
+      Duration failureTimeout,
+      boolean hasHotStandbys,
+      long pid,
+      String dataDirectory,
+      String httpUrl) {
+    this(
+        nodeId,
+        machine,
+        role,
+        servers,
+        failureTimeout,
+        hasHotStandbys,
+        pid,
+        dataDirectory,
+        httpUrl,
+        NodeProfile.DEFAULT);
+  }
+
+  public ControlSettings withProfile(NodeProfile newProfile) {
+    return new ControlSettings(
+        nodeId,
+        machine,
+        role,
+        servers,
+        failureTimeout,
+        hasHotStandbys,
+        pid,
+        dataDirectory,
+        httpUrl,
+        newProfile);
   }
 }

@@ -26,6 +26,7 @@ import dev.gtflow.server.artifact.ArtifactLoader;
 import dev.gtflow.server.artifact.JobBuilder;
 import dev.gtflow.server.artifact.JobCodeCache;
 import dev.gtflow.server.relay.RelayPlugin;
+import dev.gtflow.server.status.SelfCheck;
 import dev.gtflow.server.status.StatusCollector;
 import dev.gtflow.server.status.StatusService;
 import dev.gtflow.storage.Storage;
@@ -48,6 +49,7 @@ public final class Node {
   private final ClusterConnection connection;
   private final ArtifactHost artifactHost;
   private final TaskHost taskHost;
+  private final SelfCheck selfCheck;
   private final StatusService statusService;
   private final AdminContext adminContext;
   private final AdminService adminService;
@@ -80,6 +82,8 @@ public final class Node {
                     settings.control().servers().stream().map(ServerAddress::address))
                 .toList());
 
+    selfCheck =
+        new SelfCheck(environment, settings.storage().reservedDiskBytes(), control::setFault);
     ArtifactClient artifacts = new ArtifactClient(services);
     JobBuilder builder = new JobBuilder(environment, artifactLoader);
     artifactHost = new ArtifactHost(services);
@@ -100,6 +104,7 @@ public final class Node {
             () ->
                 new StatusCollector.NodeReport(
                     getTaskStatuses(),
+                    selfCheck.getFault(),
                     storage.findProblem(),
                     control.listNodesUnreachableFromClients()));
     statusService = new StatusService(services, control, storage, statuses);
@@ -122,6 +127,7 @@ public final class Node {
                         control.startServer(incarnation, storage.getRaftPositionWitness()));
     return registration.thenRunAsync(
         () -> {
+          selfCheck.start(settings.control().role());
           artifactHost.start();
           taskHost.start();
           new RouteService(

@@ -4,6 +4,7 @@ import dev.gtflow.client.config.ConfigFile;
 import dev.gtflow.protocol.admin.Names;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.util.Set;
 public record NodeConfig(
     String nodeId,
     String machine,
+    String zone,
     NodeRole role,
     Peer address,
     String listenHost,
@@ -67,6 +69,7 @@ public record NodeConfig(
         new NodeConfig(
             nodeId,
             file.findValue("machine", text -> text).orElse(address.host()),
+            file.findValue("zone", text -> text).orElse(""),
             role,
             address,
             listenHost,
@@ -80,7 +83,7 @@ public record NodeConfig(
             file.findChoice("hot.standbys", List.of(true, false)).orElse(false),
             file.findInteger("checkpoint.interval.ms", 1, MAX_DURATION_MILLIS)
                 .map(Duration::ofMillis),
-            file.findInteger("max.fault.tolerance", 0, 44));
+            file.findInteger("max.fault.tolerance", 0, StripeGroups.MAX_TOLERANCE));
     file.rejectUnknownKeys();
     return config;
   }

@@ -1,6 +1,8 @@
 package dev.gtflow.server;
 
 import dev.gtflow.control.ControlSettings;
+import dev.gtflow.protocol.cluster.NodeProfile;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
@@ -91,11 +93,12 @@ public final class NodeProcess {
             config.hasHotStandbys(),
             ProcessHandle.current().pid(),
             config.dataDirectory().toString(),
-            config.getHttpUrl()),
-        config
-            .maxFaultTolerance()
-            .map(StorageSettings.DEFAULT::withMaxTolerance)
-            .orElse(StorageSettings.DEFAULT),
+            config.getHttpUrl(),
+            new NodeProfile(
+                config.zone(),
+                config.maxFaultTolerance().orElse(StripeGroups.MAX_TOLERANCE),
+                tasks.stateMemoryBytes())),
+        StorageSettings.DEFAULT,
         config.checkpointInterval().map(tasks::withCheckpointInterval).orElse(tasks));
   }
 

@@ -7,6 +7,7 @@ import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
@@ -74,7 +75,7 @@ final class SimulatedCluster {
 
   /** Returns how many machines of the present membership may fail at once. */
   int getTolerance() {
-    return Math.min((servers.size() - 1) / 2, shape.storage().maxTolerance());
+    return StripeGroups.EMPTY.computeTolerance(servers.size());
   }
 
   ClusterShape getShape() {

@@ -16,6 +16,7 @@ import dev.gtflow.storage.witness.StartupCheck;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * A node's storage: the logs that it owns and, on a server, the shards that it holds. Main loop
@@ -87,7 +88,12 @@ public final class Storage {
   }
 
   public Tolerance getTolerance() {
-    return logService.getTolerance();
+    return getTolerance(nodeId -> false);
+  }
+
+  /** Also counts the servers whose identifiers match {@code isFailed} as lost. */
+  public Tolerance getTolerance(Predicate<String> isFailed) {
+    return logService.getTolerance(isFailed);
   }
 
   /** Describes what is wrong with this node's disk. Lost data is named until it is repaired. */

@@ -9,12 +9,14 @@ import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.MetadataCodec;
 import dev.gtflow.control.metadata.Replica;
+import dev.gtflow.control.metadata.VoterSummary;
 import dev.gtflow.control.raft.RaftGroup;
 import dev.gtflow.control.raft.Voter;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -209,12 +212,34 @@ public final class Controller {
           reportCommand(draft, command);
         };
     proposals.drainBatch(draft, appender);
+    publishServerSets(draft, appender);
     Map<TaskId, String> moves = scheduler.planMoves(draft);
     if (!moves.isEmpty()) {
       appender.accept(new Command.Assign(moves));
     }
     membership.listCompletedRemovals(draft).forEach(appender);
     return batch;
+  }
+
+  private void publishServerSets(Metadata draft, Consumer<Command> batch) {
+    List<NodeInfo> servers = draft.getNodeTable().listServers();
+    StripeGroups groups =
+        StripeGroupPlanner.planGroups(
+            draft.getStripeGroups(), servers, draft.getClusterId() + draft.getIndex());
+    if (!groups.equals(draft.getStripeGroups())) {
+      batch.accept(new Command.SetStripeGroups(groups));
+    }
+    Set<Voter> voters = Set.copyOf(raft.getVoters());
+    VoterSummary summary =
+        new VoterSummary(
+            voters.size(),
+            servers.stream()
+                .filter(server -> !voters.contains(Voter.of(server)))
+                .map(NodeInfo::id)
+                .toList());
+    if (!summary.equals(draft.getVoters())) {
+      batch.accept(new Command.SetVoters(summary));
+    }
   }
 
   private void reportCommand(Metadata draft, Command command) {

@@ -39,4 +39,8 @@ public sealed interface Change {
   /** See {@code NodeCatalog}. */
   @Tag(2)
   record DrainNode(String nodeId, boolean isRemoval) implements Change {}
+
+  /** Records why the sender fails its self-check; an empty {@code fault} means that it passes. */
+  @Tag(6)
+  record SetFault(String nodeId, String fault) implements Change {}
 }

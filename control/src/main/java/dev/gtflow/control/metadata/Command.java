@@ -2,6 +2,7 @@ package dev.gtflow.control.metadata;
 
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Tag;
 import java.util.List;
@@ -52,4 +53,12 @@ public sealed interface Command {
   /** Tells operators why a node that stays up loses its tasks. */
   @Tag(3)
   record RecordFailover(String nodeId, String cause, long timeMillis) implements Command {}
+
+  /** Replaces the stripe groups. */
+  @Tag(7)
+  record SetStripeGroups(StripeGroups groups) implements Command {}
+
+  /** Publishes the Raft membership. */
+  @Tag(8)
+  record SetVoters(VoterSummary voters) implements Command {}
 }

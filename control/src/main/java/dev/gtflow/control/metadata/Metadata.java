@@ -1,10 +1,14 @@
 package dev.gtflow.control.metadata;
 
+import dev.gtflow.protocol.cluster.StripeGroups;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -22,7 +26,9 @@ public final class Metadata {
       NodeTable.Snapshot nodes,
       JobTable.Snapshot jobs,
       Map<String, Session> sessions,
-      List<Failover> failovers) {
+      List<Failover> failovers,
+      @Since(FormatLevel.V2) StripeGroups stripeGroups,
+      @Since(FormatLevel.V2) VoterSummary voters) {
     static final Snapshot EMPTY =
         new Snapshot(
             0,
@@ -33,7 +39,9 @@ public final class Metadata {
             new JobTable.Snapshot(
                 1, List.of(), List.of(), new SegmentTable.Snapshot(List.of(), List.of())),
             Map.of(),
-            List.of());
+            List.of(),
+            StripeGroups.EMPTY,
+            VoterSummary.EMPTY);
   }
 
   private final NodeTable nodes;
@@ -44,6 +52,8 @@ public final class Metadata {
   private long index;
   private int term;
   private String leaderId;
+  private StripeGroups stripeGroups;
+  private VoterSummary voters;
 
   Metadata(Snapshot snapshot) {
     this(snapshot, new JobTable(snapshot.jobs()));
@@ -58,6 +68,8 @@ public final class Metadata {
     nodes = new NodeTable(snapshot.nodes());
     sessions = new LinkedHashMap<>(snapshot.sessions());
     failovers = new ArrayDeque<>(snapshot.failovers());
+    stripeGroups = Objects.requireNonNullElse(snapshot.stripeGroups(), StripeGroups.EMPTY);
+    voters = Objects.requireNonNullElse(snapshot.voters(), VoterSummary.EMPTY);
   }
 
   public static Metadata createEmpty() {
@@ -82,7 +94,9 @@ public final class Metadata {
         nodes.toSnapshot(),
         jobSnapshot,
         sessions,
-        getFailovers());
+        getFailovers(),
+        stripeGroups,
+        voters);
   }
 
   /** Returns a random number that identifies this bootstrap of the cluster, or 0 before it. */
@@ -107,6 +121,14 @@ public final class Metadata {
 
   public NodeTable getNodeTable() {
     return nodes;
+  }
+
+  public StripeGroups getStripeGroups() {
+    return stripeGroups;
+  }
+
+  public VoterSummary getVoters() {
+    return voters;
   }
 
   public JobTable getJobTable() {
@@ -151,6 +173,10 @@ public final class Metadata {
           .forEach(
               (task, nodeId) ->
                   nodes.findNode(nodeId).ifPresent(node -> jobs.assignTask(task, node)));
+    } else if (command instanceof Command.SetStripeGroups update) {
+      stripeGroups = update.groups();
+    } else if (command instanceof Command.SetVoters update) {
+      voters = update.voters();
     } else if (command instanceof Command.Unregister unregister) {
       nodes.unregisterNode(unregister.nodeId());
       sessions.keySet().removeIf(nodeId -> nodes.findNode(nodeId).isEmpty());
@@ -191,6 +217,8 @@ public final class Metadata {
       return jobs.updateJob(update);
     } else if (change instanceof Change.DeleteJob delete) {
       return jobs.deleteJob(delete);
+    } else if (change instanceof Change.SetFault fault) {
+      return nodes.setFault(fault);
     } else if (change instanceof Change.RestartTask restart) {
       return jobs.restartTask(restart);
     }

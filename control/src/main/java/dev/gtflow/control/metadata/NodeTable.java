@@ -43,6 +43,14 @@ public final class NodeTable {
     return Collections.unmodifiableCollection(nodes.values());
   }
 
+  /** Returns the servers that are not being removed, ordered by identifier. */
+  public List<NodeInfo> listServers() {
+    return nodes.values().stream()
+        .filter(node -> node.info().role() == NodeRole.SERVER && !node.isLeaving())
+        .map(NodeRecord::info)
+        .toList();
+  }
+
   public Optional<NodeRecord> findRecord(String nodeId) {
     return Optional.ofNullable(nodes.get(nodeId));
   }
@@ -119,6 +127,17 @@ public final class NodeTable {
     putRecord(
         new NodeRecord(
             node.info().withState(NodeState.DOWN), index, node.isDraining(), node.isLeaving()));
+  }
+
+  Outcome setFault(Change.SetFault change) {
+    NodeRecord node = requireNonNull(nodes.get(change.nodeId()));
+    putRecord(
+        new NodeRecord(
+            node.info().withFault(change.fault()),
+            node.changedIndex(),
+            node.isDraining(),
+            node.isLeaving()));
+    return Outcome.SUCCESS;
   }
 
   Outcome drainNode(Change.DrainNode change) {

@@ -3,7 +3,7 @@ package dev.gtflow.control.metadata;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
-import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
@@ -204,13 +204,14 @@ public final class Replica implements ClusterView {
   @Override
   public List<NodeInfo> getServers() {
     if (cachedServers == null) {
-      cachedServers =
-          metadata.getNodeTable().getRecords().stream()
-              .filter(node -> node.info().role() == NodeRole.SERVER && !node.isLeaving())
-              .map(NodeRecord::info)
-              .toList();
+      cachedServers = metadata.getNodeTable().listServers();
     }
     return cachedServers;
+  }
+
+  @Override
+  public StripeGroups getStripeGroups() {
+    return metadata.getStripeGroups();
   }
 
   @Override

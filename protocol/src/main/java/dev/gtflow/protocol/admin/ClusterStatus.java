@@ -26,6 +26,7 @@ public record ClusterStatus(
   public record NodeSummary(
       String id,
       String machine,
+      String zone,
       String role,
       String address,
       long pid,

@@ -26,6 +26,10 @@ public interface ClusterView {
   /** Returns the servers of the committed membership, in any state, ordered by identifier. */
   List<NodeInfo> getServers();
 
+  default StripeGroups getStripeGroups() {
+    return StripeGroups.EMPTY;
+  }
+
   Collection<JobInfo> getJobs();
 
   Optional<JobInfo> findJob(long jobId);

@@ -1,6 +1,9 @@
 package dev.gtflow.protocol.cluster;
 
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
+import java.util.Objects;
 
 /**
  * One process of the cluster.
@@ -8,6 +11,7 @@ import dev.gtflow.protocol.net.Peer;
  * @param machine the failure domain
  * @param incarnation identifies the content of a server's disk; changes when data was lost
  * @param startId identifies one run of the process
+ * @param fault why the node fails its self-check, or empty
  */
 public record NodeInfo(
     String id,
@@ -19,13 +23,73 @@ public record NodeInfo(
     NodeState state,
     long pid,
     String dataDirectory,
-    String httpUrl) {
+    String httpUrl,
+    @Since(FormatLevel.V2) NodeProfile profile,
+    @Since(FormatLevel.V2) String fault) {
+  public NodeInfo {
+    profile = Objects.requireNonNullElse(profile, NodeProfile.UNKNOWN);
+  }
+
+  /** Creates a node with an unknown profile and no fault. */
+  public NodeInfo(
+      String id,
+      String machine,
+      NodeRole role,
+      Peer address,
+      long incarnation,
+      long startId,
+      NodeState state,
+      long pid,
+      String dataDirectory,
+      String httpUrl) {
+    this(
+        id,
+        machine,
+        role,
+        address,
+        incarnation,
+        startId,
+        state,
+        pid,
+        dataDirectory,
+        httpUrl,
+        NodeProfile.UNKNOWN,
+        "");
+  }
+
   public boolean isRunning() {
     return state != NodeState.DOWN;
   }
 
+  public boolean hasFault() {
+    return !fault.isEmpty();
+  }
+
   public NodeInfo withState(NodeState newState) {
+    return copyWith(newState, profile, fault);
+  }
+
+  public NodeInfo withProfile(NodeProfile newProfile) {
+    return copyWith(state, newProfile, fault);
+  }
+
+  public NodeInfo withFault(String newFault) {
+    return copyWith(state, profile, newFault);
+  }
+
+  private NodeInfo copyWith(NodeState newState, NodeProfile newProfile, String newFault) {
     return new NodeInfo(
-        id, machine, role, address, incarnation, startId, newState, pid, dataDirectory, httpUrl);
+        id,
+        machine,
+        role,
+        address,
+        incarnation,
+        startId,
+        newState,
+        pid,
+        dataDirectory,
+        httpUrl,
+        newProfile,
+        newFault);
   }
 }

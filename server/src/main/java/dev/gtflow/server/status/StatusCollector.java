@@ -8,7 +8,6 @@ import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Permission;
-import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.task.NodeServices;
 import dev.gtflow.runtime.task.TaskStatus;
 import java.util.ArrayList;
@@ -34,9 +33,18 @@ public final class StatusCollector {
   @MessageType(id = 530, urgent = true)
   record GetNodeReport() implements Message {}
 
-  /** A node's tasks, the problem with its storage if any, and the nodes that clients reported. */
+  /**
+   * What a node knows about itself.
+   *
+   * @param fault why it fails its self-check, or empty; without a majority the metadata lacks this
+   * @param problem a lesser problem with its storage
+   * @param unreachableNodeIds the nodes that clients have reported to it
+   */
   public record NodeReport(
-      List<TaskStatus> tasks, Optional<String> problem, List<String> unreachableNodeIds) {}
+      List<TaskStatus> tasks,
+      String fault,
+      Optional<String> problem,
+      List<String> unreachableNodeIds) {}
 
   private final ClusterView cluster;
   private final Messenger messenger;
@@ -67,7 +75,7 @@ public final class StatusCollector {
             });
   }
 
-  /** Returns a report for each running node of {@code nodes}; silence is reported as a problem. */
+  /** Returns the reports of those running {@code nodes} that answer in time. */
   CompletableFuture<Map<String, NodeReport>> collectReports(Collection<NodeInfo> nodes) {
     Map<String, NodeReport> reports = new TreeMap<>();
     List<CompletableFuture<Void>> requests = new ArrayList<>();
@@ -76,7 +84,8 @@ public final class StatusCollector {
       requests.add(
           batchStart
               .thenCompose(started -> requestReport(node))
-              .thenAccept(report -> reports.put(node.id(), report)));
+              .thenAccept(report -> reports.put(node.id(), report))
+              .exceptionally(failure -> null));
       if (requests.size() % REQUESTS_PER_BATCH == 0) {
         batchStart =
             batchStart.thenRunAsync(
@@ -103,11 +112,7 @@ public final class StatusCollector {
   }
 
   private CompletableFuture<NodeReport> requestReport(NodeInfo node) {
-    return messenger
-        .call(node.address(), new GetNodeReport(), NodeReport.class, CALL_TIMEOUT_NANOS)
-        .exceptionally(
-            cause ->
-                new NodeReport(
-                    List.of(), Optional.of(RequestException.from(cause).getMessage()), List.of()));
+    return messenger.call(
+        node.address(), new GetNodeReport(), NodeReport.class, CALL_TIMEOUT_NANOS);
   }
 }

@@ -9,12 +9,12 @@ import dev.gtflow.protocol.admin.ClusterStatus.NodeSummary;
 import dev.gtflow.protocol.admin.GetStatus;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.runtime.task.NodeServices;
 import dev.gtflow.runtime.task.TaskStatus;
 import dev.gtflow.storage.Storage;
-import dev.gtflow.storage.Tolerance;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,13 +23,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the cluster's status from the local metadata and the nodes' reports. Main loop only. */
 public final class StatusService {
   private final NodeServices services;
   private final ControlPlane control;
   private final StatusCollector collector;
-  private final Storage storage;
+  private final ToleranceCalculator tolerances;
   private CompletableFuture<ClusterStatus> latestStatus = CompletableFuture.completedFuture(null);
 
   public StatusService(
@@ -37,13 +38,13 @@ public final class StatusService {
     this.services = services;
     this.control = control;
     this.collector = collector;
-    this.storage = storage;
+    tolerances = new ToleranceCalculator(control, storage);
     services
         .metrics()
         .gauge(
             "gtflow_fault_tolerance",
-            "Machines that may fail now without loss of data.",
-            () -> storage.getTolerance().present());
+            "Machines that may fail now without loss of data or progress.",
+            () -> tolerances.computeTolerance(node -> true, warning -> {}).present());
     services.messenger().serve(GetStatus.class, Permission.READ, (peer, request) -> getStatus());
     services
         .messenger()
@@ -71,13 +72,17 @@ public final class StatusService {
   private ClusterStatus createStatus(Map<String, StatusCollector.NodeReport> reports) {
     Map<TaskId, TaskStatus> taskStatuses = collector.mergeStatuses(reports.values());
     ClusterView cluster = services.cluster();
-    Tolerance tolerance = storage.getTolerance();
     List<String> warnings = new ArrayList<>();
-    findClusterProblem(tolerance).ifPresent(warnings::add);
+    FaultTolerance tolerance =
+        tolerances.computeTolerance(
+            node -> reports.containsKey(node.id()) && reports.get(node.id()).fault().isEmpty(),
+            warnings::add);
     findSharedMachine().ifPresent(warnings::add);
-    reports.forEach(
-        (nodeId, report) ->
-            report.problem().ifPresent(problem -> warnings.add(nodeId + ": " + problem)));
+    findIgnoredSetting().ifPresent(warnings::add);
+    for (NodeInfo node : cluster.getNodes()) {
+      findProblem(node, reports.get(node.id()))
+          .ifPresent(problem -> warnings.add(node.id() + ": " + problem));
+    }
     reports.values().stream()
         .flatMap(report -> report.unreachableNodeIds().stream())
         .distinct()
@@ -87,14 +92,33 @@ public final class StatusService {
                 warnings.add(
                     "%s: a client cannot reach it at %s, although other nodes can"
                         .formatted(node.id(), node.address())));
+    boolean hasMajority =
+        control
+                .getVoters()
+                .countSpareVoters(
+                    cluster.getServers().stream()
+                        .filter(node -> reports.containsKey(node.id()))
+                        .toList())
+            >= 0;
+    // Without a majority, no controller can record that a node is down.
+    String silentState = hasMajority ? "unreachable" : formatConstant(NodeState.DOWN);
     String leaderId = control.findLeaderId().orElse("");
     return new ClusterStatus(
         cluster.getLocalNodeId(),
         control.isConnected(),
         services.environment().getWallClockMillis(),
-        new FaultTolerance(tolerance.configured(), tolerance.present()),
+        tolerance,
         warnings,
-        cluster.getNodes().stream().map(node -> summarizeNode(node, leaderId)).toList(),
+        cluster.getNodes().stream()
+            .map(
+                node ->
+                    summarizeNode(
+                        node,
+                        node.isRunning() && !reports.containsKey(node.id())
+                            ? silentState
+                            : formatConstant(node.state()),
+                        leaderId))
+            .toList(),
         cluster.getJobs().stream()
             .map(job -> new JobSummarizer(cluster, job, taskStatuses).summarizeJob())
             .toList(),
@@ -109,22 +133,23 @@ public final class StatusService {
             .toList());
   }
 
-  private Optional<String> findClusterProblem(Tolerance tolerance) {
-    if (!control.isConnected()) {
-      return Optional.of(
-          "no controller is reachable, so this status may be stale: a majority of machines is down or cut off");
-    } else if (tolerance.present() < 0) {
-      return Optional.of(
-          "too many machines are down to recover every log; tasks wait for them to return");
-    } else if (tolerance.configured() == 0) {
-      return Optional.of(
-          "fault tolerance is 0: one failed machine stops the cluster and may lose data");
-    } else if (tolerance.present() < tolerance.configured()) {
-      return Optional.of(
-          "fault tolerance is %d instead of %d until all machines are up and repair is complete"
-              .formatted(tolerance.present(), tolerance.configured()));
+  private static Optional<String> findProblem(
+      NodeInfo node, StatusCollector.@Nullable NodeReport report) {
+    if (report == null) {
+      return node.isRunning() ? Optional.of("does not answer") : Optional.empty();
     }
-    return Optional.empty();
+    return report.fault().isEmpty() ? report.problem() : Optional.of(report.fault());
+  }
+
+  private Optional<String> findIgnoredSetting() {
+    int maxTolerance = services.cluster().getStripeGroups().maxTolerance();
+    return services.cluster().getServers().stream()
+        .filter(node -> node.isRunning() && node.profile().maxTolerance() != maxTolerance)
+        .findFirst()
+        .map(
+            node ->
+                "%s: max.fault.tolerance is %d, but the cluster uses %d, the highest value of any server"
+                    .formatted(node.id(), node.profile().maxTolerance(), maxTolerance));
   }
 
   private Optional<String> findSharedMachine() {
@@ -141,14 +166,15 @@ public final class StatusService {
                     + " runs several servers, so its failure counts several times; set role=worker on all but one");
   }
 
-  private static NodeSummary summarizeNode(NodeInfo node, String leaderId) {
+  private static NodeSummary summarizeNode(NodeInfo node, String state, String leaderId) {
     return new NodeSummary(
         node.id(),
         node.machine(),
+        node.profile().zone(),
         formatConstant(node.role()),
         node.address().toString(),
         node.pid(),
-        formatConstant(node.state()),
+        state,
         node.dataDirectory(),
         node.httpUrl(),
         node.id().equals(leaderId));

@@ -14,6 +14,7 @@ import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.env.EventLoop;
@@ -51,6 +52,7 @@ public final class AdminCluster {
       Stream.of("a", "b", "c").map(id -> new ServerAddress(id, new Peer(id, 7400))).toList();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
   private final Map<String, Node> nodes = new TreeMap<>();
+  private final Map<String, NodeProfile> profiles = new TreeMap<>();
   private final boolean hasHotStandbys;
   private final TaskSettings taskSettings;
 
@@ -75,6 +77,15 @@ public final class AdminCluster {
 
   SimulatedProcess getProcess(String nodeId) {
     return processes.get(nodeId);
+  }
+
+  void restartNode(String nodeId, NodeProfile profile) {
+    profiles.put(nodeId, profile);
+    restartNode(nodeId);
+  }
+
+  Node getNode(String nodeId) {
+    return nodes.get(nodeId);
   }
 
   void restartNode(String nodeId) {
@@ -180,7 +191,8 @@ public final class AdminCluster {
             hasHotStandbys,
             1,
             "",
-            "");
+            "",
+            profiles.getOrDefault(nodeId, NodeProfile.DEFAULT));
     NodeSettings settings =
         new NodeSettings(
             control, StorageSettings.DEFAULT.withJournalFileBytes(1 << 20), taskSettings);

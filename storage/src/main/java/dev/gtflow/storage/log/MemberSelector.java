@@ -8,15 +8,19 @@ import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.env.EventLoop;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Judges the health of servers for all logs of a node, and chooses the members of new segments. */
 final class MemberSelector {
@@ -33,7 +37,7 @@ final class MemberSelector {
   private final EventLoop loop;
   private final ClusterView view;
   private final FailureReporter failures;
-  private final int maxTolerance;
+
   private final Map<String, Exclusion> exclusions = new HashMap<>();
   private List<NodeInfo> servers = List.of();
   private Set<Member> currentMembers = new HashSet<>();
@@ -41,11 +45,10 @@ final class MemberSelector {
   // Starts high, because a JVM's first commits are slow.
   private long meanCommitNanos = TimeUnit.MILLISECONDS.toNanos(200);
 
-  MemberSelector(EventLoop loop, ClusterView view, FailureReporter failures, int maxTolerance) {
+  MemberSelector(EventLoop loop, ClusterView view, FailureReporter failures) {
     this.loop = loop;
     this.view = view;
     this.failures = failures;
-    this.maxTolerance = maxTolerance;
   }
 
   /** Adopts the view's present list of servers. */
@@ -58,7 +61,7 @@ final class MemberSelector {
   }
 
   int getTolerance() {
-    return StripeShape.computeTolerance(servers.size(), maxTolerance);
+    return view.getStripeGroups().computeTolerance(servers.size());
   }
 
   /** Returns whether the member's server was removed or has a new incarnation. */
@@ -71,13 +74,19 @@ final class MemberSelector {
   }
 
   boolean isPreferred(Member member) {
-    return isAvailable(member) && getExclusionStartNanos(member) < 0;
+    return isAvailable(member) && getExclusionStartNanos(member) < 0 && !hasFault(member);
   }
 
   /** Returns how many more members the segment may lose. */
   int computePresentTolerance(Segment segment) {
+    return computePresentTolerance(segment, nodeId -> false);
+  }
+
+  int computePresentTolerance(Segment segment, Predicate<String> isFailed) {
     long unavailableCount =
-        segment.members().stream().filter(member -> !isAvailable(member)).count();
+        segment.members().stream()
+            .filter(member -> !isAvailable(member) || isFailed.test(member.nodeId()))
+            .count();
     return segment.writeQuorum() - segment.dataShardCount() - (int) unavailableCount;
   }
 
@@ -108,28 +117,40 @@ final class MemberSelector {
     return Math.max(MIN_SLOW_TIMEOUT_NANOS, Math.min(5 * meanCommitNanos, MIN_EXCLUSION_NANOS / 2));
   }
 
-  /**
-   * Returns the members for a new segment, or none if too few servers are available.
-   *
-   * <p>The servers form a ring that is cut into groups of one stripe's width. A node takes the
-   * first usable servers from the start of its machine's group, so a degraded group borrows from
-   * the next one and the number of distinct member sets stays small.
-   */
+  /** Returns whether all members of {@code segment} belong to one of the present stripe groups. */
+  boolean isInOneGroup(Segment segment) {
+    List<List<String>> groups = view.getStripeGroups().groups();
+    return groups.isEmpty()
+        || groups.get(findClosestGroup(segment)).containsAll(listMemberIds(segment));
+  }
+
+  /** Returns the members for a new segment, or none if too few servers are available. */
   List<Member> selectMembers() {
+    return selectMembersFrom(findLocalGroup());
+  }
+
+  /** Returns the members for a repair of {@code segment}, from the group that it overlaps most. */
+  List<Member> selectMembers(Segment segment) {
+    return selectMembersFrom(findClosestGroup(segment));
+  }
+
+  /** A degraded group borrows from the next, so that the number of member sets stays small. */
+  private List<Member> selectMembersFrom(int groupIndex) {
     int tolerance = getTolerance();
-    int width = StripeShape.computeMaxMemberCount(tolerance);
-    int start = findGroupStart(width);
+    int width = view.getStripeGroups().computeWidth(servers.size());
     List<Member> members = new ArrayList<>();
     List<Member> excluded = new ArrayList<>();
-    for (int step = 0; step < servers.size() && members.size() < width; step++) {
-      Member member = toMember(servers.get((start + step) % servers.size()));
+    for (Iterator<Member> candidates = streamCandidates(groupIndex).iterator();
+        members.size() < width && candidates.hasNext(); ) {
+      Member member = candidates.next();
       if (isPreferred(member)) {
         members.add(member);
       } else if (isAvailable(member)) {
         excluded.add(member);
       }
     }
-    excluded.sort(Comparator.comparingLong(this::getExclusionStartNanos));
+    excluded.sort(
+        Comparator.comparing(this::hasFault).thenComparingLong(this::getExclusionStartNanos));
     excluded.stream().limit(Math.max(0, tolerance + 1 - members.size())).forEach(members::add);
     members.sort(Comparator.comparing(Member::nodeId));
     return members.size() > tolerance ? List.copyOf(members) : List.of();
@@ -140,19 +161,46 @@ final class MemberSelector {
     return new Segment(id, firstIndex, members, shape.dataShardCount(), shape.writeQuorum());
   }
 
-  private int findGroupStart(int width) {
-    if (servers.size() <= width) {
-      return 0;
-    }
-    String machine = view.findNode(view.getLocalNodeId()).map(NodeInfo::machine).orElse("");
-    int localIndex =
-        IntStream.range(0, servers.size())
-            .filter(index -> servers.get(index).machine().equals(machine))
-            .findFirst()
-            .orElse(0);
-    int groupCount = (servers.size() + width - 1) / width;
-    int group = localIndex * groupCount / servers.size();
-    return (group * servers.size() + groupCount - 1) / groupCount;
+  private Stream<Member> streamCandidates(int firstGroupIndex) {
+    List<List<String>> groups = new ArrayList<>(view.getStripeGroups().groups());
+    Collections.rotate(groups, -firstGroupIndex);
+    return Stream.concat(groups.stream(), servers.stream().map(server -> List.of(server.id())))
+        .flatMap(List::stream)
+        .distinct()
+        .flatMap(nodeId -> view.findNode(nodeId).stream())
+        .map(MemberSelector::toMember);
+  }
+
+  /** Returns the index of the first group that has a server on this node's machine. */
+  private int findLocalGroup() {
+    String machine = findMachine(view.getLocalNodeId());
+    List<List<String>> groups = view.getStripeGroups().groups();
+    return IntStream.range(0, groups.size())
+        .filter(
+            index -> groups.get(index).stream().map(this::findMachine).anyMatch(machine::equals))
+        .findFirst()
+        .orElse(Math.floorMod(machine.hashCode(), Math.max(1, groups.size())));
+  }
+
+  private int findClosestGroup(Segment segment) {
+    Set<String> memberIds = listMemberIds(segment);
+    List<Long> overlaps =
+        view.getStripeGroups().groups().stream()
+            .map(group -> group.stream().filter(memberIds::contains).count())
+            .toList();
+    return overlaps.isEmpty() ? 0 : overlaps.indexOf(Collections.max(overlaps));
+  }
+
+  private static Set<String> listMemberIds(Segment segment) {
+    return segment.members().stream().map(Member::nodeId).collect(Collectors.toSet());
+  }
+
+  private String findMachine(String nodeId) {
+    return view.findNode(nodeId).map(NodeInfo::machine).orElse("");
+  }
+
+  private boolean hasFault(Member member) {
+    return view.findNode(member.nodeId()).filter(NodeInfo::hasFault).isPresent();
   }
 
   private long getExclusionStartNanos(Member member) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** The owners' side of the log protocol: opens logs, and routes messages and changes to them. */
 public final class StripedLogService implements LogService {
@@ -38,7 +39,7 @@ public final class StripedLogService implements LogService {
       FailureReporter failures,
       PositionWitness witness,
       StorageSettings settings) {
-    MemberSelector selector = new MemberSelector(loop, view, failures, settings.maxTolerance());
+    MemberSelector selector = new MemberSelector(loop, view, failures);
     RepairThrottle throttle = new RepairThrottle(loop, settings.repairBytesPerSecond());
     context =
         new LogContext(
@@ -83,9 +84,7 @@ public final class StripedLogService implements LogService {
 
   @Override
   public int getMaxStripeWidth() {
-    return StripeShape.computeMaxMemberCount(
-        StripeShape.computeTolerance(
-            context.view().getServers().size(), context.settings().maxTolerance()));
+    return context.view().getStripeGroups().computeWidth(context.view().getServers().size());
   }
 
   @Override
@@ -94,7 +93,7 @@ public final class StripedLogService implements LogService {
   }
 
   /** Returns the tolerance of all logs of the cluster, as this node sees them. */
-  public Tolerance getTolerance() {
+  public Tolerance getTolerance(Predicate<String> isFailed) {
     MemberSelector selector = context.selector();
     selector.refreshServers();
     int configured = selector.getTolerance();
@@ -102,7 +101,7 @@ public final class StripedLogService implements LogService {
     int degradedCount = 0;
     for (SegmentList segmentList : context.catalog().getSegmentLists().values()) {
       for (Segment segment : segmentList.segments()) {
-        int tolerance = selector.computePresentTolerance(segment);
+        int tolerance = selector.computePresentTolerance(segment, isFailed);
         present = Math.min(present, tolerance);
         degradedCount += tolerance < configured ? 1 : 0;
       }

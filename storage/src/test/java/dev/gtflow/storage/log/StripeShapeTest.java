@@ -2,7 +2,7 @@ package dev.gtflow.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gtflow.storage.StorageSettings;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,8 +22,8 @@ class StripeShapeTest {
   })
   void followsTheDocumentedPolicy(
       int machineCount, int healthyCount, int memberCount, int dataShardCount, int writeQuorum) {
-    int tolerance = StripeShape.computeTolerance(machineCount, StorageSettings.MAX_TOLERANCE);
-    int width = Math.min(healthyCount, StripeShape.computeMaxMemberCount(tolerance));
+    int tolerance = StripeGroups.EMPTY.computeTolerance(machineCount);
+    int width = Math.min(healthyCount, StripeGroups.EMPTY.computeWidth(machineCount));
 
     assertThat(StripeShape.of(width, tolerance))
         .isEqualTo(new StripeShape(memberCount, dataShardCount, writeQuorum));

@@ -1,0 +1,134 @@
+package dev.gtflow.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeProfile;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.StripeGroups;
+import dev.gtflow.protocol.net.Peer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StripeGroupPlannerTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 6, 9, 65, 100, 1000})
+  void groupsAreEqualCoverAllServersAndAreStable(int serverCount) {
+    List<NodeInfo> servers = createServers(serverCount, 3);
+    StripeGroups groups = StripeGroupPlanner.planGroups(StripeGroups.EMPTY, servers, 1);
+
+    assertThat(groups.groups())
+        .allSatisfy(
+            group ->
+                assertThat(group)
+                    .hasSize(groups.computeWidth(serverCount))
+                    .doesNotHaveDuplicates());
+    assertThat(groups.groups().stream().flatMap(List::stream).distinct()).hasSize(serverCount);
+    assertThat(StripeGroupPlanner.planGroups(groups, servers, 2)).isEqualTo(groups);
+  }
+
+  @Test
+  void everyGroupSurvivesTheLossOf450AdjacentIdentifiers() {
+    for (int seed = 0; seed < 10; seed++) {
+      for (List<String> group :
+          StripeGroupPlanner.planGroups(StripeGroups.EMPTY, createServers(1000, 1), seed)
+              .groups()) {
+        for (int firstIndex = 0; firstIndex <= 550; firstIndex += 10) {
+          assertThat(countMembers(group, firstIndex, firstIndex + 450)).isLessThanOrEqualTo(44);
+        }
+      }
+    }
+  }
+
+  @Test
+  void clusterThatGrewInIdentifierOrderSurvivesTheLossOfAdjacentIdentifiers() {
+    List<NodeInfo> servers = createServers(1000, 1);
+    StripeGroups groups = StripeGroups.EMPTY;
+    for (int serverCount = 5; serverCount <= 1000; serverCount += 5) {
+      groups = StripeGroupPlanner.planGroups(groups, servers.subList(0, serverCount), serverCount);
+    }
+
+    for (List<String> group : groups.groups()) {
+      for (int firstIndex = 0; firstIndex <= 550; firstIndex += 10) {
+        assertThat(countMembers(group, firstIndex, firstIndex + 450)).isLessThanOrEqualTo(44);
+      }
+    }
+  }
+
+  @Test
+  void balancesZonesThatBecomeKnownAfterTheGroupsWereDrawn() {
+    StripeGroups initial =
+        StripeGroupPlanner.planGroups(StripeGroups.EMPTY, createServers(999, 1), 1);
+
+    for (List<String> group :
+        StripeGroupPlanner.planGroups(initial, createServers(999, 3), 2).groups()) {
+      for (int zone = 0; zone < 3; zone++) {
+        assertThat(countMembers(group, 333 * zone, 333 * zone + 333)).isBetween(20L, 22L);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {999, 1001})
+  void membershipChangeReplacesOneMemberOfAtMostTwoGroups(int newServerCount) {
+    StripeGroups before =
+        StripeGroupPlanner.planGroups(StripeGroups.EMPTY, createServers(1000, 1), 1);
+    StripeGroups after = StripeGroupPlanner.planGroups(before, createServers(newServerCount, 1), 2);
+
+    assertThat(
+            IntStream.range(0, 16)
+                .boxed()
+                .flatMap(
+                    index ->
+                        after.groups().get(index).stream()
+                            .filter(id -> !before.groups().get(index).contains(id))))
+        .hasSizeBetween(1, 2);
+  }
+
+  @Test
+  void toleranceFallsOnlyWhenEveryServerHasTheLowerSetting() {
+    List<NodeInfo> servers = new ArrayList<>(createServers(5, 1));
+    for (int index = 0; index < 5; index++) {
+      assertThat(StripeGroupPlanner.planGroups(StripeGroups.EMPTY, servers, 1).computeTolerance(5))
+          .isEqualTo(2);
+      servers.set(index, servers.get(index).withProfile(new NodeProfile("", 1, 0)));
+    }
+    assertThat(StripeGroupPlanner.planGroups(StripeGroups.EMPTY, servers, 1).computeTolerance(5))
+        .isEqualTo(1);
+  }
+
+  private static long countMembers(List<String> group, int firstIndex, int endIndex) {
+    return group.stream()
+        .mapToInt(Integer::parseInt)
+        .filter(index -> index >= firstIndex && index < endIndex)
+        .count();
+  }
+
+  private static List<NodeInfo> createServers(int serverCount, int zoneCount) {
+    return IntStream.range(0, serverCount)
+        .mapToObj(
+            index ->
+                new NodeInfo(
+                        "%04d".formatted(index),
+                        "",
+                        NodeRole.SERVER,
+                        new Peer("host", 1),
+                        1,
+                        1,
+                        NodeState.UP,
+                        0,
+                        "",
+                        "")
+                    .withProfile(
+                        new NodeProfile(
+                            "zone-" + index * zoneCount / serverCount,
+                            StripeGroups.MAX_TOLERANCE,
+                            0)))
+        .toList();
+  }
+}
