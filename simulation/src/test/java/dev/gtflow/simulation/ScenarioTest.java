@@ -51,11 +51,16 @@ class ScenarioTest {
     assertThat(pausedNode.getNode().getTaskStatuses())
         .anyMatch(task -> task.processedRecordCount() > 0);
 
+    // The ledger has one task, in group 1. Its output cannot grow while that task is paused.
+    Sink sink =
+        pausedNode.getNode().getTaskStatuses().stream().anyMatch(task -> task.task().groupId() == 1)
+            ? Sink.STAMPED
+            : Sink.LEDGER;
     pausedNode.getProcess().pause();
     for (int step = 0; step < 5; step++) {
-      long ledgerLineCount = workload.getRecordCount(Sink.LEDGER);
+      long recordCount = workload.getRecordCount(sink);
       workload.runFor(Duration.ofSeconds(2));
-      assertThat(workload.getRecordCount(Sink.LEDGER)).isGreaterThan(ledgerLineCount);
+      assertThat(workload.getRecordCount(sink)).isGreaterThan(recordCount);
       assertThat(otherNodes)
           .flatExtracting(node -> node.getNode().getTaskStatuses())
 

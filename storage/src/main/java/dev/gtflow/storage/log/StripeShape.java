@@ -1,6 +1,5 @@
 package dev.gtflow.storage.log;
 
-
 /**
  * The (n, k, w) of a segment. An entry is on at least w members, so it survives the loss of w - k.
  */
