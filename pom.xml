@@ -74,11 +74,6 @@
         <scope>import</scope>
       </dependency>
       <dependency>
-        <groupId>io.microraft</groupId>
-        <artifactId>microraft</artifactId>
-        <version>0.9</version>
-      </dependency>
-      <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.6.0-1</version>

@@ -18,10 +18,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.microraft</groupId>
-      <artifactId>microraft</artifactId>
-    </dependency>
-    <dependency>
       <groupId>dev.gtflow</groupId>
       <artifactId>gtflow-simulator</artifactId>
       <version>${project.version}</version>

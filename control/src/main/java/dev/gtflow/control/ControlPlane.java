@@ -6,7 +6,6 @@ import dev.gtflow.control.failure.HeartbeatMonitor;
 import dev.gtflow.control.failure.LinkChecker;
 import dev.gtflow.control.failure.Prober;
 import dev.gtflow.control.failure.ReachabilityTracker;
-import dev.gtflow.control.failure.StandbyConnector;
 import dev.gtflow.control.follower.Catalogs;
 import dev.gtflow.control.follower.CommandClient;
 import dev.gtflow.control.follower.FaultPublisher;
@@ -20,9 +19,8 @@ import dev.gtflow.control.metadata.Failover;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.control.metadata.VoterSummary;
-import dev.gtflow.control.raft.DiskRaftStore;
 import dev.gtflow.control.raft.RaftGroup;
-import dev.gtflow.control.raft.Voter;
+import dev.gtflow.control.raft.RaftStore;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobCatalog;
@@ -64,7 +62,7 @@ public final class ControlPlane {
   private final Prober prober;
   private final ReachabilityTracker reachability;
   private final CompletableFuture<Void> removal = new CompletableFuture<>();
-  private @Nullable DiskRaftStore store;
+  private @Nullable RaftStore store;
   private @Nullable RaftGroup raft;
   private @Nullable Controller controller;
   private String previousLeaderId = "";
@@ -86,9 +84,8 @@ public final class ControlPlane {
             settings.hasHotStandbys());
     follower =
         new MetadataFollower(
-            context, describeNode(0), () -> findLeaderAddress().isPresent(), this::getClusterId);
-    channel =
-        new LeaderChannel(context, this::findLeaderAddress, follower, this::handleLeaderInput);
+            context, describeNode(0), () -> findUpstream().isPresent(), this::getClusterId);
+    channel = new LeaderChannel(context, this::findUpstream, follower, this::handleLeaderInput);
     client = new CommandClient(context, channel);
     catalogs = new Catalogs(replica, client);
     faultPublisher = new FaultPublisher(replica, client);
@@ -108,8 +105,8 @@ public final class ControlPlane {
 
   /** Reads a server's Raft store, and returns its position: 0 if it is missing, -1 if corrupt. */
   public CompletableFuture<Long> openStore() {
-    store = new DiskRaftStore(context.environment());
-    return store.loadFile();
+    store = new RaftStore(context.environment());
+    return store.load();
   }
 
   /**
@@ -120,6 +117,7 @@ public final class ControlPlane {
     RaftGroup group =
         new RaftGroup(
             context,
+            settings.failureTimeout(),
             requireNonNull(store, "openStore must precede startServer"),
             incarnation,
             witness);
@@ -128,7 +126,6 @@ public final class ControlPlane {
     replica.addListener(() -> updateController(group));
     replica.addListener(
         new HeartbeatMonitor(context, group, feed, reachability, channel)::updateWatchedNodes);
-    new StandbyConnector(context, group, prober).start();
     return joinCluster(describeNode(incarnation));
   }
 
@@ -234,8 +231,8 @@ public final class ControlPlane {
     return replica.getServers().isEmpty() ? settings.servers().size() : replica.getServers().size();
   }
 
-  private Optional<Peer> findLeaderAddress() {
-    return raft == null ? Optional.empty() : raft.findLeader().map(Voter::address);
+  private Optional<Peer> findUpstream() {
+    return raft == null ? Optional.empty() : raft.findUpstream();
   }
 
   private void handleLeaderInput(LeaderInput input) {

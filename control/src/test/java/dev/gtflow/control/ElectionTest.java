@@ -2,7 +2,6 @@ package dev.gtflow.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gtflow.protocol.net.Network;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -63,19 +62,21 @@ class ElectionTest {
   }
 
   @Test
-  void eightCandidatesConnectToAllServersWithinOneRoundOfTheStart() {
+  void electionInLargeClusterNeedsNoNewConnection() {
     TestCluster large = TestCluster.startCluster(1, 64, 0);
     large.simulator.runFor(Duration.ofSeconds(7));
+    large.simulator.getNetwork().setConnectCost(Duration.ZERO, Duration.ofHours(1));
 
-    assertThat(large.listFollowers())
-        .map(follower -> follower.getProcess().getNetwork())
-        .filteredOn(
-            network ->
-                large.nodes.stream()
-                        .filter(peer -> network.getLastReceiveNanos(peer.address) != Network.NEVER)
-                        .count()
-                    == 63)
-        .hasSizeGreaterThanOrEqualTo(8);
+    for (int count = 0; count < 8; count++) {
+      large.getLeader().getProcess().kill();
+      Duration election =
+          large.waitUntil(
+              "a leader",
+              () ->
+                  large.listActiveNodes().stream().anyMatch(node -> node.getControl().isLeader()));
+      assertThat(election).isLessThan(Duration.ofSeconds(1));
+      large.simulator.runFor(Duration.ofSeconds(3));
+    }
   }
 
   @Test

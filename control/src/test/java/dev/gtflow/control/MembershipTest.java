@@ -7,6 +7,7 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.TaskAssignment;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
-  private static final String RAFT_FILE = "controller/raft.log";
+  private static final List<String> RAFT_FILES =
+      List.of("controller/raft.log", "controller/raft.copy");
 
   private final TestCluster cluster = TestCluster.startCluster(1, 3, 0);
   private final JobInfo job = cluster.createJob("job", 12);
@@ -72,14 +74,15 @@ class MembershipTest {
   }
 
   @Test
-  void detectsBitFlipAnywhereInRaftFile() {
+  void detectsBitFlipAnywhereInBothRaftFiles() throws IOException {
     TestNode node = cluster.listFollowers().get(0);
     for (int percent = 0; percent < 100; percent += 11) {
       long previousIncarnation = node.incarnation;
       cluster.simulator.runFor(Duration.ofSeconds(1));
       node.getProcess().kill();
-      node.disk.loseFile(RAFT_FILE + ".discarded");
-      node.disk.flipBit(RAFT_FILE, (int) (node.disk.getUsedBytes() * percent / 100));
+      for (String path : RAFT_FILES) {
+        node.disk.flipBit(path, node.disk.readFile(path).orElseThrow().length() * percent / 100);
+      }
       restartAndAwaitVote(node);
       assertThat(node.incarnation).isEqualTo(previousIncarnation + 1);
     }

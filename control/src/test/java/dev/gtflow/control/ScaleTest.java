@@ -41,7 +41,7 @@ class ScaleTest {
   }
 
   @Test
-  void leaderDialsExitedServersForFewerThanHalfOfItsHeartbeats() {
+  void exitedServersAddNoFramesAtTheLeader() {
     TestCluster cluster = TestCluster.startCluster(1, 201, 0);
     SimulatedProcess leader = cluster.getLeader().getProcess();
     cluster.listFollowers().subList(0, 90).forEach(node -> node.getProcess().kill());
@@ -50,8 +50,8 @@ class ScaleTest {
     long framesBefore = leader.getFrameCount();
     cluster.simulator.runFor(Duration.ofSeconds(10));
 
-    // 20 heartbeats, each answered by 110 followers.
-    assertThat(leader.getFrameCount() - framesBefore - 20 * 2 * 110).isBetween(90L, 10 * 90L);
+    // 20 heartbeats, each answered by the relays of at most 13 rows.
+    assertThat(leader.getFrameCount() - framesBefore).isBetween(20L * 13, 20L * 2 * 13);
   }
 
   /** {@code -DvoterCount=1000} runs the full size, which needs a heap of 2 GiB. */

@@ -13,24 +13,32 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** Carries {@link LeaderInput} to the leader, directly or through another server. */
+/** Carries {@link LeaderInput} to the leader, directly or through other servers. */
 public final class LeaderChannel {
+  /** The longest route has four servers before the leader; the bound ends loops of stale routes. */
+  private static final int MAX_HOP_COUNT = 4;
+
   @MessageType(id = 110, urgent = true)
-  record ToLeader(boolean mayRelay, LeaderInput input) implements Message {}
+  record ToLeader(int remainingHopCount, LeaderInput input) implements Message {}
 
   private final ControlContext context;
-  private final Supplier<Optional<Peer>> leaderAddress;
+  private final Supplier<Optional<Peer>> upstream;
   private final MetadataFollower follower;
   private final RandomGenerator random;
 
-  /** {@code leaderHandler} receives the input while this node is the leader. */
+  /**
+   * Starts to forward the input of other nodes.
+   *
+   * @param upstream the next server on the route to the leader; on the leader, itself
+   * @param leaderHandler receives the input while this node is the leader
+   */
   public LeaderChannel(
       ControlContext context,
-      Supplier<Optional<Peer>> leaderAddress,
+      Supplier<Optional<Peer>> upstream,
       MetadataFollower follower,
       Consumer<LeaderInput> leaderHandler) {
     this.context = context;
-    this.leaderAddress = leaderAddress;
+    this.upstream = upstream;
     this.follower = follower;
     random = context.environment().createRandom();
     Messenger messenger = context.messenger();
@@ -38,14 +46,16 @@ public final class LeaderChannel {
         ToLeader.class,
         Permission.NODE,
         (sender, message) ->
-            leaderAddress
+            upstream
                 .get()
                 .ifPresent(
-                    leader -> {
-                      if (leader.equals(messenger.getLocalPeer())) {
+                    nextHop -> {
+                      if (nextHop.equals(messenger.getLocalPeer())) {
                         leaderHandler.accept(message.input());
-                      } else if (message.mayRelay()) {
-                        messenger.send(leader, new ToLeader(false, message.input()));
+                      } else if (message.remainingHopCount() > 0) {
+                        messenger.send(
+                            nextHop,
+                            new ToLeader(message.remainingHopCount() - 1, message.input()));
                       }
                     }));
   }
@@ -54,7 +64,7 @@ public final class LeaderChannel {
   public void sendInput(LeaderInput input) {
     context
         .messenger()
-        .send(leaderAddress.get().orElseGet(follower::getSource), new ToLeader(true, input));
+        .send(upstream.get().orElseGet(follower::getSource), new ToLeader(MAX_HOP_COUNT, input));
   }
 
   /** Sends also through a random server, in case the shortest route loses messages one way. */
@@ -63,10 +73,12 @@ public final class LeaderChannel {
     List<Peer> servers =
         context.listOtherRunningServers().stream()
             .map(NodeInfo::address)
-            .filter(server -> !leaderAddress.get().equals(Optional.of(server)))
+            .filter(server -> !upstream.get().equals(Optional.of(server)))
             .toList();
     if (!servers.isEmpty()) {
-      context.messenger().send(context.choosePeer(servers, random), new ToLeader(true, input));
+      context
+          .messenger()
+          .send(context.choosePeer(servers, random), new ToLeader(MAX_HOP_COUNT, input));
     }
   }
 }

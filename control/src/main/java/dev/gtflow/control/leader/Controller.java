@@ -58,7 +58,6 @@ public final class Controller {
   private final MembershipManager membership;
   private long graceEndNanos;
   private boolean isCommitting;
-  private boolean hasJustChangedVoters;
   private long nextCommitNanos;
   private long scheduledNanos = Long.MAX_VALUE;
   private Cancellable timer = Cancellable.NONE;
@@ -171,14 +170,10 @@ public final class Controller {
     if (!isActive()) {
       return;
     }
-    // Batches and voter changes alternate, so that neither can starve the other.
-    Optional<RaftGroup.VoterChange> change = membership.findVoterChange();
-    List<Command> batch = change.isPresent() && !hasJustChangedVoters ? List.of() : buildBatch();
-    hasJustChangedVoters = batch.isEmpty();
+    membership.updateVoters();
+    List<Command> batch = buildBatch();
     if (!batch.isEmpty()) {
       awaitCommit(raft.replicateBatch(MetadataCodec.encodeBatch(batch)));
-    } else if (change.isPresent()) {
-      awaitCommit(raft.changeVoters(change.get()));
     } else {
       // A successor would choose its own targets, and prepare the moves again.
       Optional<Voter> successor =

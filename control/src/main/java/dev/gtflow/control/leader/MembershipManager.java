@@ -10,10 +10,7 @@ import dev.gtflow.control.raft.RaftGroup;
 import dev.gtflow.control.raft.Voter;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -29,33 +26,9 @@ final class MembershipManager {
     random = context.environment().createRandom();
   }
 
-  /**
-   * Returns the next voter to add or remove. A lost incarnation is removed before its successor is
-   * added, so that no machine is counted twice; otherwise additions come first.
-   */
-  Optional<RaftGroup.VoterChange> findVoterChange() {
-    Map<String, Voter> votersById = new LinkedHashMap<>();
-    raft.getVoters().forEach(voter -> votersById.put(voter.nodeId(), voter));
-    for (NodeInfo server : context.replica().getServers()) {
-      if (server.isRunning() && !votersById.containsKey(server.id())) {
-        return Optional.of(new RaftGroup.VoterChange(Voter.of(server), /* isAddition= */ true));
-      }
-      votersById.remove(server.id(), Voter.of(server));
-    }
-    // A leader that is being removed hands over first.
-    votersById.remove(context.replica().getLocalNodeId());
-    // Dead voters go first: without a live one, those that remain might lack a majority.
-    return votersById.values().stream()
-        .min(Comparator.comparing(this::isRunning))
-        .map(voter -> new RaftGroup.VoterChange(voter, /* isAddition= */ false));
-  }
-
-  private boolean isRunning(Voter voter) {
-    return context
-        .replica()
-        .findNode(voter.nodeId())
-        .filter(node -> node.isRunning() && Voter.of(node).equals(voter))
-        .isPresent();
+  /** Makes the servers that are not being removed the target of Raft's membership changes. */
+  void updateVoters() {
+    raft.setTargetVoters(context.replica().getServers().stream().map(Voter::of).toList());
   }
 
   /** Returns a successor if this leader is draining. */

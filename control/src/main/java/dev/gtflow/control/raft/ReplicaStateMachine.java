@@ -1,55 +1,80 @@
 package dev.gtflow.control.raft;
 
 import dev.gtflow.control.metadata.Command;
+import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.MetadataCodec;
+import dev.gtflow.control.metadata.NodeRecord;
 import dev.gtflow.control.metadata.Replica;
-import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.wire.Bytes;
-import io.microraft.statemachine.StateMachine;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Feeds committed Raft entries to the {@link Replica}. */
 final class ReplicaStateMachine implements StateMachine {
-  private final Environment environment;
+  private final ControlContext context;
   private final Replica replica;
-  private final Supplier<Command> newTermCommand;
 
-  ReplicaStateMachine(Environment environment, Replica replica, Supplier<Command> newTermCommand) {
-    this.environment = environment;
-    this.replica = replica;
-    this.newTermCommand = newTermCommand;
+  ReplicaStateMachine(ControlContext context) {
+    this.context = context;
+    replica = context.replica();
   }
 
   @Override
-  public Object runOperation(long commitIndex, Object operation) {
-    runOrHalt(() -> replica.applyBatch(commitIndex, (Bytes) operation));
-    return commitIndex;
+  public void applyBatch(long index, Bytes batch) {
+    replica.applyBatch(index, batch);
+  }
+
+  /** The replica may be ahead of Raft. Whoever installs this skips the batches in between. */
+  @Override
+  public Bytes encodeSnapshot() {
+    return replica.encodeSnapshot();
   }
 
   @Override
-  public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
-    // The replica may be ahead of commitIndex. Whoever installs this skips the batches in between.
-    runOrHalt(() -> chunkConsumer.accept(replica.encodeSnapshot()));
+  public void installSnapshot(Bytes state) {
+    replica.installSnapshot(state);
   }
 
   @Override
-  public void installSnapshot(long commitIndex, List<Object> chunks) {
-    runOrHalt(() -> replica.installSnapshot((Bytes) chunks.get(0)));
+  public Bytes createFirstBatch(int term) {
+    boolean isBootstrapped = replica.getMetadata().getTerm() > 0;
+    long clusterId = context.environment().createRandom().nextLong(1, Long.MAX_VALUE);
+    return MetadataCodec.encodeBatch(
+        List.of(
+            new Command.BeginTerm(
+                term,
+                replica.getLocalNodeId(),
+                clusterId,
+                isBootstrapped ? List.of() : context.seeds())));
   }
 
   @Override
-  public Object getNewTermOperation() {
-    return MetadataCodec.encodeBatch(List.of(newTermCommand.get()));
+  public void handleGroupChange() {
+    replica.notifyListeners();
   }
 
-  /** MicroRaft would log a failure and continue with a replica that differs from the others. */
-  private void runOrHalt(Runnable action) {
-    try {
-      action.run();
-    } catch (RuntimeException | OutOfMemoryError e) {
-      environment.halt(e);
-    }
+  @Override
+  public boolean mayCampaign(long lastIndex) {
+    // A voter that lacks a committed entry could win only among empty ones, as a second cluster.
+    return lastIndex >= replica.getMetadata().getIndex();
+  }
+
+  /** A bootstrap voter is recorded as down, with start id 0, until it first registers. */
+  @Override
+  public boolean isRunning(Voter voter) {
+    return replica
+        .findNode(voter.nodeId())
+        .map(node -> node.isRunning() || node.startId() == 0)
+        .orElse(true);
+  }
+
+  /** The earliest registration goes first, because a restarted server is cold. */
+  @Override
+  public long getCandidateOrder(Voter voter) {
+    return replica
+        .getMetadata()
+        .getNodeTable()
+        .findRecord(voter.nodeId())
+        .map(NodeRecord::changedIndex)
+        .orElse(0L);
   }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * One atomic write to the Raft file.
+ * One atomic write to the Raft store.
  *
  * @param position counts this voter's writes
  * @param base present in the first record of a file only
@@ -14,11 +14,10 @@ record StoreRecord(
     long position,
     long clusterId,
     Optional<Base> base,
-    boolean isVoting,
     int term,
     Optional<Voter> votedFor,
     long firstIndex,
     List<RaftEntry> entries) {
   /** What precedes the log entries. */
-  record Base(Voter local, List<Voter> initialVoters, Optional<RaftSnapshot> snapshot) {}
+  record Base(Voter owner, RaftSnapshot snapshot) {}
 }

@@ -1,0 +1,31 @@
+package dev.gtflow.control.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** {@code -DseedCount} and {@code -DfirstSeed} select other seeds. */
+class RaftSimulationTest {
+  @Test
+  void keepsInvariantsAndRecoversWithMinimalQuorum() {
+    int firstSeed = Integer.getInteger("firstSeed", 0);
+    for (int seed = firstSeed; seed < firstSeed + Integer.getInteger("seedCount", 90); seed++) {
+      try {
+        new RaftSimulation(seed).run();
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /** A long catch-up runs through a relay that also forwards the rejections of heartbeats. */
+  @Test
+  void continuesCatchUpAfterRejectedHeartbeat() {
+    new RaftSimulation(620).run();
+  }
+
+  @Test
+  void replaysSeedExactly() {
+    assertThat(new RaftSimulation(5).run()).isEqualTo(new RaftSimulation(5).run());
+  }
+}
