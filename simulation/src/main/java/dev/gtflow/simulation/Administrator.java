@@ -7,9 +7,7 @@ import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,20 +21,19 @@ import org.slf4j.LoggerFactory;
 final class Administrator {
   private static final Logger LOG = LoggerFactory.getLogger(Administrator.class);
   private static final Duration NODE_CHANGE_TIMEOUT = Duration.ofMinutes(3);
-  private static final Bytes JAR = Bytes.encodeUtf8("jar");
   private static final String TEMPORARY_JOB = "temporary";
-
-  /** Clients know only the founding servers, one of which must survive the run. */
-  private static final int MAX_MEMBERSHIP_CHANGE_COUNT = 2;
 
   private final SimulatedCluster cluster;
   private final AdminClient admin;
   private final RandomGenerator random;
+  private final Map<String, Long> retentionMillis;
   private String commandName = "";
   private CompletableFuture<?> command = CompletableFuture.completedFuture(null);
-  private int membershipChangeCount;
+  private int codeVersion;
 
-  Administrator(SimulatedCluster cluster, RandomGenerator random) {
+  Administrator(
+      SimulatedCluster cluster, RandomGenerator random, Map<String, Long> retentionMillis) {
+    this.retentionMillis = retentionMillis;
     this.cluster = cluster;
     this.admin = cluster.startAdminClient();
     this.random = random;
@@ -88,9 +85,14 @@ final class Administrator {
                     unused -> admin.changeJob(ChannelTypesJob.NAME, ChangeJob.Action.RESUME)));
   }
 
-  void upgradeJob() {
+  void upgradeJob(boolean changesCode) {
     startCommand(
-        "upgrade", () -> admin.upgradeJob(ChannelTypesJob.NAME, JAR, UpgradeOptions.DEFAULT));
+        "upgrade",
+        () ->
+            admin.upgradeJob(
+                ChannelTypesJob.NAME,
+                ChannelTypesJob.createJar(changesCode ? ++codeVersion : codeVersion),
+                UpgradeOptions.DEFAULT));
   }
 
   /** Faults may make the cluster abandon the change, which must leave the job as it was. */
@@ -114,17 +116,14 @@ final class Administrator {
                 .thenRun(onDrained));
   }
 
-  /** Adds or removes a machine. No command may be running. */
-  void changeMembership() {
-    if (membershipChangeCount++ >= MAX_MEMBERSHIP_CHANGE_COUNT) {
-      return;
-    }
-    List<SimulatedNode> servers = cluster.getServers();
-    if (servers.size() == 3 || random.nextBoolean()) {
-      cluster.addServer();
-      return;
-    }
-    SimulatedNode server = servers.get(random.nextInt(servers.size()));
+  void removeWorker(SimulatedNode worker) {
+    startCommand(
+        "the removal of " + worker,
+        () -> admin.changeNode(worker.getId(), ChangeNode.Action.REMOVE, NODE_CHANGE_TIMEOUT));
+  }
+
+  /** No command may be running. */
+  void removeServer(SimulatedNode server) {
     startCommand(
         "the removal of " + server,
         () ->
@@ -137,7 +136,10 @@ final class Administrator {
   }
 
   private CompletableFuture<Void> requestDeployment(String jobName) {
-    return admin.deployJob(jobName, JAR, cluster.getShape().createDeployOptions(random));
+    return admin.deployJob(
+        jobName,
+        ChannelTypesJob.createJar(0),
+        cluster.getShape().createDeployOptions(random, retentionMillis));
   }
 
   private static @Nullable Void tolerateRefusal(Throwable cause, String code) {

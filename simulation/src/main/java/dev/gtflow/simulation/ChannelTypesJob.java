@@ -5,13 +5,22 @@ import static dev.gtflow.api.Guarantee.unordered;
 
 import dev.gtflow.api.Job;
 import dev.gtflow.api.JobParameters;
+import dev.gtflow.api.Jobs;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.api.state.ValueState;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.server.artifact.ArtifactLoader;
+import dev.gtflow.simulator.Simulator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** Sends every stamped line through each of the four channel types, and through a shuffle. */
@@ -22,10 +31,35 @@ final class ChannelTypesJob implements Job {
   private static final Key<String> KEY = Key.ofString("key");
   private static final Key<String> ACCOUNT = Key.ofString("account");
 
-  private final RandomGenerator random;
+  private static final String JAR_PREFIX = "jar";
 
-  ChannelTypesJob(RandomGenerator random) {
+  private final RandomGenerator random;
+  private final String versionMark;
+  private final Optional<LongSupplier> trueClock;
+
+  private ChannelTypesJob(
+      RandomGenerator random, String versionMark, Optional<LongSupplier> trueClock) {
     this.random = random;
+    this.versionMark = versionMark;
+    this.trueClock = trueClock;
+  }
+
+  /** Returns the jar of one version of the code. All versions have the same graph. */
+  static Bytes createJar(int codeVersion) {
+    return Bytes.encodeUtf8(JAR_PREFIX + "v".repeat(codeVersion));
+  }
+
+  /** If {@code isTimed}, the job's timers have delays, which it checks against the true time. */
+  static ArtifactLoader createLoader(Simulator simulator, boolean isTimed) {
+    RandomGenerator random = simulator.createRandom();
+    Optional<LongSupplier> trueClock =
+        isTimed ? Optional.of(simulator::getWallClockMillis) : Optional.empty();
+    Map<String, LoadedJob> jobs = new HashMap<>();
+    return (jar, parameters) ->
+        jobs.computeIfAbsent(
+            jar.decodeUtf8().substring(JAR_PREFIX.length()),
+            versionMark ->
+                Jobs.build(new ChannelTypesJob(random, versionMark, trueClock), Map.of()));
   }
 
   @Override
@@ -36,32 +70,36 @@ final class ChannelTypesJob implements Job {
         pipeline
             .readLines(SOURCE, KEY, ',', 0)
             .keyBy(KEY, line -> Stamper.splitLine(line)[0])
-            .process("stamp", byKey, context -> new Stamper(context, random), StampedEvent.OUTPUT)
+            .process(
+                "stamp",
+                byKey,
+                context -> new Stamper(context, random, versionMark),
+                StampedEvent.OUTPUT)
             .get(StampedEvent.OUTPUT);
     stamped.writeTo(Sink.STAMPED.getName(), byKey);
 
     stamped
         .keyBy(ACCOUNT, StampedEvent::getAccount)
         .commitArrivalOrder("merge")
-        .process("number", byAccount, ChannelTypesJob::createLedger, StampedEvent.OUTPUT)
+        .process("number", byAccount, this::createLedger, StampedEvent.OUTPUT)
         .get(StampedEvent.OUTPUT)
         .writeTo(Sink.LEDGER.getName(), byAccount);
 
     stamped
         .unordered()
-        .filter("pass", event -> true)
-        .filter("spread", event -> true)
+        .filter("pass", this::checkVersion)
+        .filter("spread", this::checkVersion)
         .writeTo(Sink.UNORDERED.getName(), unordered().exactlyOnce());
 
     stamped
         .atLeastOnce()
-        .filter("forward", event -> true)
+        .filter("forward", this::checkVersion)
         .keyBy(KEY, StampedEvent::key)
         .deduplicate("deduplicate", StampedEvent::sequence)
         .process(
             "defer",
             byKey,
-            context -> new Deferrer<>(context, StampedEvent.OUTPUT),
+            context -> new Deferrer<>(context, StampedEvent.OUTPUT, trueClock),
             StampedEvent.OUTPUT)
         .get(StampedEvent.OUTPUT)
         .writeTo(Sink.DEDUPLICATED.getName(), byKey);
@@ -69,16 +107,26 @@ final class ChannelTypesJob implements Job {
     stamped
         .unordered()
         .atLeastOnce()
-        .filter("scatter", event -> true)
+        .filter("scatter", this::checkVersion)
         .keyBy(KEY, StampedEvent::key)
         .reorder("reorder", StampedEvent::sequence, 1, 100_000)
         .writeTo(Sink.REORDERED.getName(), byKey);
   }
 
-  private static OneInputOperator<StampedEvent> createLedger(KeyedContext<String> context) {
+  /** Throws if another version of the code emitted {@code event} into a channel. */
+  private boolean checkVersion(StampedEvent event) {
+    if (event.padding().lastIndexOf('v') + 1 != versionMark.length()) {
+      throw new IllegalStateException(
+          "code version " + versionMark.length() + " received a record of another version");
+    }
+    return true;
+  }
+
+  private OneInputOperator<StampedEvent> createLedger(KeyedContext<String> context) {
     ValueState<Long> lineCount = context.getValueState("line-count", Codecs.LONG);
     Emitter<StampedEvent> output = context.getEmitter(StampedEvent.OUTPUT);
     return event -> {
+      checkVersion(event);
       long position = lineCount.getOrDefault(0L) + 1;
       lineCount.set(position);
       output.emit(event.withLedgerPosition(position));

@@ -48,7 +48,7 @@ record ClusterShape(
   }
 
   static ClusterShape drawShape(RandomGenerator random) {
-    return drawShape(random, choose(random, 3, 3, 3, 3, 4, 5, 5, 5, 7, 9));
+    return drawShape(random, choose(random, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 9));
   }
 
   static ClusterShape drawShape(RandomGenerator random, int machineCount) {
@@ -80,10 +80,14 @@ record ClusterShape(
   }
 
   DeployOptions createDeployOptions(RandomGenerator random) {
+    return createDeployOptions(random, Map.of());
+  }
+
+  DeployOptions createDeployOptions(RandomGenerator random, Map<String, Long> retentionMillis) {
     Map<String, Integer> stageCounts =
         Map.of("number", random.nextInt(1, 4), "pass", 1, "scatter", random.nextInt(1, 3));
     return new DeployOptions(
-        Map.of(), Optional.of(partitionCount), stageCounts, isFusionEnabled, Map.of());
+        Map.of(), Optional.of(partitionCount), stageCounts, isFusionEnabled, retentionMillis);
   }
 
   private static int choose(RandomGenerator random, int... options) {

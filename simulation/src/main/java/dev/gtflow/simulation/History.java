@@ -1,12 +1,15 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.client.SinkBatch;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** What the clients of one run sent, had acknowledged and read. */
 final class History {
@@ -17,7 +20,40 @@ final class History {
   private final Map<InputId, StampedEvent> eventsByInput = new HashMap<>();
   private final Map<Sink, SinkHistory> sinks = new EnumMap<>(Sink.class);
 
+  private final Map<String, List<Long>> sendNanosByKey = new TreeMap<>();
+  private final Optional<LongSupplier> retentionClock;
+
+  History() {
+    this(Optional.empty());
+  }
+
+  /**
+   * With {@code retentionClock}, in nanoseconds, the records of {@link RetainedRead#SINK} expire.
+   */
+  History(Optional<LongSupplier> retentionClock) {
+    this.retentionClock = retentionClock;
+  }
+
+  Set<String> getKeys() {
+    return sendNanosByKey.keySet();
+  }
+
+  /** Returns how many records of {@code key} were generated more than the retention ago. */
+  long countExpiredRecords(String key) {
+    long cutoffNanos = getNowNanos() - RetainedRead.RETENTION.toNanos();
+    return sendNanosByKey.getOrDefault(key, List.of()).stream()
+        .filter(nanos -> nanos < cutoffNanos)
+        .count();
+  }
+
+  /** Returns whether {@code sink} may have deleted records by now. */
+  boolean hasExpiredRecords(Sink sink) {
+    return sink == RetainedRead.SINK
+        && getKeys().stream().anyMatch(key -> countExpiredRecords(key) > 0);
+  }
+
   void recordSend(String key, int sequence) {
+    sendNanosByKey.computeIfAbsent(key, unused -> new ArrayList<>()).add(getNowNanos());
     sentCountByKey.merge(key, sequence, Math::max);
   }
 
@@ -25,10 +61,11 @@ final class History {
     acknowledgedCountByKey.merge(key, sequence, Math::max);
   }
 
-  void recordRead(Sink sink, SinkBatch batch) {
+  List<StampedEvent> recordRead(Sink sink, SinkBatch batch) {
     List<StampedEvent> events = batch.decode(StampedEvent.OUTPUT.codec());
     events.forEach(event -> checkStamp(sink, event.withLedgerPosition(0)));
     getSink(sink).addBatch(batch, events);
+    return events;
   }
 
   long getRecordCount(Sink sink) {
@@ -47,6 +84,10 @@ final class History {
       }
     }
     return Optional.empty();
+  }
+
+  private long getNowNanos() {
+    return retentionClock.map(LongSupplier::getAsLong).orElse(0L);
   }
 
   private void checkStamp(Sink sink, StampedEvent event) {

@@ -4,6 +4,7 @@ import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.server.Node;
 import dev.gtflow.server.relay.NumberedRecords;
 import dev.gtflow.server.relay.RelayClient;
 import dev.gtflow.simulator.Simulator;
@@ -23,6 +24,7 @@ final class HttpProducerClient {
   private final SimulatedCluster cluster;
   private final ProducerInput input;
   private final RandomGenerator random;
+  private boolean isStopped;
 
   HttpProducerClient(Simulator simulator, SimulatedCluster cluster, ProducerInput input) {
     this.simulator = simulator;
@@ -31,7 +33,14 @@ final class HttpProducerClient {
     this.random = simulator.createRandom();
   }
 
+  void stopSending() {
+    isStopped = true;
+  }
+
   void startSending() {
+    if (isStopped) {
+      return;
+    }
     input.generateLines();
     int endIndex = input.getLineCount();
     int firstIndex =
@@ -40,15 +49,16 @@ final class HttpProducerClient {
     SimulatedNode target = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
     boolean isReachable = target.getProcess().isAlive();
     if (isReachable && firstIndex < endIndex) {
-      ClusterConnection connection = target.getNode().getConnection();
-      connection.getLoop().execute(() -> postLines(connection, firstIndex, endIndex));
+      Node node = target.getNode();
+      node.getConnection().getLoop().execute(() -> postLines(node, firstIndex, endIndex));
     }
     // After a refused connection, the client soon tries another node.
     simulator.schedule(
         random.nextLong(isReachable ? MAX_TICK_NANOS : MAX_TICK_NANOS / 10), this::startSending);
   }
 
-  private void postLines(ClusterConnection connection, int firstIndex, int endIndex) {
+  private void postLines(Node node, int firstIndex, int endIndex) {
+    ClusterConnection connection = node.getConnection();
     boolean mayLeaveGap = firstIndex > input.getAcknowledgedCount();
     WireWriter body = new WireWriter();
     input.getLines(firstIndex, endIndex).forEach(body::writeBytes);
@@ -67,7 +77,11 @@ final class HttpProducerClient {
                             /* isReplay= */ false)));
     response.whenComplete(
         (unused, failure) -> {
-          if (failure == null || !RequestException.from(failure).isTransient()) {
+          // Servers on wrong volumes may form a cluster of their own, which rightly knows no job.
+          long clusterId = node.getControl().getClusterView().getClusterId();
+          if (failure == null
+              || !(RequestException.from(failure).isTransient()
+                  || cluster.isForeignId(clusterId))) {
             // A separate action, because a future would swallow a violation.
             loop.execute(() -> handleResponse(response.join(), firstIndex, endIndex, mayLeaveGap));
           }

@@ -64,6 +64,10 @@ final class ProducerInput {
     IntStream.range(0, lineCountByKey.length).forEach(this::generateLine);
   }
 
+  void suspendInput() {
+    isGenerating = false;
+  }
+
   void resumeInput() {
     isGenerating = true;
   }

@@ -8,9 +8,12 @@ import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +28,7 @@ final class ReaderClient {
   private final Set<Sink> endedSinks = EnumSet.noneOf(Sink.class);
   private final ReaderOptions options;
   private final long minRecordCount;
+  private RetainedRead retainedRead;
   private SimulatedProcess process;
 
   /** Starts reading. A sink must not end before {@code minRecordCount} records. */
@@ -34,6 +38,7 @@ final class ReaderClient {
     this.cluster = cluster;
     this.history = history;
     this.options = options;
+    retainedRead = new RetainedRead(history);
     startProcess();
   }
 
@@ -50,8 +55,11 @@ final class ReaderClient {
     return endedSinks.size() == Sink.values().length;
   }
 
+  /** Returns the number of records read, and of those that the retention may have deleted. */
   long getRecordCount(Sink sink) {
-    return recordCounts.getOrDefault(sink, 0L);
+    return history.hasExpiredRecords(sink)
+        ? retainedRead.countCoveredRecords()
+        : recordCounts.getOrDefault(sink, 0L);
   }
 
   private void startProcess() {
@@ -74,7 +82,28 @@ final class ReaderClient {
     CompletableFuture<Optional<SinkBatch>> result = reader.readNext();
     // A separate action, because a future would swallow a violation.
     result.whenComplete(
-        (batch, failure) -> loop.execute(() -> handleBatch(loop, sink, reader, result.join())));
+        (batch, failure) ->
+            loop.execute(
+                () -> {
+                  if (failure != null && isOvertakenByRetention(sink, failure)) {
+                    readAgain(sink);
+                  } else {
+                    handleBatch(loop, sink, reader, result.join());
+                  }
+                }));
+  }
+
+  private boolean isOvertakenByRetention(Sink sink, Throwable failure) {
+    return !options.isFollowing()
+        && history.hasExpiredRecords(sink)
+        && RequestException.from(failure).getCode().equals(ReadRequest.CURSOR_TRIMMED);
+  }
+
+  private void readAgain(Sink sink) {
+    cursors.remove(sink);
+    recordCounts.remove(sink);
+    retainedRead = new RetainedRead(history);
+    replaceProcess();
   }
 
   private void handleBatch(
@@ -88,7 +117,10 @@ final class ReaderClient {
       endedSinks.add(sink);
       return;
     }
-    history.recordRead(sink, batch.get());
+    List<StampedEvent> events = history.recordRead(sink, batch.get());
+    if (sink == RetainedRead.SINK) {
+      events.forEach(retainedRead::checkEvent);
+    }
     if (recordCounts.merge(sink, (long) batch.get().recordCount(), Long::sum)
         > history.getRecordCount(sink)) {
       throw new Violation("a reader of " + sink + " received a record twice");

@@ -1,7 +1,5 @@
 package dev.gtflow.simulation;
 
-import dev.gtflow.api.Jobs;
-import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.control.ControlSettings;
@@ -19,36 +17,53 @@ import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The production node assembly on every machine of a simulator. */
 final class SimulatedCluster {
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Simulator simulator;
   private final ClusterShape shape;
   private final ArtifactLoader artifactLoader;
-  private final List<ServerAddress> serverAddresses;
+  private final String hostPrefix;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedNode> servers = new ArrayList<>();
+  private final List<SimulatedProcess> clients = new ArrayList<>();
+  private final List<SimulatedProcess> supersededProcesses = new ArrayList<>();
+
+  /** The {@code servers} setting of nodes and clients. */
+  private List<ServerAddress> serverAddresses;
+
+  private long clusterId;
   private int machineCount;
 
   /** Starts a cluster that loads every jar as a {@link ChannelTypesJob}. */
   SimulatedCluster(Simulator simulator, ClusterShape shape) {
-    this(simulator, shape, createChannelTypesLoader(simulator));
+    this(simulator, shape, ChannelTypesJob.createLoader(simulator, /* isTimed= */ false));
   }
 
   SimulatedCluster(Simulator simulator, ClusterShape shape, ArtifactLoader artifactLoader) {
+    this(simulator, shape, artifactLoader, "");
+  }
+
+  /** Clusters of one simulator have the same node identifiers, and differ in {@code hostPrefix}. */
+  SimulatedCluster(
+      Simulator simulator, ClusterShape shape, ArtifactLoader artifactLoader, String hostPrefix) {
+    this.hostPrefix = hostPrefix;
     this.simulator = simulator;
     this.shape = shape;
     this.artifactLoader = artifactLoader;
     serverAddresses =
         IntStream.range(0, shape.machineCount())
             .mapToObj(index -> "server-" + index)
-            .map(id -> new ServerAddress(id, SimulatedNode.createAddress(id)))
+            .map(id -> new ServerAddress(id, SimulatedNode.createAddress(hostPrefix + id)))
             .toList();
     while (machineCount < shape.machineCount()) {
       addServer();
@@ -58,14 +73,66 @@ final class SimulatedCluster {
     }
   }
 
-  void addServer() {
+  SimulatedNode addServer() {
     servers.add(startNode("server-" + machineCount, machineCount, NodeRole.SERVER));
     machineCount++;
+    return servers.get(servers.size() - 1);
+  }
+
+  void readmitServer(SimulatedNode server) {
+    servers.add(server);
+    nodes.add(server);
+  }
+
+  /** Starts a server with this cluster's settings that is not meant to be part of it. */
+  SimulatedNode startForeignServer(ServerAddress server, List<ServerAddress> configuredServers) {
+    return createNode(server, "foreign-" + server.nodeId(), NodeRole.SERVER, configuredServers);
+  }
+
+  /** Makes {@link #isRepaired} wait for the exit of {@code process}. */
+  void addSupersededProcess(SimulatedProcess process) {
+    supersededProcesses.add(process);
+  }
+
+  /** Cuts the power of these servers' machines and empties their disks. Returns all their nodes. */
+  List<SimulatedNode> destroyMachines(List<SimulatedNode> victims) {
+    LOG.info("destroying the machines of {}", victims);
+    List<String> machines = victims.stream().map(SimulatedNode::getMachine).toList();
+    List<SimulatedNode> destroyed =
+        nodes.stream().filter(node -> machines.contains(node.getMachine())).toList();
+    for (SimulatedNode node : destroyed) {
+      node.getProcess().losePower();
+      node.replaceDisk(simulator.createDisk());
+    }
+    return destroyed;
+  }
+
+  /** Call it once the cluster has formed. */
+  void recordClusterId() {
+    clusterId = servers.get(0).getView().getClusterId();
+  }
+
+  boolean isForeignId(long otherId) {
+    return clusterId != 0 && otherId != 0 && otherId != clusterId;
+  }
+
+  List<ServerAddress> getSeedServers() {
+    return serverAddresses;
   }
 
   /** Stops counting {@code server} as a member. It keeps running until {@link #finishRemoval}. */
   void beginRemoval(SimulatedNode server) {
     servers.remove(server);
+    // The manual says to update the lists before the last of their machines goes, and any tolerated
+    // number of them may be destroyed.
+    if (servers.stream().filter(member -> getServerPeers().contains(member.getAddress())).count()
+        <= getTolerance()) {
+      serverAddresses =
+          servers.stream()
+              .map(member -> new ServerAddress(member.getId(), member.getAddress()))
+              .toList();
+      nodes.forEach(node -> node.changeConfiguration(node.getRole(), serverAddresses));
+    }
   }
 
   void finishRemoval(SimulatedNode server) {
@@ -105,14 +172,16 @@ final class SimulatedCluster {
 
   /** Returns whether every server votes and sees every log at the full tolerance. */
   boolean isRepaired() {
-    return getServers().stream()
-        .allMatch(
-            server -> {
-              Node node = server.getNode();
-              return server.isConnected()
-                  && node.getControl().isVoter()
-                  && node.getStorage().getTolerance().present() >= getTolerance();
-            });
+    return supersededProcesses.stream().noneMatch(SimulatedProcess::isAlive)
+        && servers.stream().map(server -> server.getView().getClusterId()).distinct().count() == 1
+        && servers.stream()
+            .allMatch(
+                server -> {
+                  Node node = server.getNode();
+                  return server.isConnected()
+                      && node.getControl().isVoter()
+                      && node.getStorage().getTolerance().present() >= getTolerance();
+                });
   }
 
   /** Completes when every server runs and is registered with the controller. */
@@ -126,16 +195,22 @@ final class SimulatedCluster {
   }
 
   SimulatedProcess startClient(Permission permission) {
-    return simulator.startClient(permission);
+    SimulatedProcess client = simulator.startClient(permission);
+    clients.add(client);
+    return client;
+  }
+
+  void killClients() {
+    clients.forEach(SimulatedProcess::kill);
   }
 
   ClusterConnection connect(SimulatedProcess client) {
-    return new ClusterConnection(client, new Messenger(client), getServerPeers());
+    return new ClusterConnection(client, new Messenger(client), listClientSeeds());
   }
 
   AdminClient startAdminClient() {
     SimulatedProcess client = startClient(Permission.ADMIN);
-    return new AdminClient(client, new Messenger(client), getServerPeers());
+    return new AdminClient(client, new Messenger(client), listClientSeeds());
   }
 
   /** Describes every running node and its tasks, to explain a failed run. */
@@ -165,9 +240,11 @@ final class SimulatedCluster {
     return text.toString();
   }
 
-  private static ArtifactLoader createChannelTypesLoader(Simulator simulator) {
-    LoadedJob job = Jobs.build(new ChannelTypesJob(simulator.createRandom()), Map.of());
-    return (artifact, parameters) -> job;
+  /** A new client must reach a server even after the tolerated number is destroyed. */
+  private List<Peer> listClientSeeds() {
+    return Stream.concat(getServerPeers().stream(), servers.stream().map(SimulatedNode::getAddress))
+        .distinct()
+        .toList();
   }
 
   private List<Peer> getServerPeers() {
@@ -175,12 +252,21 @@ final class SimulatedCluster {
   }
 
   private SimulatedNode startNode(String nodeId, int machineIndex, NodeRole role) {
+    ServerAddress address =
+        new ServerAddress(nodeId, SimulatedNode.createAddress(hostPrefix + nodeId));
+    SimulatedNode node = createNode(address, "machine-" + machineIndex, role, serverAddresses);
+    nodes.add(node);
+    return node;
+  }
+
+  private SimulatedNode createNode(
+      ServerAddress node, String machine, NodeRole role, List<ServerAddress> configuredServers) {
     ControlSettings control =
         new ControlSettings(
-            nodeId,
-            "machine-" + machineIndex,
+            node.nodeId(),
+            machine,
             role,
-            serverAddresses,
+            configuredServers,
             shape.failureTimeout(),
             shape.hasHotStandbys(),
             0,
@@ -188,8 +274,7 @@ final class SimulatedCluster {
             "");
     NodeSettings settings =
         new NodeSettings(control, shape.storage(), shape.tasks(), shape.source(), shape.sink());
-    SimulatedNode node = new SimulatedNode(simulator, settings, artifactLoader);
-    nodes.add(node);
-    return node;
+    return new SimulatedNode(
+        simulator, node.address(), settings, simulator.createDisk(), artifactLoader);
   }
 }

@@ -1,33 +1,64 @@
 package dev.gtflow.simulation;
 
+import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.control.ControlSettings;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.protocol.env.DiskFile;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.NodeSettings;
 import dev.gtflow.server.artifact.ArtifactLoader;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One node's address and disk, and the process that presently runs on them. */
+/** One node's address, configuration, disk and clock, and the process that presently uses them. */
 final class SimulatedNode {
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedNode.class);
+  private static final String JAR_PATH = "jars/job.jar";
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+
   private final Simulator simulator;
-  private final NodeSettings settings;
+  private final Peer address;
   private final ArtifactLoader artifactLoader;
+  private NodeSettings settings;
   private SimulatedDisk disk;
   private SimulatedProcess process;
   private Node node;
-  private boolean isDecommissioned;
+  private Duration clockOffset = Duration.ZERO;
+  private Predicate<Throwable> isExpectedExit = cause -> false;
+  private boolean isHeld;
+  private int startCount;
 
-  SimulatedNode(Simulator simulator, NodeSettings settings, ArtifactLoader artifactLoader) {
+  SimulatedNode(
+      Simulator simulator,
+      Peer address,
+      NodeSettings settings,
+      SimulatedDisk disk,
+      ArtifactLoader artifactLoader) {
     this.simulator = simulator;
+    this.address = address;
     this.settings = settings;
+    this.disk = disk;
     this.artifactLoader = artifactLoader;
-    disk = simulator.createDisk();
     startProcess();
   }
 
-  static Peer createAddress(String nodeId) {
-    return new Peer(nodeId, 1);
+  static Peer createAddress(String host) {
+    return new Peer(host, 1);
   }
 
   String getId() {
@@ -39,7 +70,7 @@ final class SimulatedNode {
   }
 
   Peer getAddress() {
-    return createAddress(getId());
+    return address;
   }
 
   SimulatedDisk getDisk() {
@@ -54,6 +85,14 @@ final class SimulatedNode {
     return node;
   }
 
+  ClusterView getView() {
+    return node.getControl().getClusterView();
+  }
+
+  NodeRole getRole() {
+    return settings.control().role();
+  }
+
   boolean isConnected() {
     return process.isAlive() && node.getControl().isConnected();
   }
@@ -64,29 +103,100 @@ final class SimulatedNode {
     disk = replacement;
   }
 
+  /** Changes the configuration of later processes. */
+  void changeConfiguration(NodeRole role, List<ServerAddress> servers) {
+    ControlSettings old = settings.control();
+    ControlSettings control =
+        new ControlSettings(
+            old.nodeId(),
+            old.machine(),
+            role,
+            servers,
+            old.failureTimeout(),
+            old.hasHotStandbys(),
+            0,
+            "",
+            "");
+    settings =
+        new NodeSettings(
+            control, settings.storage(), settings.tasks(), settings.source(), settings.sink());
+  }
+
+  /** Sets the error of the machine's wall clock, which outlives the process. */
+  void setClockOffset(Duration offset) {
+    process.stepWallClock(offset.minus(clockOffset));
+    clockOffset = offset;
+  }
+
+  /** After an exit that {@code condition} accepts, the node restarts. Any other fails the run. */
+  void expectExits(Predicate<Throwable> condition) {
+    isExpectedExit = isExpectedExit.or(condition);
+  }
+
+  /** Starts a second node with this one's configuration. Nothing restarts it after an exit. */
+  SimulatedNode startClone(Peer cloneAddress, SimulatedDisk cloneDisk) {
+    SimulatedNode clone =
+        new SimulatedNode(simulator, cloneAddress, settings, cloneDisk, artifactLoader);
+    clone.isHeld = true;
+    return clone;
+  }
+
+  /**
+   * Continues on {@code replacement} in a new process, and returns the old one, which still runs.
+   */
+  SimulatedProcess startSuccessor(SimulatedDisk replacement) {
+    SimulatedProcess predecessor = process;
+    disk = replacement;
+    startProcess();
+    return predecessor;
+  }
+
   /** Kills the process for good. */
   void decommission() {
-    isDecommissioned = true;
+    isHeld = true;
     process.kill();
+  }
+
+  /** While a node is held, its process is neither resumed nor restarted. */
+  void setHeld(boolean isHeld) {
+    this.isHeld = isHeld;
+  }
+
+  void resumeProcess() {
+    if (!isHeld) {
+      process.resume();
+    }
   }
 
   /** Resumes the process if it is paused, and starts a new one if it has ended. */
   void ensureRunning() {
-    process.resume();
-    if (!process.isAlive() && !isDecommissioned) {
+    resumeProcess();
+    if (!process.isAlive() && !isHeld) {
       startProcess();
     }
   }
 
+  void restartProcess() {
+    process.kill();
+    ensureRunning();
+  }
+
   @Override
   public String toString() {
-    return getId();
+    return address.host();
   }
 
   private void startProcess() {
-    SimulatedProcess started = simulator.startNode(getAddress(), disk);
+    SimulatedProcess started = simulator.startDuplicateNode(address, disk);
+    started.stepWallClock(clockOffset);
+    // No two processes share the origin of their monotonic clocks.
+    started.setMonotonicOffset(
+        Duration.ofHours(Math.floorMod(Objects.hash(address.host(), startCount++), 1000)));
+    started.setHaltHandler(cause -> handleExit(started, cause));
     process = started;
-    node = new Node(started, settings, artifactLoader);
+    node =
+        new Node(
+            started, settings, (jar, parameters) -> loadJob(started.getDisk(), jar, parameters));
     node.start()
         .whenComplete(
             (unused, failure) -> {
@@ -94,5 +204,33 @@ final class SimulatedNode {
                 started.getMainLoop().execute(() -> started.halt(failure));
               }
             });
+  }
+
+  /** A real node writes each jar to its disk before it can load the classes. */
+  private LoadedJob loadJob(Disk target, Bytes jar, Map<String, String> parameters)
+      throws IOException {
+    try (DiskFile file = target.open(JAR_PATH)) {
+      file.write(0, jar.asByteBuffer());
+    } finally {
+      target.delete(JAR_PATH);
+    }
+    return artifactLoader.loadJob(jar, parameters);
+  }
+
+  private void handleExit(SimulatedProcess exited, Throwable cause) {
+    LOG.info("{} exits: {}", this, cause.toString());
+    boolean isExpected =
+        Stream.iterate(cause, Objects::nonNull, Throwable::getCause).anyMatch(isExpectedExit);
+    // A separate event, because a future would swallow the error.
+    simulator.schedule(
+        isExpected ? RESTART_DELAY.toNanos() : 0,
+        () -> {
+          if (!isExpected) {
+            throw new AssertionError(this + " halted: " + cause, cause);
+          }
+          if (exited.equals(process)) {
+            ensureRunning();
+          }
+        });
   }
 }

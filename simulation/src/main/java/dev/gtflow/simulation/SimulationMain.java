@@ -4,6 +4,8 @@ import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -11,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,24 +26,31 @@ public final class SimulationMain {
 
   private SimulationMain() {}
 
-  public static void main(String[] arguments) throws InterruptedException {
+  public static void main(String[] commandLine) throws InterruptedException {
+    boolean hasFaults = commandLine.length >= 2 && commandLine[0].equals("--faults");
+    List<Fault> faults =
+        hasFaults ? Stream.of(commandLine[1].split(",")).map(Fault::valueOf).toList() : List.of();
+    String[] arguments = Arrays.copyOfRange(commandLine, hasFaults ? 2 : 0, commandLine.length);
     if (arguments.length == 0 || arguments.length > 3) {
-      System.err.println("usage: simulate FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
+      System.err.println(
+          "usage: simulate [--faults FAULT,...] FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
+      System.err.println("faults: " + List.of(Fault.values()));
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[0]);
     if (arguments.length == 1) {
-      traceSeed(firstSeed);
+      traceSeed(firstSeed, faults);
       return;
     }
     int threadCount =
         arguments.length == 3
             ? Integer.parseInt(arguments[2])
             : Runtime.getRuntime().availableProcessors();
-    System.exit(runSeeds(firstSeed, Long.parseLong(arguments[1]), threadCount) ? 0 : 1);
+    System.exit(runSeeds(firstSeed, Long.parseLong(arguments[1]), threadCount, faults) ? 0 : 1);
   }
 
-  private static boolean runSeeds(long firstSeed, long seedCount, int threadCount)
+  private static boolean runSeeds(
+      long firstSeed, long seedCount, int threadCount, List<Fault> faults)
       throws InterruptedException {
     System.setProperty(LOG_PROPERTY_PREFIX + "defaultLogLevel", "off");
     Queue<SeedRun.Result> results = new ConcurrentLinkedQueue<>();
@@ -53,7 +63,7 @@ public final class SimulationMain {
                     () -> {
                       try {
                         if (failureCount.get() < MAX_FAILURE_COUNT) {
-                          results.add(SeedRun.runSimulation(new Simulator(seed)));
+                          results.add(SeedRun.runSimulation(new Simulator(seed), faults));
                         }
                       } catch (AssertionError | RuntimeException e) {
                         failureCount.incrementAndGet();
@@ -73,7 +83,7 @@ public final class SimulationMain {
     return results.size() == seedCount;
   }
 
-  private static void traceSeed(long seed) {
+  private static void traceSeed(long seed, List<Fault> faults) {
     System.setProperty(LOG_PROPERTY_PREFIX + "showThreadName", "false");
     System.setProperty(LOG_PROPERTY_PREFIX + "showShortLogName", "true");
     Simulator simulator = new Simulator(seed);
@@ -91,6 +101,6 @@ public final class SimulationMain {
                     "%8.3f %s %s", (simulator.nowNanos() - startNanos) / 1e9, process, line));
           }
         });
-    System.out.println(SeedRun.runSimulation(simulator));
+    System.out.println(SeedRun.runSimulation(simulator, faults));
   }
 }

@@ -7,6 +7,7 @@ import dev.gtflow.api.operator.Output;
  * these, so output that was released and then rolled back shows as two stamps for one input.
  *
  * @param previousStamp the stamp of the key's previous record, or 0
+ * @param padding starts with one {@code v} for each version of the code that stamped the record
  * @param ledgerPosition the record's position in its account's ledger; 0 before that stage
  */
 record StampedEvent(

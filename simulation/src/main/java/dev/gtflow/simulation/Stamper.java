@@ -26,13 +26,15 @@ final class Stamper implements OneInputOperator<Text> {
   }
 
   private final RandomGenerator random;
+  private final String versionMark;
   private final RowState<Field> row;
   private final ValueState<Long> lastStamp;
   private final ListState<Long> recentStamps;
   private final MapState<Long, Long> stampsBySequence;
   private final Emitter<StampedEvent> output;
 
-  Stamper(KeyedContext<String> context, RandomGenerator random) {
+  Stamper(KeyedContext<String> context, RandomGenerator random, String versionMark) {
+    this.versionMark = versionMark;
     this.random = random;
     row = context.getRowState("row", Field.class);
     lastStamp = context.getValueState("last", Codecs.LONG);
@@ -65,7 +67,8 @@ final class Stamper implements OneInputOperator<Text> {
     lastStamp.set(stamp);
     recentStamps.add(stamp);
     stampsBySequence.put(sequence, stamp);
-    output.emit(new StampedEvent(fields[0], sequence, stamp, previousStamp, fields[2], 0));
+    output.emit(
+        new StampedEvent(fields[0], sequence, stamp, previousStamp, versionMark + fields[2], 0));
   }
 
   private static void requireEqual(String name, @Nullable Long actual, @Nullable Long expected) {

@@ -1,5 +1,7 @@
 package dev.gtflow.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.net.Peer;
@@ -9,6 +11,7 @@ import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -25,19 +28,49 @@ final class Workload {
   // Bounds are checked between invocations, so the output of one batch may exceed them.
   private static final long BOUND_EXCESS_BYTES = 128 << 10;
 
+  private static final int CHECKS_PER_METADATA_CHECK = 10;
+  private static final int MAX_CHECKED_REPLICA_COUNT = 16;
+
+  /**
+   * How a workload differs from the default.
+   *
+   * @param hostPrefix distinguishes the clusters of one simulator
+   * @param isTimed whether timers have delays and one sink has a retention
+   */
+  record Options(String hostPrefix, boolean isTimed) {}
+
   private final Simulator simulator;
   private final SimulatedCluster cluster;
   private final Administrator administrator;
-  private final History history = new History();
+  private final History history;
+  private final MetadataAgreement agreement = new MetadataAgreement();
   private final List<ProducerClient> producers = new ArrayList<>();
   private final List<ProducerInput> inputs = new ArrayList<>();
   private @Nullable ReaderClient reader;
+  private @Nullable HttpProducerClient httpProducer;
+  private long checkCount;
 
   /** Starts the cluster and the deployment. The clients attach once that has finished. */
   Workload(Simulator simulator, ClusterShape shape) {
+    this(simulator, shape, new Options("", /* isTimed= */ false));
+  }
+
+  Workload(Simulator simulator, ClusterShape shape, Options options) {
     this.simulator = simulator;
-    cluster = new SimulatedCluster(simulator, shape);
-    administrator = new Administrator(cluster, simulator.createRandom());
+    cluster =
+        new SimulatedCluster(
+            simulator,
+            shape,
+            ChannelTypesJob.createLoader(simulator, options.isTimed()),
+            options.hostPrefix());
+    history = new History(options.isTimed() ? Optional.of(simulator::nowNanos) : Optional.empty());
+    administrator =
+        new Administrator(
+            cluster,
+            simulator.createRandom(),
+            options.isTimed()
+                ? Map.of(RetainedRead.SINK.getName(), RetainedRead.RETENTION.toMillis())
+                : Map.of());
     // A founder that has never started is indistinguishable from one that lost its disk.
     long deadlineNanos = simulator.nowNanos() + OPERATION_TIMEOUT.toNanos();
     while (!cluster.isRepaired()) {
@@ -46,6 +79,7 @@ final class Workload {
       }
       simulator.runFor(CHECK_INTERVAL);
     }
+    cluster.recordClusterId();
     administrator.deployJob();
     for (String producerId : List.of("http", "p0", "p1")) {
       inputs.add(
@@ -97,6 +131,11 @@ final class Workload {
     for (long nanos = duration.toNanos(); nanos > 0; nanos -= CHECK_INTERVAL.toNanos()) {
       simulator.runFor(Duration.ofNanos(Math.min(nanos, CHECK_INTERVAL.toNanos())));
       checkTasks();
+      if (checkCount++ % CHECKS_PER_METADATA_CHECK == 0) {
+        cluster.getNodes().stream()
+            .limit(MAX_CHECKED_REPLICA_COUNT)
+            .forEach(agreement::checkReplica);
+      }
       if (administrator.findUnfinishedCommand().isEmpty() && reader == null) {
         attachClients();
       }
@@ -137,6 +176,16 @@ final class Workload {
         () -> new ReaderClient(cluster, history, ReaderOptions.TO_END, acknowledgedCount);
     administrator.flushJob(
         OPERATION_TIMEOUT.multipliedBy(3), () -> simulator.schedule(0, startReader));
+  }
+
+  /** Kills every client process, the administrator's too. */
+  void stopClients() {
+    requireNonNull(httpProducer).stopSending();
+    cluster.killClients();
+  }
+
+  void suspendInput() {
+    inputs.forEach(ProducerInput::suspendInput);
   }
 
   void resumeInput() {
@@ -180,7 +229,8 @@ final class Workload {
   }
 
   private void attachClients() {
-    new HttpProducerClient(simulator, cluster, inputs.get(0)).startSending();
+    httpProducer = new HttpProducerClient(simulator, cluster, inputs.get(0));
+    httpProducer.startSending();
     for (ProducerInput input : inputs.subList(1, inputs.size())) {
       producers.add(new ProducerClient(cluster, input, simulator.createRandom(), Optional.empty()));
     }

@@ -10,14 +10,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node or client. An exception that escapes from any of its loops fails the test. */
 public final class SimulatedProcess implements Environment {
-  private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
   private static final ThreadLocal<@Nullable SimulatedProcess> RUNNING = new ThreadLocal<>();
 
   private final Simulator simulator;
@@ -57,9 +55,7 @@ public final class SimulatedProcess implements Environment {
 
   @Override
   public long getWallClockMillis() {
-    return WALL_CLOCK_ORIGIN_MILLIS
-        + clockOffsetMillis
-        + TimeUnit.NANOSECONDS.toMillis(simulator.nowNanos());
+    return simulator.getWallClockMillis() + clockOffsetMillis;
   }
 
   @Override

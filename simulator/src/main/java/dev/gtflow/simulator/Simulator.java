@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -13,6 +14,8 @@ import java.util.function.BooleanSupplier;
  * {@code run} calls, a test may call into any process's objects directly.
  */
 public final class Simulator {
+  private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
+
   private record Event(long timeNanos, long sequence, Runnable action)
       implements Comparable<Event> {
     @Override
@@ -71,6 +74,11 @@ public final class Simulator {
   /** Returns the virtual time, including what the running action has been charged. */
   public long nowNanos() {
     return nowNanos + chargedNanos;
+  }
+
+  /** Returns the true time of day, from which the wall clock of a process may differ. */
+  public long getWallClockMillis() {
+    return WALL_CLOCK_ORIGIN_MILLIS + TimeUnit.NANOSECONDS.toMillis(nowNanos());
   }
 
   /** Runs {@code action} later, outside any process. */

@@ -1,0 +1,146 @@
+package dev.gtflow.simulation;
+
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.simulator.SimulatedProcess;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Additions and removals of servers, and changes of their role. */
+final class MembershipFaults {
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipFaults.class);
+  private static final int MAX_SERVER_COUNT = 7;
+
+  private final FaultSchedule schedule;
+  private final Workload workload;
+  private final SimulatedCluster cluster;
+  private final Administrator administrator;
+  private final RandomGenerator random;
+  private int changeCount;
+
+  MembershipFaults(FaultSchedule schedule) {
+    this.schedule = schedule;
+    workload = schedule.getWorkload();
+    cluster = workload.getCluster();
+    administrator = workload.getAdministrator();
+    random = schedule.getRandom();
+  }
+
+  /** Starts one addition or removal, which later faults overlap. */
+  void changeMembership() {
+    if (changeCount++ >= 2) {
+      return;
+    }
+    schedule.repairCluster();
+    if (cluster.getServers().size() <= 3 || random.nextInt(3) == 0) {
+      cluster.addServer();
+    } else {
+      administrator.removeServer(schedule.choose(cluster.getServers()));
+    }
+    schedule.recordMembershipChange();
+  }
+
+  /**
+   * Grows or shrinks the cluster by up to two servers, down to a single one. One server may miss
+   * all of it, and any bare majority of the result must be able to restart.
+   */
+  void resizeCluster() {
+    schedule.repairCluster();
+    int oldSize = cluster.getServers().size();
+    int step = random.nextInt(1, 3);
+    int newSize =
+        oldSize > step && (oldSize + step > MAX_SERVER_COUNT || random.nextBoolean())
+            ? oldSize - step
+            : oldSize + step;
+    List<SimulatedNode> servers = schedule.shuffle(cluster.getServers());
+    LOG.info("resizing {} to {} servers", servers, newSize);
+    if (Math.min(oldSize, newSize) >= 3 && random.nextBoolean()) {
+      schedule.choose(servers).getProcess().losePower();
+    }
+    for (int index = 0; index < step; index++) {
+      if (newSize > oldSize) {
+        awaitAdmission(cluster.addServer());
+      } else {
+        administrator.removeServer(servers.get(index));
+        workload.awaitCommand();
+      }
+    }
+    schedule.recordMembershipChange();
+    if (random.nextBoolean()) {
+      restartBareMajority();
+    }
+    schedule.repairCluster();
+  }
+
+  /** Runs a server as a worker for a while, with or without removing it, and then as a server. */
+  void changeRole() {
+    schedule.repairCluster();
+    if (cluster.getServers().size() > 3 && random.nextBoolean()) {
+      changeRoleAfterRemoval(schedule.choose(cluster.getServers()));
+      return;
+    }
+    schedule
+        .reserveServer()
+        .ifPresent(
+            server -> {
+              restartInRole(server, NodeRole.WORKER);
+              schedule.addLastingFault(server, () -> restartInRole(server, NodeRole.SERVER));
+            });
+  }
+
+  /** The cluster may refuse the old directory, and must then accept an empty one. */
+  private void changeRoleAfterRemoval(SimulatedNode server) {
+    administrator.removeServer(server);
+    workload.awaitCommand();
+    server.setHeld(false);
+    restartInRole(server, NodeRole.WORKER);
+    SimulatedProcess worker = server.getProcess();
+    workload.waitUntil(
+        "the start or refusal of worker " + server,
+        () -> server.isConnected() || !worker.isAlive(),
+        FaultSchedule.PROGRESS_TIMEOUT);
+    if (worker.isAlive()) {
+      workload.runFor(schedule.drawDuration());
+      administrator.removeWorker(server);
+      workload.awaitCommand();
+    }
+    restartInRole(server, NodeRole.SERVER);
+    if (!awaitAdmission(server)) {
+      server.replaceDisk(schedule.getSimulator().createDisk());
+    }
+    cluster.readmitServer(server);
+    schedule.repairCluster();
+  }
+
+  private void restartInRole(SimulatedNode node, NodeRole role) {
+    LOG.info("restarting {} as a {}", node, role);
+    node.expectExits(Exits::isIdentityConflict);
+    node.changeConfiguration(role, cluster.getSeedServers());
+    node.restartProcess();
+  }
+
+  /** Returns whether {@code server} became a voter, or false if its process exited. */
+  private boolean awaitAdmission(SimulatedNode server) {
+    workload.waitUntil(
+        "the admission of " + server,
+        () ->
+            !server.getProcess().isAlive()
+                || (server.isConnected() && server.getNode().getControl().isVoter()),
+        FaultSchedule.PROGRESS_TIMEOUT);
+    return server.getProcess().isAlive();
+  }
+
+  /** Logs may need more servers until their repair ends, so only the controller has to resume. */
+  private void restartBareMajority() {
+    List<SimulatedNode> servers = schedule.shuffle(cluster.getServers());
+    List<SimulatedNode> majority = servers.subList(0, servers.size() / 2 + 1);
+    LOG.info("restarting only {}", majority);
+    servers.forEach(server -> server.getProcess().losePower());
+    majority.forEach(SimulatedNode::ensureRunning);
+    workload.waitUntil(
+        "the restart of the majority " + majority,
+        () -> majority.stream().allMatch(SimulatedNode::isConnected),
+        FaultSchedule.PROGRESS_TIMEOUT);
+  }
+}
