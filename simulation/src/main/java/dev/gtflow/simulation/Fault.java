@@ -31,6 +31,7 @@ enum Fault {
   LATENT_CORRUPTION,
   LASTING_DISK_FAULT,
   LASTING_SILENCE,
+  IDLE_PERIOD,
   UNMOUNTED_VOLUMES,
   OLD_VOLUMES,
   FOREIGN_VOLUMES,
@@ -62,6 +63,7 @@ enum Fault {
   private static final Set<Fault> FAILING =
       EnumSet.of(
           MAJORITY_SWITCH,
+          IDLE_PERIOD,
           TRIGGERED_FAULTS,
           DAMAGED_TAIL,
           LATENT_CORRUPTION,

@@ -88,6 +88,7 @@ final class FaultInjector {
       case LATENT_CORRUPTION -> disks.corruptServers();
       case LASTING_DISK_FAULT -> schedule.reserveServer().ifPresent(disks::breakDisk);
       case LASTING_SILENCE -> schedule.reserveServer().ifPresent(processes::silenceServer);
+      case IDLE_PERIOD -> IdleCheck.checkResourceUse(schedule);
       case UNMOUNTED_VOLUMES -> identities.mountEmptyVolumes();
       case OLD_VOLUMES -> identities.mountOldVolumes();
       case FOREIGN_VOLUMES -> identities.mountForeignVolumes();

@@ -34,6 +34,11 @@ final class History {
     this.retentionClock = retentionClock;
   }
 
+  /** A flush does not wait for timers that are not yet due. */
+  boolean isCompleteAfterFlush(Sink sink) {
+    return sink != Sink.DEDUPLICATED || retentionClock.isEmpty();
+  }
+
   Set<String> getKeys() {
     return sendNanosByKey.keySet();
   }

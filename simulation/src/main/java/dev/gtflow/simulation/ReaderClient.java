@@ -109,7 +109,7 @@ final class ReaderClient {
   private void handleBatch(
       EventLoop loop, Sink sink, AsyncReader reader, Optional<SinkBatch> batch) {
     if (batch.isEmpty()) {
-      if (getRecordCount(sink) < minRecordCount) {
+      if (getRecordCount(sink) < minRecordCount && history.isCompleteAfterFlush(sink)) {
         throw new Violation(
             "%s ends after %d of %d flushed records"
                 .formatted(sink, getRecordCount(sink), minRecordCount));

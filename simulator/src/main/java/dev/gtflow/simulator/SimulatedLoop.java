@@ -3,6 +3,7 @@ package dev.gtflow.simulator;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,14 @@ final class SimulatedLoop implements EventLoop {
   @Override
   public void close() {
     isClosed = true;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  Collection<Runnable> getQueuedActions() {
+    return actions;
   }
 
   void enqueue(Runnable action) {

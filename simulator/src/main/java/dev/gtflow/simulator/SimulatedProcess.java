@@ -8,8 +8,10 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ public final class SimulatedProcess implements Environment {
   private final SimulatedLoop mainLoop;
   private final SimulatedEndpoint endpoint;
   private final List<Runnable> resumeActions = new ArrayList<>();
+  private final Set<SimulatedLoop> openLoops = new LinkedHashSet<>();
   private Consumer<Throwable> haltHandler = this::failTest;
   private MemoryBudget memoryBudget = new MemoryBudget(768 << 20);
   private long clockOffsetMillis;
@@ -50,7 +53,10 @@ public final class SimulatedProcess implements Environment {
 
   @Override
   public EventLoop createLoop(String name) {
-    return new SimulatedLoop(simulator, this);
+    openLoops.removeIf(SimulatedLoop::isClosed);
+    SimulatedLoop loop = new SimulatedLoop(simulator, this);
+    openLoops.add(loop);
+    return loop;
   }
 
   @Override
@@ -94,6 +100,11 @@ public final class SimulatedProcess implements Environment {
   /** Replaces the default reaction to {@link #halt}, which is to fail the test. */
   public void setHaltHandler(Consumer<Throwable> handler) {
     haltHandler = handler;
+  }
+
+  /** Returns the actions that wait on loops other than the main loop. */
+  public List<Runnable> listQueuedActions() {
+    return openLoops.stream().flatMap(loop -> loop.getQueuedActions().stream()).toList();
   }
 
   public Peer getAddress() {
