@@ -20,6 +20,7 @@ import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.control.metadata.VoterSummary;
 import dev.gtflow.control.raft.RaftGroup;
+import dev.gtflow.control.raft.RaftStatus;
 import dev.gtflow.control.raft.RaftStore;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
@@ -172,6 +173,11 @@ public final class ControlPlane {
   public Optional<String> findLeaderId() {
     return Optional.of(replica.getMetadata().getLeaderId())
         .filter(leaderId -> !leaderId.isEmpty() && follower.isCurrent());
+  }
+
+  /** Returns the state of the voter; empty on a worker, and before the voter starts. */
+  public Optional<RaftStatus> findRaftStatus() {
+    return Optional.ofNullable(raft).map(RaftGroup::getStatus);
   }
 
   /** Returns whether this node leads. The view's listeners run when that changes. */

@@ -3,7 +3,9 @@ package dev.gtflow.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.control.raft.StoredMetadata;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.TaskAssignment;
@@ -129,6 +131,34 @@ class MembershipTest {
     cluster.awaitResult(leaving.getControl().whenRemoved());
     cluster.simulator.runFor(Duration.ofSeconds(5));
     assertThat(owner.getView().findNode(leaving.id)).isEmpty();
+  }
+
+  @Test
+  void removesLeaderWhileAllServersAreDrained() {
+    List<TestNode> servers = List.copyOf(cluster.nodes);
+    TestNode worker = cluster.addNode("m0", NodeRole.WORKER);
+    worker.startProcess();
+    cluster.waitUntilConnected();
+    NodeCatalog catalog = worker.getControl().getNodeCatalog();
+    servers.forEach(server -> cluster.awaitResult(catalog.drainNode(server.id)));
+    TestNode leader = cluster.getLeader();
+
+    cluster.awaitResult(catalog.removeNode(leader.id));
+
+    assertThat(worker.getView().findNode(leader.id)).isEmpty();
+  }
+
+  @Test
+  void readsMetadataOfCurrentAndArchivedRaftStore() throws IOException {
+    TestNode node = cluster.listFollowers().get(0);
+    node.getProcess().kill();
+    cluster.createJob("second", 1);
+    node.incarnation++;
+    restartAndAwaitVote(node);
+
+    assertThat(StoredMetadata.readVersions(node.disk))
+        .map(metadata -> metadata.getJobTable().getJobs().size())
+        .containsExactly(2, 1);
   }
 
   @Test

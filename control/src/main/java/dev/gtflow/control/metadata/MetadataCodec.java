@@ -25,6 +25,23 @@ public final class MetadataCodec {
     return encodeValue(Command.Batch.class, new Command.Batch(commands));
   }
 
+  /** Returns the metadata that {@code update} gives an empty replica. */
+  public static Metadata decodeMetadata(MetadataUpdate update) {
+    Metadata metadata =
+        update
+            .snapshot()
+            .map(snapshot -> new Metadata(decodeValue(Metadata.Snapshot.class, snapshot)))
+            .orElseGet(Metadata::createEmpty);
+    update
+        .batches()
+        .forEach(
+            (index, batch) ->
+                decodeValue(Command.Batch.class, batch)
+                    .commands()
+                    .forEach(command -> metadata.applyCommand(index, command)));
+    return metadata;
+  }
+
   static <T> Bytes encodeValue(Class<T> type, T value) {
     Bytes plain = WireFormat.of(type).encode(value);
     ByteArrayOutputStream encoded = new ByteArrayOutputStream();

@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
 final class ElectionSchedule {
   private static final int SLOTS_PER_ROUND = 4;
   private static final int MAX_ROUND_DOUBLINGS = 4;
+  private static final int MAX_YIELD_COUNT = 8;
   private static final long MAX_ROUND_NANOS = SECONDS.toNanos(8);
 
   private final RaftSettings settings;
@@ -32,6 +33,7 @@ final class ElectionSchedule {
   private int lastLeaderTerm;
   private OptionalLong cachedRank = OptionalLong.empty();
   private boolean hasCampaigned;
+  private int yieldCount;
 
   ElectionSchedule(
       RaftSettings settings,
@@ -57,6 +59,19 @@ final class ElectionSchedule {
     supportedCandidates.clear();
     cachedRank = OptionalLong.empty();
     hasCampaigned = false;
+    yieldCount = 0;
+  }
+
+  boolean hasSeenLeader() {
+    return lastLeader.isPresent();
+  }
+
+  /**
+   * Returns whether to leave the election to a voter with a later log for another heartbeat. The
+   * count is bounded, because that voter may be unable to reach a quorum.
+   */
+  boolean tryYield() {
+    return yieldCount++ < MAX_YIELD_COUNT;
   }
 
   void recordCampaign() {

@@ -3,9 +3,7 @@ package dev.gtflow.control.raft;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -63,26 +61,41 @@ final class MirroredRaftFile {
   }
 
   private static Optional<List<StoreRecord>> mergeContents(List<RaftFile.Content> contents) {
-    NavigableMap<Long, RaftFile.Frame> frames = new TreeMap<>();
-    for (RaftFile.Content content : contents) {
-      content.frames().forEach(frame -> frames.putIfAbsent(frame.record().position(), frame));
-    }
+    List<RaftFile.Frame> frames = recoverPrefix(contents);
     if (frames.isEmpty()) {
       return Optional.empty();
     }
-    int endOffset = frames.lastEntry().getValue().endOffset();
-    if (!isVersion1(contents)
-        && contents.stream().noneMatch(content -> content.size() == endOffset)) {
-      return Optional.empty();
+    RaftFile.Frame last = frames.get(frames.size() - 1);
+    boolean hasGap =
+        contents.stream()
+            .flatMap(content -> content.frames().stream())
+            .anyMatch(frame -> frame.record().position() > last.record().position());
+    boolean reachesEnd = contents.stream().anyMatch(content -> content.size() == last.endOffset());
+    return !hasGap && (reachesEnd || isVersion1(contents))
+        ? Optional.of(frames.stream().map(RaftFile.Frame::record).toList())
+        : Optional.empty();
+  }
+
+  /** Returns the frames from the latest base up to the first that no file holds intact. */
+  static List<RaftFile.Frame> recoverPrefix(List<RaftFile.Content> contents) {
+    NavigableMap<Long, RaftFile.Frame> framesByPosition = new TreeMap<>();
+    for (RaftFile.Content content : contents) {
+      content
+          .frames()
+          .forEach(frame -> framesByPosition.putIfAbsent(frame.record().position(), frame));
     }
-    Deque<StoreRecord> records = new ArrayDeque<>();
-    for (long position = frames.lastKey(); frames.containsKey(position); position--) {
-      records.addFirst(frames.get(position).record());
-      if (records.getFirst().base().isPresent()) {
-        return Optional.of(List.copyOf(records));
-      }
-    }
-    return Optional.empty();
+    List<RaftFile.Frame> prefix = new ArrayList<>();
+    framesByPosition.forEach(
+        (position, frame) -> {
+          if (frame.record().base().isPresent()) {
+            prefix.clear();
+            prefix.add(frame);
+          } else if (!prefix.isEmpty()
+              && position == prefix.get(0).record().position() + prefix.size()) {
+            prefix.add(frame);
+          }
+        });
+    return prefix;
   }
 
   /** Version 1 had no mirror, so its invalid last frame counts as torn. */

@@ -73,6 +73,13 @@ public final class RaftGroup {
     return node.findLeaderRole().filter(Leader::isEstablished).isPresent();
   }
 
+  public RaftStatus getStatus() {
+    return new RaftStatus(
+        store.getTerm(),
+        node.findLeaderRole().isPresent(),
+        store.getLog().getMembership().isJoint());
+  }
+
   /** Returns whether the admission of this incarnation has committed. */
   public boolean isVoter() {
     Membership membership = node.getReplicatedLog().getCommittedMembership();

@@ -34,8 +34,16 @@ sealed interface RaftMessage {
   record RequestVote(int term, boolean isPreVote, int lastTerm, long lastIndex)
       implements RaftMessage {}
 
+  /**
+   * The reply to a {@link RequestVote}.
+   *
+   * @param hasLaterLog whether the sender's log is ahead of the candidate's
+   * @param isRestarted whether the sender has had no leader since it read its log from disk
+   */
   @Tag(5)
-  record Vote(int term, boolean isPreVote, boolean isGranted) implements RaftMessage {}
+  record Vote(
+      int term, boolean isPreVote, boolean isGranted, boolean hasLaterLog, boolean isRestarted)
+      implements RaftMessage {}
 
   /** The leader asks the receiver to succeed it, if its log reaches {@code lastIndex}. */
   @Tag(6)

@@ -4,10 +4,8 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Peer;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,12 +99,7 @@ final class RaftNode implements RaftNetwork.Receiver {
     RaftMessage message = request.message();
     observeTerm(message.term());
     if (message instanceof RaftMessage.RequestVote vote) {
-      boolean isEligible =
-          vote.term() == store.getTerm() && !log.isAheadOf(vote.lastTerm(), vote.lastIndex());
-      boolean isGranted =
-          isEligible
-              && (vote.isPreVote() ? grantPreVote(request) : grantVote(request.sender().voter()));
-      sendReply(request, new RaftMessage.Vote(store.getTerm(), vote.isPreVote(), isGranted));
+      handleVoteRequest(request, vote);
     } else if (message.term() < store.getTerm()) {
       // The reply's term ends the sender's leadership.
       sendReply(
@@ -137,6 +130,20 @@ final class RaftNode implements RaftNetwork.Receiver {
     if (!membership.equals(log.getMembership())) {
       broadcaster.setMembers(log.getMembership(), List.of());
     }
+  }
+
+  private void handleVoteRequest(RaftNetwork.Request request, RaftMessage.RequestVote vote) {
+    boolean hasLaterLog = log.isAheadOf(vote.lastTerm(), vote.lastIndex());
+    boolean isGranted =
+        vote.term() == store.getTerm()
+            && !hasLaterLog
+            && (vote.isPreVote() ? grantPreVote(request) : grantVote(request.sender().voter()));
+    sendReply(request, createVote(vote.isPreVote(), isGranted, hasLaterLog));
+  }
+
+  private RaftMessage.Vote createVote(boolean isPreVote, boolean isGranted, boolean hasLaterLog) {
+    boolean isRestarted = log.getLastIndex() > 0 && !schedule.hasSeenLeader();
+    return new RaftMessage.Vote(store.getTerm(), isPreVote, isGranted, hasLaterLog, isRestarted);
   }
 
   /** Refuses while the leader is alive, so that a voter with a broken link cannot depose it. */
@@ -190,26 +197,19 @@ final class RaftNode implements RaftNetwork.Receiver {
     if (role instanceof Leader leader) {
       leader.handleReplies(current);
     } else if (role instanceof Role.Prospective prospective) {
-      if (countVotes(prospective.supporters(), current, /* isPreVote= */ true)) {
-        transitionToCandidate();
-      }
-    } else if (role instanceof Role.Candidate candidate
-        && countVotes(candidate.supporters(), current, /* isPreVote= */ false)) {
-      transitionToLeader();
+      prospective.votes().addReplies(current);
+    } else if (role instanceof Role.Candidate candidate) {
+      candidate.votes().addReplies(current);
     }
+    checkVotes();
   }
 
-  /** Adds the granted votes to {@code supporters}, and returns whether those are a quorum. */
-  private boolean countVotes(
-      Set<Voter> supporters, List<RaftNetwork.Reply> replies, boolean isPreVote) {
-    for (RaftNetwork.Reply reply : replies) {
-      if (reply.message() instanceof RaftMessage.Vote vote
-          && vote.isPreVote() == isPreVote
-          && vote.isGranted()) {
-        supporters.add(reply.sender().voter());
-      }
+  private void checkVotes() {
+    if (role instanceof Role.Prospective prospective && prospective.votes().isConclusive()) {
+      transitionToCandidate();
+    } else if (role instanceof Role.Candidate candidate && candidate.votes().hasQuorum()) {
+      transitionToLeader();
     }
-    return supporters.contains(local) && log.getMembership().isQuorum(supporters::contains);
   }
 
   /** If only this route broke, the other voters still have a leader and refuse an election. */
@@ -274,42 +274,46 @@ final class RaftNode implements RaftNetwork.Receiver {
       runWhenDurableInRole(() -> transitionToUnattached(schedule.computeRoundNanos()));
       return;
     }
-    Role.Prospective prospective = new Role.Prospective(new HashSet<>());
+    Role.Prospective prospective =
+        new Role.Prospective(new VoteTally(log.getMembership(), /* isPreVote= */ true));
     setRole(prospective);
-    requestVotes(prospective.supporters(), /* isPreVote= */ true);
+    requestVotes(prospective.votes());
   }
 
   private void transitionToCandidate() {
-    Role.Candidate candidate = new Role.Candidate(new HashSet<>());
+    Role.Candidate candidate =
+        new Role.Candidate(new VoteTally(log.getMembership(), /* isPreVote= */ false));
     store.setTerm(store.getTerm() + 1, Optional.of(local));
     setRole(candidate);
-    runWhenDurableInRole(() -> requestVotes(candidate.supporters(), /* isPreVote= */ false));
+    runWhenDurableInRole(() -> requestVotes(candidate.votes()));
   }
 
-  private void requestVotes(Set<Voter> supporters, boolean isPreVote) {
+  private void requestVotes(VoteTally votes) {
     schedule.recordCampaign();
-    supporters.add(local);
+    votes.addVote(
+        local, createVote(votes.isPreVote(), /* isGranted= */ true, /* hasLaterLog= */ false));
     broadcaster.setMembers(log.getMembership(), List.of());
     broadcaster.broadcast(
         new RaftMessage.RequestVote(
-            store.getTerm(), isPreVote, log.getLastTerm(), log.getLastIndex()));
-    awaitVotes(loop.nowNanos() + schedule.computeRoundNanos() + schedule.computeTurnNanos());
-    // The own vote may be a quorum.
-    handleReplies(List.of(), List.of());
+            store.getTerm(), votes.isPreVote(), log.getLastTerm(), log.getLastIndex()));
+    awaitVotes(votes, loop.nowNanos() + schedule.computeRoundNanos() + schedule.computeTurnNanos());
+    checkVotes();
   }
 
-  private void awaitVotes(long deadlineNanos) {
-    long remainingNanos = deadlineNanos - loop.nowNanos();
-    if (remainingNanos <= settings.getHeartbeatNanos()) {
-      setTimer(remainingNanos, this::transitionToProspective);
-      return;
-    }
+  private void awaitVotes(VoteTally votes, long deadlineNanos) {
     setTimer(
-        settings.getHeartbeatNanos(),
+        Math.min(settings.getHeartbeatNanos(), deadlineNanos - loop.nowNanos()),
         () -> {
-          // Without a leader, the state machine's knowledge of failed voters may be outdated.
-          broadcaster.sendDetours(voter -> true);
-          awaitVotes(deadlineNanos);
+          // Only a pre-vote can have a quorum here, one that was not conclusive.
+          if (votes.hasQuorum() && !(votes.hasLaterLog() && schedule.tryYield())) {
+            transitionToCandidate();
+          } else if (loop.nowNanos() >= deadlineNanos) {
+            transitionToProspective();
+          } else {
+            // Without a leader, the state machine's knowledge of failed voters may be outdated.
+            broadcaster.sendDetours(voter -> true);
+            awaitVotes(votes, deadlineNanos);
+          }
         });
   }
 

@@ -2,7 +2,6 @@ package dev.gtflow.control.raft;
 
 import dev.gtflow.protocol.net.Peer;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * What a voter is doing in its current term. Any role becomes unattached on learning of a higher
@@ -32,8 +31,8 @@ sealed interface Role
   }
 
   /** Collects pre-votes, so that a voter that cannot win does not raise the term. */
-  record Prospective(Set<Voter> supporters) implements Role {}
+  record Prospective(VoteTally votes) implements Role {}
 
   /** Collects votes. Without a quorum in time, it becomes prospective again. */
-  record Candidate(Set<Voter> supporters) implements Role {}
+  record Candidate(VoteTally votes) implements Role {}
 }

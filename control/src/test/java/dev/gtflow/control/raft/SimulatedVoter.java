@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A simulated server that runs only Raft. Its state is a digest of the applied batches. */
 final class SimulatedVoter implements StateMachine {
   final Voter voter;
-  final SimulatedDisk disk;
+  SimulatedDisk disk;
   private final Simulator simulator;
   private final RaftSettings settings;
   private final List<Voter> bootstrapVoters;

@@ -1,0 +1,65 @@
+package dev.gtflow.control.raft;
+
+import dev.gtflow.control.metadata.Metadata;
+import dev.gtflow.control.metadata.MetadataCodec;
+import dev.gtflow.control.metadata.MetadataUpdate;
+import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.protocol.wire.Bytes;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the metadata in a data directory, without a cluster and without writing. */
+public final class StoredMetadata {
+  private static final String DIRECTORY = "controller";
+  private static final Pattern FILE_NAME =
+      Pattern.compile("raft\\.(?:log|copy)(|\\.old-\\d+|\\.discarded)");
+  private static final Logger LOG = LoggerFactory.getLogger(StoredMetadata.class);
+
+  private StoredMetadata() {}
+
+  /**
+   * Returns the metadata at the end of the current Raft store and of each archived one; for a
+   * corrupt store, at the end of its readable prefix. The last entries may be uncommitted.
+   */
+  public static List<Metadata> readVersions(Disk disk) throws IOException {
+    Map<String, List<RaftFile.Content>> contentsBySuffix = new TreeMap<>();
+    for (String name : disk.list(DIRECTORY)) {
+      Matcher matcher = FILE_NAME.matcher(name);
+      if (matcher.matches()) {
+        List<RaftFile.Content> contents =
+            contentsBySuffix.computeIfAbsent(matcher.group(1), suffix -> new ArrayList<>());
+        try {
+          new RaftFile(disk, DIRECTORY + "/" + name).readContent().ifPresent(contents::add);
+        } catch (IOException e) {
+          LOG.warn("cannot read {}/{}: {}", DIRECTORY, name, e.toString());
+        }
+      }
+    }
+    return contentsBySuffix.values().stream()
+        .map(MirroredRaftFile::recoverPrefix)
+        .filter(frames -> !frames.isEmpty())
+        .map(StoredMetadata::replayFrames)
+        .toList();
+  }
+
+  private static Metadata replayFrames(List<RaftFile.Frame> frames) {
+    RaftSnapshot snapshot = frames.get(0).record().base().orElseThrow().snapshot();
+    RaftLog log = new RaftLog(snapshot);
+    frames.forEach(
+        frame -> log.replaceEntries(frame.record().firstIndex(), frame.record().entries()));
+    Map<Long, Bytes> batches = new TreeMap<>();
+    log.getEntriesFrom(0).forEach(entry -> batches.put(entry.index(), entry.batch()));
+    batches.values().removeIf(Bytes::isEmpty);
+    return MetadataCodec.decodeMetadata(
+        new MetadataUpdate(
+            Optional.of(snapshot.state()).filter(state -> !state.isEmpty()), batches));
+  }
+}
