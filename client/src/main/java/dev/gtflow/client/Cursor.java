@@ -2,11 +2,15 @@ package dev.gtflow.client;
 
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.HistoryRun;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -15,15 +19,34 @@ import java.util.TreeMap;
  * @param clusterId needed because every cluster numbers its jobs from 1; 0 if unknown
  * @param offsets the next offset of each partition; an absent partition is at offset 0, and {@link
  *     ReadRequest#EARLIEST} marks one that a reader without a cursor has not reached yet
+ * @param historyIds for each partition, the {@link HistoryRun} of the record before its offset. A
+ *     partition without one is not checked against a restore of older disks.
  */
-public record Cursor(long clusterId, long jobId, String sinkName, Map<TaskId, Long> offsets) {
-  private static final int FORMAT_VERSION = 2;
+public record Cursor(
+    long clusterId,
+    long jobId,
+    String sinkName,
+    Map<TaskId, Long> offsets,
+    Map<TaskId, Integer> historyIds) {
+  private static final int FORMAT_VERSION = 3;
   private static final long UNKNOWN_CLUSTER_ID = 0;
 
   private record Version1(long jobId, String sinkName, Map<TaskId, Long> offsets) {}
 
+  private record Version2(long clusterId, long jobId, String sinkName, Map<TaskId, Long> offsets) {}
+
+  private record Version3(long clusterId, long jobId, String sinkName, List<Position> positions) {}
+
+  private record Position(TaskId task, long offset, Optional<Integer> historyId) {}
+
   public Cursor {
     offsets = Collections.unmodifiableMap(new TreeMap<>(offsets));
+    historyIds = Collections.unmodifiableMap(new TreeMap<>(historyIds));
+  }
+
+  /** Creates a cursor that any history of the sink accepts. */
+  public Cursor(long clusterId, long jobId, String sinkName, Map<TaskId, Long> offsets) {
+    this(clusterId, jobId, sinkName, offsets, Map.of());
   }
 
   /** Creates a cursor that any cluster accepts. */
@@ -36,12 +59,23 @@ public record Cursor(long clusterId, long jobId, String sinkName, Map<TaskId, Lo
     return TokenText.decode(
         Cursor.class,
         text,
-        Map.of(1, Cursor::decodeVersion1, FORMAT_VERSION, WireFormat.of(Cursor.class)::decode));
+        Map.of(
+            1,
+            Cursor::decodeVersion1,
+            2,
+            Cursor::decodeVersion2,
+            FORMAT_VERSION,
+            Cursor::decodeVersion3));
   }
 
   /** Returns URL-safe text. */
   public String encode() {
-    return TokenText.encode(Cursor.class, FORMAT_VERSION, this);
+    List<Position> positions = new ArrayList<>();
+    offsets.forEach(
+        (task, offset) ->
+            positions.add(new Position(task, offset, Optional.ofNullable(historyIds.get(task)))));
+    return TokenText.encode(
+        Version3.class, FORMAT_VERSION, new Version3(clusterId, jobId, sinkName, positions));
   }
 
   /** Throws a {@link RequestException} if this is a cursor of another sink, job or cluster. */
@@ -62,5 +96,25 @@ public record Cursor(long clusterId, long jobId, String sinkName, Map<TaskId, Lo
   private static Cursor decodeVersion1(Bytes content) {
     Version1 cursor = WireFormat.of(Version1.class).decode(content);
     return new Cursor(cursor.jobId(), cursor.sinkName(), cursor.offsets());
+  }
+
+  /** Only release 0.1.0 wrote this version, so it cannot have passed any later record. */
+  private static Cursor decodeVersion2(Bytes content) {
+    Version2 cursor = WireFormat.of(Version2.class).decode(content);
+    Map<TaskId, Integer> historyIds = new TreeMap<>();
+    cursor.offsets().keySet().forEach(task -> historyIds.put(task, HistoryRun.INITIAL_HISTORY_ID));
+    return new Cursor(
+        cursor.clusterId(), cursor.jobId(), cursor.sinkName(), cursor.offsets(), historyIds);
+  }
+
+  private static Cursor decodeVersion3(Bytes content) {
+    Version3 cursor = WireFormat.of(Version3.class).decode(content);
+    Map<TaskId, Long> offsets = new TreeMap<>();
+    Map<TaskId, Integer> historyIds = new TreeMap<>();
+    for (Position position : cursor.positions()) {
+      offsets.put(position.task(), position.offset());
+      position.historyId().ifPresent(id -> historyIds.put(position.task(), id));
+    }
+    return new Cursor(cursor.clusterId(), cursor.jobId(), cursor.sinkName(), offsets, historyIds);
   }
 }

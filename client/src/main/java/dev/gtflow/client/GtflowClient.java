@@ -19,6 +19,7 @@ import dev.gtflow.protocol.transport.TlsSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -123,7 +124,12 @@ public final class GtflowClient implements AutoCloseable {
           return TaskCall.startAll(
               routes,
               List.copyOf(cursor.offsets().keySet()),
-              task -> new TrimRequest(task, sinkName, cursor.offsets().getOrDefault(task, 0L)),
+              task ->
+                  new TrimRequest(
+                      task,
+                      sinkName,
+                      cursor.offsets().getOrDefault(task, 0L),
+                      Optional.ofNullable(cursor.historyIds().get(task))),
               TrimRequest.Response.class);
         });
   }

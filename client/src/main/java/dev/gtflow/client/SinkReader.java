@@ -1,12 +1,9 @@
 package dev.gtflow.client;
 
 import dev.gtflow.client.reader.AsyncReader;
-import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +53,7 @@ public final class SinkReader implements AutoCloseable {
    * store it atomically with their effects.
    */
   public Cursor getCursor() {
-    return bridge.compute(loop, this::computeCursor);
+    return bridge.compute(loop, () -> reader.getCursorBefore(transferredBatches));
   }
 
   @Override
@@ -88,16 +85,5 @@ public final class SinkReader implements AutoCloseable {
       byteCount += batch.get().records().length();
     }
     isAtEnd = reader.isAtEnd();
-  }
-
-  /** Moves the reader's cursor back to the batches that {@link #poll} has not returned yet. */
-  private Cursor computeCursor() {
-    Cursor cursor = reader.getCursor();
-    Map<TaskId, Long> offsets = new HashMap<>(cursor.offsets());
-    for (SinkBatch batch : transferredBatches) {
-      TaskId task = new TaskId(cursor.jobId(), batch.groupId(), batch.partition());
-      offsets.merge(task, batch.firstOffset(), Math::min);
-    }
-    return new Cursor(cursor.clusterId(), cursor.jobId(), cursor.sinkName(), offsets);
   }
 }

@@ -2,6 +2,7 @@ package dev.gtflow.server;
 
 import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.control.ControlPlane;
+import dev.gtflow.control.time.ClockService;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
@@ -45,6 +46,7 @@ public final class Node {
   private final Metrics metrics = new Metrics();
   private final ControlPlane control;
   private final Storage storage;
+  private final ClockService clockService;
   private final NodeServices services;
   private final ClusterConnection connection;
   private final ArtifactHost artifactHost;
@@ -70,9 +72,22 @@ public final class Node {
             control.getLogCatalog(),
             failures,
             settings.storage());
+    clockService =
+        new ClockService(
+            environment, messenger, cluster, control.getJobCatalog(), control::findLeaderId);
+    metrics.gauge(
+        "gtflow_clock_error_seconds",
+        "This node's wall clock minus the cluster time.",
+        () -> clockService.getWallClockErrorMillis() / 1e3);
     services =
         new NodeServices(
-            environment, messenger, cluster, failures, storage.getLogService(), metrics);
+            environment,
+            messenger,
+            cluster,
+            failures,
+            storage.getLogService(),
+            metrics,
+            clockService.getClock());
     connection =
         new ClusterConnection(
             environment,
@@ -93,7 +108,7 @@ public final class Node {
             new JobCodeCache(cluster, artifacts, builder),
             List.of(
                 new SourcePlugin(messenger, metrics, settings.source()),
-                new SinkPlugin(environment, messenger, metrics, settings.sink()),
+                new SinkPlugin(services, settings.sink()),
                 new RelayPlugin(connection)),
             settings.tasks(),
             settings.control().hasHotStandbys());
@@ -105,7 +120,7 @@ public final class Node {
                 new StatusCollector.NodeReport(
                     getTaskStatuses(),
                     selfCheck.getFault(),
-                    storage.findProblem(),
+                    storage.findProblem().or(clockService::findProblem),
                     control.listNodesUnreachableFromClients()));
     statusService = new StatusService(services, control, storage, statuses);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);
@@ -125,20 +140,22 @@ public final class Node {
                 .thenCompose(
                     incarnation ->
                         control.startServer(incarnation, storage.getRaftPositionWitness()));
-    return registration.thenRunAsync(
-        () -> {
-          selfCheck.start(settings.control().role());
-          artifactHost.start();
-          taskHost.start();
-          new RouteService(
-                  services.getMainLoop(),
-                  services.messenger(),
-                  services.cluster(),
-                  control::isConnected)
-              .start();
-          adminService.start();
-        },
-        services.getMainLoop());
+    return registration
+        .thenComposeAsync(registered -> clockService.start(), services.getMainLoop())
+        .thenRunAsync(
+            () -> {
+              selfCheck.start(settings.control().role());
+              artifactHost.start();
+              taskHost.start();
+              new RouteService(
+                      services.getMainLoop(),
+                      services.messenger(),
+                      services.cluster(),
+                      control::isConnected)
+                  .start();
+              adminService.start();
+            },
+            services.getMainLoop());
   }
 
   /** Moves this node's tasks, and the controller's leadership, to other nodes. */

@@ -19,10 +19,12 @@ import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.route.JobRoutes;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -66,6 +68,7 @@ public final class AsyncReader {
   private final Cancellable subscription;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
   private final Map<TaskId, Long> offsets = new HashMap<>();
+  private final ReadHistory history;
   private final Set<Partition> unfinishedPartitions = new LinkedHashSet<>();
   private final Deque<Partition> readyPartitions = new ArrayDeque<>();
 
@@ -75,6 +78,7 @@ public final class AsyncReader {
 
   private JobEndpoints.@Nullable Endpoint sink;
   private int generationIndex;
+  private boolean hasReturnedRecords;
   private @Nullable CompletableFuture<Void> waiter;
   private @Nullable RequestException failure;
 
@@ -82,6 +86,7 @@ public final class AsyncReader {
       ClusterConnection connection, String jobName, String sinkName, ReaderOptions options) {
     this.sinkName = sinkName;
     this.options = options;
+    history = new ReadHistory(options.cursor());
     options.cursor().ifPresent(cursor -> offsets.putAll(cursor.offsets()));
     loop = connection.getLoop();
     routes = connection.watchRoutes(jobName);
@@ -121,6 +126,13 @@ public final class AsyncReader {
     }
     SinkChunk chunk = partition.chunks.remove().decode();
     offsets.put(partition.task, chunk.getEndOffset());
+    if (!hasReturnedRecords) {
+      hasReturnedRecords = true;
+      // These keys continue in later generations, where deleted records would now be a gap.
+      offsets.replaceAll(
+          (task, offset) ->
+              task.groupId() > partition.task.groupId() ? Math.max(0, offset) : offset);
+    }
     continuePartition(partition);
     return Optional.of(
         new SinkBatch(
@@ -139,7 +151,25 @@ public final class AsyncReader {
 
   /** Returns the position after the batches returned so far. */
   public Cursor getCursor() {
-    Cursor current = new Cursor(routes.getClusterId(), routes.getJobId(), sinkName, offsets);
+    return getCursorBefore(List.of());
+  }
+
+  /** Returns the position before {@code batches}, which are the last ones returned. */
+  public Cursor getCursorBefore(Collection<SinkBatch> batches) {
+    Map<TaskId, Long> positions = new HashMap<>(offsets);
+    for (SinkBatch batch : batches) {
+      positions.merge(
+          new TaskId(routes.getJobId(), batch.groupId(), batch.partition()),
+          batch.firstOffset(),
+          Math::min);
+    }
+    Cursor current =
+        new Cursor(
+            routes.getClusterId(),
+            routes.getJobId(),
+            sinkName,
+            positions,
+            history.collectHistoryIds(positions));
     return sink == null ? options.cursor().orElse(current) : current;
   }
 
@@ -159,6 +189,7 @@ public final class AsyncReader {
           .ifPresent(
               cursor -> cursor.checkSink(routes.getClusterId(), routes.getJobId(), sinkName));
       if (!current.equals(sink)) {
+        history.checkPartitions(current);
         // End offsets that were confirmed before a repartitioning are not final.
         sink = current;
         if (offsets.isEmpty()) {
@@ -253,6 +284,7 @@ public final class AsyncReader {
             partition.task,
             sinkName,
             getOffset(partition),
+            history.findHistoryId(partition.task, getOffset(partition)),
             Math.min(partition.fetchBytes, PREFETCH_BYTES / shareCount),
             !isBulk,
             isFollowing && getOffset(partition) != ReadRequest.EARLIEST ? POLL_MILLIS : 0,
@@ -276,6 +308,12 @@ public final class AsyncReader {
     }
     if (cause != null) {
       stop(RequestException.from(cause));
+      return;
+    }
+    try {
+      history.addResponse(partition.task, response);
+    } catch (RequestException e) {
+      stop(e);
       return;
     }
     partition.committedOffset = response.endOffset();

@@ -3,6 +3,7 @@ package dev.gtflow.control.follower;
 import dev.gtflow.control.metadata.Change;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.Replica;
+import dev.gtflow.protocol.cluster.ClockReading;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
@@ -83,6 +84,16 @@ public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
   @Override
   public CompletableFuture<Void> restartTask(TaskId task, long epoch) {
     return client.submitChange(new Change.RestartTask(task, epoch)).thenAccept(outcome -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> recordTime(ClockReading reading) {
+    return client.submitChange(new Change.RecordTime(reading)).thenAccept(outcome -> {});
+  }
+
+  @Override
+  public Optional<ClockReading> findRecordedTime() {
+    return replica.getMetadata().getJobTable().findRecordedTime();
   }
 
   @Override

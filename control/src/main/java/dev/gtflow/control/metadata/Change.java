@@ -1,5 +1,6 @@
 package dev.gtflow.control.metadata;
 
+import dev.gtflow.protocol.cluster.ClockReading;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.LogId;
@@ -30,6 +31,10 @@ public sealed interface Change {
   /** See {@code JobCatalog.restartTask}. */
   @Tag(4)
   record RestartTask(TaskId task, long epoch) implements Change {}
+
+  /** See {@code JobCatalog.recordTime}. */
+  @Tag(20)
+  record RecordTime(ClockReading reading) implements Change {}
 
   /** See {@code LogCatalog.publishSegments}. */
   @Tag(3)

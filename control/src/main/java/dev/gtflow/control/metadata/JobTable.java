@@ -1,5 +1,6 @@
 package dev.gtflow.control.metadata;
 
+import dev.gtflow.protocol.cluster.ClockReading;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogCatalog;
@@ -9,6 +10,8 @@ import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -35,15 +38,18 @@ public final class JobTable {
       long nextJobId,
       List<JobRecord> jobs,
       List<TaskAssignment> assignments,
-      SegmentTable.Snapshot segmentLists) {}
+      SegmentTable.Snapshot segmentLists,
+      @Since(FormatLevel.V2) Optional<ClockReading> recordedTime) {}
 
   private final NavigableMap<Long, JobRecord> jobs = new TreeMap<>();
   private final Map<TaskId, TaskAssignment> assignments = new LinkedHashMap<>();
   private final SegmentTable segmentLists;
   private long nextJobId;
+  private Optional<ClockReading> recordedTime;
 
   JobTable(Snapshot snapshot) {
     nextJobId = snapshot.nextJobId();
+    recordedTime = snapshot.recordedTime();
     snapshot.jobs().forEach(job -> jobs.put(job.info().id(), job));
     snapshot.assignments().forEach(assignment -> assignments.put(assignment.task(), assignment));
     segmentLists = new SegmentTable(snapshot.segmentLists());
@@ -51,6 +57,7 @@ public final class JobTable {
 
   JobTable(JobTable original) {
     nextJobId = original.nextJobId;
+    recordedTime = original.recordedTime;
     jobs.putAll(original.jobs);
     assignments.putAll(original.assignments);
     segmentLists = new SegmentTable(original.segmentLists);
@@ -61,11 +68,16 @@ public final class JobTable {
         nextJobId,
         List.copyOf(jobs.values()),
         List.copyOf(assignments.values()),
-        segmentLists.toSnapshot());
+        segmentLists.toSnapshot(),
+        recordedTime);
   }
 
   public long getNextJobId() {
     return nextJobId;
+  }
+
+  public Optional<ClockReading> findRecordedTime() {
+    return recordedTime;
   }
 
   public List<JobInfo> getJobs() {
@@ -174,6 +186,11 @@ public final class JobTable {
     if (isCurrentEpoch(change.task(), change.epoch())) {
       raiseEpoch(change.task());
     }
+    return Outcome.SUCCESS;
+  }
+
+  Outcome recordTime(Change.RecordTime change) {
+    recordedTime = Optional.of(change.reading());
     return Outcome.SUCCESS;
   }
 

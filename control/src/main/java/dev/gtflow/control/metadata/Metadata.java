@@ -37,7 +37,11 @@ public final class Metadata {
             "",
             new NodeTable.Snapshot(List.of(), Map.of()),
             new JobTable.Snapshot(
-                1, List.of(), List.of(), new SegmentTable.Snapshot(List.of(), List.of())),
+                1,
+                List.of(),
+                List.of(),
+                new SegmentTable.Snapshot(List.of(), List.of()),
+                Optional.empty()),
             Map.of(),
             List.of(),
             StripeGroups.EMPTY,
@@ -221,6 +225,8 @@ public final class Metadata {
       return nodes.setFault(fault);
     } else if (change instanceof Change.RestartTask restart) {
       return jobs.restartTask(restart);
+    } else if (change instanceof Change.RecordTime time) {
+      return jobs.recordTime(time);
     }
     return nodes.drainNode((Change.DrainNode) change);
   }

@@ -2,6 +2,7 @@ package dev.gtflow.protocol.cluster;
 
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -41,4 +42,10 @@ public interface JobCatalog {
 
   /** Gives the task a new epoch, if {@code epoch} is still its current one. */
   CompletableFuture<Void> restartTask(TaskId task, long epoch);
+
+  /** Stores the reading from which the age of the jobs' records continues after a full restart. */
+  CompletableFuture<Void> recordTime(ClockReading reading);
+
+  /** Returns the last argument of {@link #recordTime} that the local view shows. */
+  Optional<ClockReading> findRecordedTime();
 }

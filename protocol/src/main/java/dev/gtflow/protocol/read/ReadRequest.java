@@ -5,11 +5,13 @@ import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.route.TaskResponse;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Reads committed records of one sink partition.
  *
  * @param offset the number of records before the first one to return, or {@link #EARLIEST}
+ * @param historyId that of the record before {@code offset}, if the reader knows it
  * @param maxBytes the size of the response, which one block may exceed unless {@code isSizeStrict}
  * @param isSizeStrict whether to return no records rather than read a block or exceed the size
  * @param waitMillis how long to wait for a record if there is none
@@ -21,6 +23,7 @@ public record ReadRequest(
     TaskId task,
     String sinkName,
     long offset,
+    Optional<Integer> historyId,
     int maxBytes,
     boolean isSizeStrict,
     int waitMillis,
@@ -32,13 +35,18 @@ public record ReadRequest(
   /** Error code: the job has no sink of that name. */
   public static final String UNKNOWN_SINK = "unknown_sink";
 
-  /** Error code: the cursor is malformed, of another sink, or beyond the end. */
+  /** Error code: the cursor is malformed, of another sink, or of records that are not committed. */
   public static final String INVALID_CURSOR = "invalid_cursor";
 
   /** Error code: the records at the cursor were deleted. */
   public static final String CURSOR_TRIMMED = "cursor_trimmed";
 
-  /** The records from the requested offset, and the partition's committed end. */
-  public record Response(long taskEpoch, List<EncodedChunk> chunks, long endOffset)
+  /**
+   * The records from the requested offset, and the partition's committed end.
+   *
+   * @param history covers the chunks, and the record before them
+   */
+  public record Response(
+      long taskEpoch, List<EncodedChunk> chunks, long endOffset, List<HistoryRun> history)
       implements TaskResponse {}
 }

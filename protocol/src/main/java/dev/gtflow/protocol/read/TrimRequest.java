@@ -4,10 +4,12 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.route.TaskResponse;
+import java.util.Optional;
 
 /** Allows a sink partition to delete the records before {@code offset}, in whole blocks. */
 @MessageType(id = 421)
-public record TrimRequest(TaskId task, String sinkName, long offset) implements Message {
+public record TrimRequest(TaskId task, String sinkName, long offset, Optional<Integer> historyId)
+    implements Message {
   /** Confirms the request. */
   public record Response(long taskEpoch) implements TaskResponse {}
 }

@@ -60,6 +60,9 @@ public final class RouteService {
 
   private boolean isCheckScheduled;
 
+  /** The most waiters since the last view check; their requests tend to end together. */
+  private int clientCount;
+
   /** Creates the service. {@code isViewCurrent} is false while the node has no controller. */
   public RouteService(
       EventLoop loop, Messenger messenger, ClusterView cluster, BooleanSupplier isViewCurrent) {
@@ -93,6 +96,7 @@ public final class RouteService {
     respondIfChanged(waiter);
     if (!waiter.response.isDone()) {
       waiters.add(waiter);
+      clientCount = Math.max(clientCount, waiters.size());
       scheduleViewCheck();
       long waitMillis = Math.max(0, Math.min(request.waitMillis(), MAX_WAIT_MILLIS));
       waiter.timeout =
@@ -100,7 +104,7 @@ public final class RouteService {
               MILLISECONDS.toNanos(waitMillis),
               () ->
                   removeWaiter(waiter)
-                      .complete(new RouteRequest.Response(Optional.empty(), waiters.size())));
+                      .complete(new RouteRequest.Response(Optional.empty(), clientCount)));
     }
     return waiter.response;
   }
@@ -114,6 +118,7 @@ public final class RouteService {
         VIEW_CHECK_NANOS,
         () -> {
           isCheckScheduled = false;
+          clientCount = waiters.size();
           if (!isViewCurrent.getAsBoolean()) {
             List.copyOf(waiters).forEach(this::respondIfChanged);
           }
@@ -129,7 +134,7 @@ public final class RouteService {
             ? null
             : cachedRoutes.computeIfAbsent(job.id(), jobId -> createRoutes(job));
     if (routes != null && routes.version().isNewerThan(waiter.request.knownVersion())) {
-      removeWaiter(waiter).complete(new RouteRequest.Response(Optional.of(routes), waiters.size()));
+      removeWaiter(waiter).complete(new RouteRequest.Response(Optional.of(routes), clientCount));
     } else if (!isViewCurrent.getAsBoolean()) {
       // A node in a minority would otherwise hide the majority's reassignments from the client.
       removeWaiter(waiter)

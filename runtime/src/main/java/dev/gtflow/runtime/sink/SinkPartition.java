@@ -6,6 +6,7 @@ import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -35,7 +35,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   private final SinkSettings settings;
   private final BlockLog blocks;
   private final BlockWriter writer;
-  private final LongSupplier wallClockMillis;
+  private final SinkHistory history;
   private final Counter recordCounter;
 
   /** All uncommitted chunks and those in no durable block, and some older ones. */
@@ -62,17 +62,21 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
       SinkSettings settings,
       BlockLog blocks,
       EventLoop loop,
-      LongSupplier wallClockMillis,
+      SinkHistory history,
       Counter recordCounter) {
     this.settings = settings;
     this.blocks = blocks;
-    this.wallClockMillis = wallClockMillis;
+    this.history = history;
     this.recordCounter = recordCounter;
     writer = new BlockWriter(blocks, loop, settings.bufferBytes(), this::evictUncommittedChunks);
   }
 
   void setCommitListener(Runnable listener) {
     commitListener = listener;
+  }
+
+  SinkHistory getHistory() {
+    return history;
   }
 
   long getCommittedOffset() {
@@ -99,7 +103,8 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     // A block can be trimmed only once a checkpoint lists it, also if no more records follow.
     return sealedOffset + openRecordCount > checkpointedOffset
         || writer.getDurableOffset() > checkpointedRolledOffset
-        || unrolledBytes >= settings.getMinBlockBytes();
+        || unrolledBytes >= settings.getMinBlockBytes()
+        || history.hasChanges();
   }
 
   @Override
@@ -127,6 +132,12 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
             rolledOffset,
             writer.listPendingBlocksAfter(startOffset),
             tail.listChunksAfter(Math.max(startOffset, writer.getEndOffset())));
+    if (sealedOffset > checkpointedOffset) {
+      history.recordWrite(checkpointedOffset);
+    }
+    WireWriter trailer = new WireWriter();
+    Runnable onHistoryDurable =
+        history.writeUpdate(trailer, isSnapshotDue ? 0 : checkpointedOffset);
     isSnapshotDue = false;
     isSectionPrepared = false;
     checkpointedOffset = sealedOffset;
@@ -135,12 +146,21 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     writer.sendBlocks();
     long endOffset = sealedOffset;
     return new CheckpointSection(
-        FORMAT.encode(section), () -> commitRecords(endOffset, rolledOffset));
+        List.of(FORMAT.encode(section), trailer.toBytes()),
+        () -> {
+          commitRecords(endOffset, rolledOffset);
+          onHistoryDurable.run();
+        });
   }
 
   @Override
   public void restoreSection(Bytes data) {
-    Section section = FORMAT.decode(data);
+    WireReader reader = new WireReader(data);
+    Section section = FORMAT.read(reader);
+    // A section of release 0.1.0 ends here.
+    if (reader.hasRemaining()) {
+      history.restoreUpdate(reader);
+    }
     blocks.restoreRanges(section.blocks());
     writer.restoreDurableOffset(section.rolledOffset());
     tail.removeChunks(0, section.rolledOffset());
@@ -177,11 +197,12 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   }
 
   /**
-   * Reads committed records from {@code offset} on, or from the first untrimmed one if that is
-   * later. The result is empty only at the end, or if {@code isSizeStrict}.
+   * Reads committed records from {@code requestedOffset} on, or from the first untrimmed one if
+   * that is later. The result is empty only at the end, or if {@code isSizeStrict}.
    */
   CompletableFuture<List<EncodedChunk>> readRecords(
-      long offset, int maxBytes, boolean isSizeStrict) {
+      long requestedOffset, int maxBytes, boolean isSizeStrict) {
+    long offset = Math.max(requestedOffset, history.getDeletedOffset());
     if (offset >= Math.min(tail.getFirstOffset(), committedOffset)) {
       return CompletableFuture.completedFuture(
           tail.readChunks(offset, committedOffset, maxBytes, isSizeStrict));
@@ -207,6 +228,12 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
       return CompletableFuture.completedFuture(null);
     }
     return blocks.trimBlocks(isNeeded.or(header -> header.endOffset() > limitOffset));
+  }
+
+  /** Deletes all records of a retired partition, also those that never became a block. */
+  CompletableFuture<Void> deleteAllRecords() {
+    return CompletableFuture.allOf(
+        history.deleteRecords(committedOffset), trimBlocks(header -> false));
   }
 
   private List<EncodedChunk> sliceCommitted(List<Block> found, long offset) {
@@ -251,7 +278,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   private void rollOpenChunk() {
     rollSealedChunks(1);
     if (openRecordCount > 0) {
-      Block block = Block.compress(takeOpenChunk(openChunk.toBytes()), wallClockMillis.getAsLong());
+      Block block = Block.compress(takeOpenChunk(openChunk.toBytes()), history.advanceTimestamp());
       openChunk.reset();
       tail.addChunk(block.toChunk());
       writer.addBlock(block);
@@ -272,7 +299,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
         selected.add(chunk);
         unrolledBytes -= chunk.records().length();
       }
-      writer.addBlock(Block.compress(SinkChunk.concatenate(selected), wallClockMillis.getAsLong()));
+      writer.addBlock(Block.compress(SinkChunk.concatenate(selected), history.advanceTimestamp()));
     }
   }
 

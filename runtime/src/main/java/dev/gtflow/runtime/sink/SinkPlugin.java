@@ -1,20 +1,14 @@
 package dev.gtflow.runtime.sink;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.api.plan.JobEndpoints;
-import dev.gtflow.protocol.env.Environment;
-import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Counter;
-import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.TrimRequest;
 import dev.gtflow.runtime.route.RouteService;
-import dev.gtflow.runtime.task.JobDefinitions;
+import dev.gtflow.runtime.task.NodeServices;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
 import dev.gtflow.runtime.task.TaskPlugin;
@@ -26,12 +20,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** Stores the sink records of this node's tasks, and serves them to readers. */
 public final class SinkPlugin implements TaskPlugin {
-  private static final long MIN_RETENTION_CHECK_MILLIS = 1_000;
-  private static final long MAX_RETENTION_CHECK_MILLIS = 600_000;
 
   private record Sink(SinkPartition partition, SinkReadService readService) {}
 
   private record Sinks(Map<String, Sink> sinksByName) implements TaskComponent {
+    void applyRetention(String name, long cutoffMillis) {
+      // The epoch before an upgrade lacks the sinks that it adds.
+      Optional.ofNullable(sinksByName.get(name))
+          .ifPresent(sink -> sink.readService().applyRetention(cutoffMillis));
+    }
+
     Sink getSink(String name) {
       Sink sink = sinksByName.get(name);
       if (sink == null) {
@@ -58,60 +56,63 @@ public final class SinkPlugin implements TaskPlugin {
     }
   }
 
-  private final Environment environment;
-  private final Messenger messenger;
-  private final Metrics metrics;
+  private final NodeServices services;
   private final SinkSettings settings;
+  private final RetentionSchedule retention;
 
-  public SinkPlugin(
-      Environment environment, Messenger messenger, Metrics metrics, SinkSettings settings) {
-    this.environment = environment;
-    this.messenger = messenger;
-    this.metrics = metrics;
+  public SinkPlugin(NodeServices services, SinkSettings settings) {
+    this.services = services;
     this.settings = settings;
+    retention = new RetentionSchedule(services);
   }
 
   @Override
   public void start(TaskRouter router) {
+    Messenger messenger = services.messenger();
     messenger.serve(
         ReadRequest.class,
         Permission.READ,
-        (sender, request) ->
-            router.call(
-                request.task(),
-                Sinks.class,
-                sinks -> sinks.getSink(request.sinkName()).readService().handleRequest(request)));
+        (sender, request) -> {
+          long cutoffMillis = retention.getCutoffMillis(request.task().jobId(), request.sinkName());
+          return router.call(
+              request.task(),
+              Sinks.class,
+              sinks -> {
+                SinkReadService service = sinks.getSink(request.sinkName()).readService();
+                service.expireRetiredRecords(cutoffMillis);
+                return service.handleRequest(request);
+              });
+        });
     messenger.serve(
         TrimRequest.class,
         Permission.ADMIN,
         (sender, request) -> {
           TrimRequest.Response response =
               new TrimRequest.Response(router.findLocalEpoch(request.task()).orElse(0));
-          return router.call(
-              request.task(),
-              Sinks.class,
-              sinks ->
-                  sinks
-                      .getSink(request.sinkName())
-                      .partition()
-                      .trimBlocks(header -> header.endOffset() > request.offset())
-                      .thenApply(unused -> response));
+          return router
+              .call(
+                  request.task(),
+                  Sinks.class,
+                  sinks -> sinks.getSink(request.sinkName()).readService().trimRecords(request))
+              .thenApply(unused -> response);
         });
+    retention.start(
+        (task, sinkName, cutoffMillis) ->
+            router.execute(
+                task, Sinks.class, sinks -> sinks.applyRetention(sinkName, cutoffMillis)));
   }
 
   @Override
   public void install(TaskContext context) {
-    JobDefinition definition = JobDefinitions.decodeDefinition(context.getJob());
+
     Map<String, Sink> sinks = new LinkedHashMap<>();
     for (JobEndpoints.Endpoint endpoint :
         RouteService.describeEndpoints(context.getJob()).sinks()) {
       if (endpoint.hasGroup(context.getTaskId().groupId())) {
         SinkPartition partition = installPartition(context, endpoint.name());
-        sinks.put(endpoint.name(), new Sink(partition, new SinkReadService(context, partition)));
-        Long retentionMillis = definition.retentionMillis().get(endpoint.name());
-        if (retentionMillis != null) {
-          scheduleRetention(context.getLoop(), partition, retentionMillis);
-        }
+        sinks.put(
+            endpoint.name(),
+            new Sink(partition, new SinkReadService(context, endpoint.name(), partition)));
       }
     }
     context.addComponent(new Sinks(sinks));
@@ -129,33 +130,22 @@ public final class SinkPlugin implements TaskPlugin {
               }
             });
     Counter recordCounter =
-        metrics.counter(
-            "gtflow_sink_records_total",
-            "Records committed to sinks.",
-            "job",
-            context.getJob().name(),
-            "sink",
-            sinkName);
+        services
+            .metrics()
+            .counter(
+                "gtflow_sink_records_total",
+                "Records committed to sinks.",
+                "job",
+                context.getJob().name(),
+                "sink",
+                sinkName);
+    SinkHistory history =
+        new SinkHistory(
+            services.clock()::getSteadyMillis, services.environment().createRandom().nextInt());
     SinkPartition partition =
-        new SinkPartition(
-            settings, blocks, context.getLoop(), environment::getWallClockMillis, recordCounter);
+        new SinkPartition(settings, blocks, context.getLoop(), history, recordCounter);
     context.addParticipant("sink/" + sinkName, partition);
     context.setSinkWriter(sinkName, partition);
     return partition;
-  }
-
-  private void scheduleRetention(EventLoop loop, SinkPartition partition, long retentionMillis) {
-    long delayMillis =
-        Math.max(
-            MIN_RETENTION_CHECK_MILLIS, Math.min(retentionMillis / 10, MAX_RETENTION_CHECK_MILLIS));
-    loop.schedule(
-        MILLISECONDS.toNanos(delayMillis),
-        () -> {
-          long cutoffMillis = environment.getWallClockMillis() - retentionMillis;
-          partition
-              .trimBlocks(header -> header.createdMillis() >= cutoffMillis)
-              .whenComplete(
-                  (unused, failure) -> scheduleRetention(loop, partition, retentionMillis));
-        });
   }
 }

@@ -3,21 +3,26 @@ package dev.gtflow.runtime.sink;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.ReadRequest;
+import dev.gtflow.protocol.read.TrimRequest;
 import dev.gtflow.runtime.route.OffsetWaiters;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers the read requests of one sink partition, and holds those that wait for records. */
+/** Reads and deletes the records of one sink partition, and holds requests that wait for more. */
 final class SinkReadService {
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
   private static final int MAX_WAIT_MILLIS = 60_000;
 
   private final TaskContext context;
+  private final String sinkName;
   private final SinkPartition partition;
   private final OffsetWaiters waiters;
+  private CompletableFuture<Void> retention = CompletableFuture.completedFuture(null);
 
-  SinkReadService(TaskContext context, SinkPartition partition) {
+  SinkReadService(TaskContext context, String sinkName, SinkPartition partition) {
+    this.sinkName = sinkName;
     this.context = context;
     this.partition = partition;
     waiters = new OffsetWaiters(context.getLoop());
@@ -25,23 +30,65 @@ final class SinkReadService {
   }
 
   CompletableFuture<ReadRequest.Response> handleRequest(ReadRequest request) {
-    // A superseded owner's end is too low, so it must neither report it nor refuse a cursor.
-    CompletableFuture<Void> ownership =
-        request.confirmsEnd() || request.offset() > partition.getCommittedOffset()
-            ? context.confirmOwnership()
-            : CompletableFuture.completedFuture(null);
-    return ownership
+    return confirmOwnershipIf(
+            request.confirmsEnd() || request.offset() > partition.getCommittedOffset())
         .thenCompose(unused -> waitForRecords(request))
         .thenCompose(unused -> readRecords(request));
   }
 
-  private CompletableFuture<Void> waitForRecords(ReadRequest request) {
+  CompletableFuture<Void> trimRecords(TrimRequest request) {
+    return confirmOwnershipIf(request.offset() > partition.getCommittedOffset())
+        .thenCompose(
+            unused -> {
+              checkCursor(request.offset(), request.historyId());
+              return context.isRetired() && request.offset() == partition.getCommittedOffset()
+                  ? partition.deleteAllRecords()
+                  : partition.trimBlocks(header -> header.endOffset() > request.offset());
+            });
+  }
+
+  /** Deletes the blocks that were written before {@code cutoffMillis}, unless that is under way. */
+  void applyRetention(long cutoffMillis) {
+    expireRetiredRecords(cutoffMillis);
+    if (retention.isDone()) {
+      retention = partition.trimBlocks(header -> header.createdMillis() >= cutoffMillis);
+    }
+  }
+
+  /** A retired partition must be empty before its successors delete their first records. */
+  void expireRetiredRecords(long cutoffMillis) {
+    SinkHistory history = partition.getHistory();
+    if (context.isRetired()
+        && history.getDeletedOffset() < partition.getCommittedOffset()
+        && history.getLastWriteMillis() < cutoffMillis) {
+      retention = partition.deleteAllRecords();
+    }
+  }
+
+  /** A superseded owner's end is too low, so it must neither report it nor refuse a cursor. */
+  private CompletableFuture<Void> confirmOwnershipIf(boolean isEndNeeded) {
+    return isEndNeeded ? context.confirmOwnership() : CompletableFuture.completedFuture(null);
+  }
+
+  private void checkCursor(long offset, Optional<Integer> historyId) {
     long endOffset = partition.getCommittedOffset();
-    if (request.offset() > endOffset) {
+    if (offset > endOffset) {
       throw new RequestException(
           ReadRequest.INVALID_CURSOR,
-          describeCursor(request) + ", but the partition ends at offset " + endOffset);
+          describeCursor(offset) + ", but the partition ends at offset " + endOffset);
     }
+    int expectedId = partition.getHistory().getRunBefore(offset).historyId();
+    if (offset > 0 && historyId.orElse(expectedId) != expectedId) {
+      throw new RequestException(
+          ReadRequest.INVALID_CURSOR,
+          describeCursor(offset)
+              + ", but other records precede that offset now; were the data directories restored from older copies?");
+    }
+  }
+
+  private CompletableFuture<Void> waitForRecords(ReadRequest request) {
+    checkCursor(request.offset(), request.historyId());
+    long endOffset = partition.getCommittedOffset();
     if (Math.max(0, request.offset()) < endOffset || request.waitMillis() <= 0) {
       return CompletableFuture.completedFuture(null);
     }
@@ -63,13 +110,18 @@ final class SinkReadService {
       throw new RequestException(
           ReadRequest.CURSOR_TRIMMED,
           "%s, but the records before offset %s were deleted; read without a cursor to get the rest"
-              .formatted(describeCursor(request), firstOffset));
+              .formatted(describeCursor(request.offset()), firstOffset));
     }
-    return new ReadRequest.Response(context.getEpoch(), chunks, endOffset);
+    long nextOffset = chunks.isEmpty() ? firstOffset : chunks.get(chunks.size() - 1).getEndOffset();
+    return new ReadRequest.Response(
+        context.getEpoch(),
+        chunks,
+        endOffset,
+        partition.getHistory().listRuns(firstOffset, nextOffset));
   }
 
-  private static String describeCursor(ReadRequest request) {
+  private String describeCursor(long offset) {
     return "the cursor is at offset %s in partition %s of sink \"%s\""
-        .formatted(request.offset(), request.task().partition(), request.sinkName());
+        .formatted(offset, context.getTaskId().partition(), sinkName);
   }
 }

@@ -5,7 +5,7 @@ import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.env.Cancellable;
-import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
@@ -43,7 +43,7 @@ final class ChainDriver implements TaskComponent {
   private record Input(BatchQueue queue, ChainInput port) {}
 
   private final EventLoop loop;
-  private final Environment environment;
+  private final ClusterClock clock;
   private final StateMemory memory;
   private final KeyedStore store;
   private final OperatorChain chain;
@@ -66,12 +66,15 @@ final class ChainDriver implements TaskComponent {
       NodeServices services) {
     this.loop = loop;
     this.memory = memory;
-    environment = services.environment();
+    clock = services.clock();
 
     int snapshotSliceBytes = spec.settings().checkpointLimits().maxEntryBytes() / 4;
     store =
         new KeyedStore(
-            memory, spillFile, environment.createRandom().nextLong(), snapshotSliceBytes);
+            memory,
+            spillFile,
+            services.environment().createRandom().nextLong(),
+            snapshotSliceBytes);
     chain =
         new OperatorChain(
             spec.plan(), spec.group().id(), spec.id().partition(), code, ports, store);
@@ -193,7 +196,7 @@ final class ChainDriver implements TaskComponent {
 
   /** Any action on the loop is followed by {@link #processInput}, so the wake-up does nothing. */
   private void scheduleWakeUp() {
-    long nowMillis = environment.getWallClockMillis();
+    long nowMillis = clock.getTimeMillis();
     long timerMillis = areTimersEnabled ? chain.getNextTimerMillis() : NO_TIMER;
     // Other tasks free state memory without notifying this one.
     long targetMillis =

@@ -77,7 +77,7 @@ final class ChainPorts implements ChainEnvironment {
 
   @Override
   public long getCurrentTimeMillis() {
-    return services.environment().getWallClockMillis();
+    return services.clock().getTimeMillis();
   }
 
   @Override

@@ -2,20 +2,24 @@ package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.storage.LogService;
 
-/** What the tasks of one node use. All but the environment and metrics are main loop only. */
+/**
+ * What the tasks of one node use. All but the environment, metrics and clock are main loop only.
+ */
 public record NodeServices(
     Environment environment,
     Messenger messenger,
     ClusterView cluster,
     FailureReporter failureReporter,
     LogService logService,
-    Metrics metrics) {
+    Metrics metrics,
+    ClusterClock clock) {
 
   public EventLoop getMainLoop() {
     return environment.getMainLoop();

@@ -164,6 +164,11 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   @Override
+  public boolean isRetired() {
+    return spec.isRetired();
+  }
+
+  @Override
   public void addComponent(TaskComponent component) {
     if (components.putIfAbsent(component.getClass(), component) != null) {
       throw new IllegalStateException("the task already has a " + component.getClass().getName());
@@ -311,7 +316,7 @@ final class Task implements TaskContext, ChannelContext {
 
   /** Runs after every action on the task's loop. */
   private void makeProgress() {
-    if (commits != null && isProcessing()) {
+    if (commits != null && mayCommit()) {
       CommitScheduler scheduler = commits;
       runUserCode(() -> processAndCommit(scheduler));
     }
@@ -333,9 +338,13 @@ final class Task implements TaskContext, ChannelContext {
     if (checkpointLog == null || channels.isCheckpointNeeded()) {
       scheduler.requestCommit();
     }
-    if (isProcessing()) {
+    if (mayCommit()) {
       scheduler.commitIfDue();
     }
+  }
+
+  private boolean mayCommit() {
+    return isProcessing() || (suspensionCause == null && isRetired());
   }
 
   /** After a failure the state in memory is undefined, so it is never committed. */

@@ -33,6 +33,9 @@ public interface TaskContext {
    */
   boolean isProcessing();
 
+  /** Returns whether a repartitioning has replaced this task for good. It still checkpoints. */
+  boolean isRetired();
+
   /** Registers a component, which a {@link TaskRouter} finds by its exact class. Install only. */
   void addComponent(TaskComponent component);
 

@@ -52,6 +52,11 @@ record TaskSpec(
         : findActiveChain().isEmpty();
   }
 
+  boolean isRetired() {
+    return group.kind() == TaskGroup.Kind.CHAIN
+        && plan.findChain(group.id()).or(this::findReplacedChain).isEmpty();
+  }
+
   boolean isCheckpointed() {
     return plan.findChain(group.id())
         .or(this::findReplacedChain)

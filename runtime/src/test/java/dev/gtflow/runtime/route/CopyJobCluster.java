@@ -320,11 +320,17 @@ public final class CopyJobCluster {
         (sender, report) -> reportedOwners.add(report.owner()));
     NodeServices services =
         new NodeServices(
-            process, messenger, view, view, logs.createService(process.getMainLoop()), metrics);
+            process,
+            messenger,
+            view,
+            view,
+            logs.createService(process.getMainLoop()),
+            metrics,
+            process::getWallClockMillis);
     List<TaskPlugin> plugins =
         Stream.of(
                 new SourcePlugin(messenger, metrics, SOURCE_SETTINGS),
-                new SinkPlugin(process, messenger, metrics, SINK_SETTINGS))
+                new SinkPlugin(services, SINK_SETTINGS))
             .map(pluginDecorator)
             .toList();
     new TaskHost(

@@ -51,13 +51,14 @@ class ReaderProtocolTest {
   void strictRequestGetsOnlyTheEndOffsetOfLargeBacklog() {
     cluster.sendLines(producer, createLines(0, 2_000));
     RouteWatcher routes = cluster.await(client.connection().watchRoutes("job").whenResolved());
-    ReadRequest request = new ReadRequest(cluster.getTask(0), SINK, 0, 100, true, 0, false);
+    ReadRequest request =
+        new ReadRequest(cluster.getTask(0), SINK, 0, Optional.empty(), 100, true, 0, false);
 
     ReadRequest.Response response =
         cluster.await(
             TaskCall.start(routes, request.task(), request, ReadRequest.Response.class, 0));
 
-    assertThat(response).isEqualTo(new ReadRequest.Response(1, List.of(), 2_000));
+    assertThat(response).isEqualTo(new ReadRequest.Response(1, List.of(), 2_000, List.of()));
   }
 
   @Test
@@ -109,7 +110,8 @@ class ReaderProtocolTest {
     cluster.moveTasks(superseded);
     cluster.simulator.runFor(Duration.ofSeconds(1));
 
-    ReadRequest request = new ReadRequest(cluster.getTask(0), SINK, 10, 1_000, false, 0, true);
+    ReadRequest request =
+        new ReadRequest(cluster.getTask(0), SINK, 10, Optional.empty(), 1_000, false, 0, true);
     CompletableFuture<?> call =
         client
             .connection()

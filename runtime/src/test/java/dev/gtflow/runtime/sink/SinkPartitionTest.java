@@ -133,7 +133,11 @@ class SinkPartitionTest {
   private SinkPartition createPartition() {
     BlockLog blocks = new BlockLog(() -> CompletableFuture.completedFuture(log));
     return new SinkPartition(
-        SETTINGS, blocks, loop, () -> 0, new Metrics().counter("records_total", "Records."));
+        SETTINGS,
+        blocks,
+        loop,
+        new SinkHistory(() -> 0, 1),
+        new Metrics().counter("records_total", "Records."));
   }
 
   private SinkPartition restorePartition(CheckpointSection section) {

@@ -51,7 +51,15 @@ class BlockedTasksTest {
     view.setEpochRequestListener(replacedEpochs::add);
     SimulatedProcess process = simulator.startNode(new Peer("a", 1), simulator.createDisk());
     LogService logs = new MemoryLogStore().createService(process.getMainLoop());
-    services = new NodeServices(process, new Messenger(process), view, view, logs, new Metrics());
+    services =
+        new NodeServices(
+            process,
+            new Messenger(process),
+            view,
+            view,
+            logs,
+            new Metrics(),
+            process::getWallClockMillis);
     assignPartitions(1, 0, 1, 2);
   }
 

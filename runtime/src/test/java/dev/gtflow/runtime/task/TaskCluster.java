@@ -187,7 +187,14 @@ final class TaskCluster {
     MemoryClusterView view = new MemoryClusterView(nodeId, job, nodeInfos);
     LogService logService = logs.createService(process.getMainLoop());
     NodeServices services =
-        new NodeServices(process, new Messenger(process), view, view, logService, metrics);
+        new NodeServices(
+            process,
+            new Messenger(process),
+            view,
+            view,
+            logService,
+            metrics,
+            process::getWallClockMillis);
     TaskHost host =
         new TaskHost(
             services,

@@ -106,7 +106,7 @@ public final class StatusService {
     return new ClusterStatus(
         cluster.getLocalNodeId(),
         control.isConnected(),
-        services.environment().getWallClockMillis(),
+        services.clock().getTimeMillis(),
         tolerance,
         warnings,
         cluster.getNodes().stream()

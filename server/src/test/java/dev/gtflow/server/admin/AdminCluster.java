@@ -4,6 +4,7 @@ import dev.gtflow.api.Jobs;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.admin.AdminClient;
@@ -93,6 +94,13 @@ public final class AdminCluster {
     startNode(nodeId, getProcess(nodeId).getDisk());
   }
 
+  /** Restarts a node on {@code disk}, with a wall clock that is wrong from its first reading. */
+  void restartNode(String nodeId, SimulatedDisk disk, Duration clockError) {
+    getProcess(nodeId).kill();
+    startNode(nodeId, disk);
+    getProcess(nodeId).stepWallClock(clockError);
+  }
+
   public <T> T awaitResult(CompletableFuture<T> future) {
     return simulator.await(future, TIMEOUT);
   }
@@ -150,12 +158,19 @@ public final class AdminCluster {
   }
 
   <T extends Record> List<T> readSink(String sink, Class<T> type) {
+    return readPage(sink, type, Optional.empty()).records();
+  }
+
+  record Page<T>(List<T> records, Cursor cursor) {}
+
+  <T extends Record> Page<T> readPage(String sink, Class<T> type, Optional<Cursor> cursor) {
     ClusterConnection connection = createConnection(Permission.READ);
     EventLoop loop = connection.getLoop();
     AsyncReader reader =
         awaitResult(
             CompletableFuture.supplyAsync(
-                () -> new AsyncReader(connection, JOB, sink, ReaderOptions.TO_END), loop));
+                () -> new AsyncReader(connection, JOB, sink, new ReaderOptions(false, cursor)),
+                loop));
     List<T> records =
         Stream.generate(
                 () ->
@@ -166,7 +181,7 @@ public final class AdminCluster {
             .flatMap(batch -> batch.get().decode(Codecs.ofRecord(type)).stream())
             .toList();
     loop.execute(reader::close);
-    return records;
+    return new Page<>(records, Cursor.decode(reader.getCursor().encode()));
   }
 
   private ClusterConnection createConnection(Permission permission) {

@@ -1,0 +1,94 @@
+package dev.gtflow.client.reader;
+
+import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.client.Cursor;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.HistoryRun;
+import dev.gtflow.protocol.read.ReadRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Identifies the history that a reader has seen, so that it never continues in another one. */
+final class ReadHistory {
+  private final Map<TaskId, NavigableMap<Long, Integer>> historyIdsByFirstOffset = new HashMap<>();
+  private final Map<TaskId, Long> startOffsets;
+  private final int lastReadGroupId;
+
+  ReadHistory(Optional<Cursor> start) {
+    startOffsets = start.map(Cursor::offsets).orElse(Map.of());
+    lastReadGroupId = streamReadTasks().mapToInt(TaskId::groupId).max().orElse(-1);
+    start
+        .map(Cursor::historyIds)
+        .orElse(Map.of())
+        .forEach(
+            (task, id) ->
+                addRun(task, new HistoryRun(startOffsets.getOrDefault(task, 0L) - 1, id)));
+  }
+
+  /** Returns the id of the record before {@code offset}. */
+  Optional<Integer> findHistoryId(TaskId task, long offset) {
+    return Optional.ofNullable(historyIdsByFirstOffset.get(task))
+        .filter(ids -> offset > 0)
+        .map(ids -> ids.floorEntry(offset - 1))
+        .map(Map.Entry::getValue);
+  }
+
+  Map<TaskId, Integer> collectHistoryIds(Map<TaskId, Long> offsets) {
+    Map<TaskId, Integer> ids = new HashMap<>();
+    offsets.forEach(
+        (task, offset) -> findHistoryId(task, offset).ifPresent(id -> ids.put(task, id)));
+    return ids;
+  }
+
+  /** Refuses partitions that the sink never had. Routes may lag, so newer groups are accepted. */
+  void checkPartitions(JobEndpoints.Endpoint sink) {
+    streamReadTasks()
+        .filter(task -> task.groupId() <= sink.getCurrentGeneration().groupId())
+        .filter(
+            task ->
+                sink.generations().stream()
+                    .noneMatch(
+                        generation ->
+                            generation.groupId() == task.groupId()
+                                && task.partition() < generation.partitionCount()))
+        .findAny()
+        .ifPresent(
+            task -> {
+              throw createLostGenerationError();
+            });
+  }
+
+  /** Throws if a partition that the start cursor had finished has grown since. */
+  void addResponse(TaskId task, ReadRequest.Response response) {
+    long startOffset = startOffsets.getOrDefault(task, 0L);
+    if (task.groupId() < lastReadGroupId
+        && startOffset >= 0
+        && response.endOffset() > startOffset) {
+      throw createLostGenerationError();
+    }
+    response.history().forEach(run -> addRun(task, run));
+  }
+
+  private Stream<TaskId> streamReadTasks() {
+    return startOffsets.entrySet().stream()
+        .filter(entry -> entry.getValue() > 0)
+        .map(Map.Entry::getKey);
+  }
+
+  private void addRun(TaskId task, HistoryRun run) {
+    historyIdsByFirstOffset
+        .computeIfAbsent(task, key -> new TreeMap<>())
+        .put(run.firstOffset(), run.historyId());
+  }
+
+  private static RequestException createLostGenerationError() {
+    return new RequestException(
+        ReadRequest.INVALID_CURSOR,
+        "the cursor has passed a repartitioning that this job has not had; were the data directories restored from older copies?");
+  }
+}

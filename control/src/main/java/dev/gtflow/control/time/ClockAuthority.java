@@ -1,0 +1,114 @@
+package dev.gtflow.control.time;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import dev.gtflow.protocol.cluster.ClockReading;
+import dev.gtflow.protocol.cluster.JobCatalog;
+import dev.gtflow.protocol.env.EventLoop;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leader's decisions about the time, from the servers' wall clocks. Main loop only. */
+final class ClockAuthority {
+  private static final Logger LOG = LoggerFactory.getLogger(ClockAuthority.class);
+  private static final long MIN_STEP_MILLIS = 250;
+  private static final long RECORD_INTERVAL_MILLIS = MINUTES.toMillis(10);
+
+  /** Only wall clocks measure a full outage, so this is all that they can add to a record's age. */
+  private static final long MAX_COUNTED_OUTAGE_MILLIS = HOURS.toMillis(1);
+
+  private static final long NO_DISAGREEMENT = -1;
+
+  private final EventLoop loop;
+  private final LocalClock clock;
+  private final JobCatalog catalog;
+  private CompletableFuture<Void> recording = CompletableFuture.completedFuture(null);
+  private long disagreementStartNanos = NO_DISAGREEMENT;
+
+  ClockAuthority(EventLoop loop, LocalClock clock, JobCatalog catalog) {
+    this.loop = loop;
+    this.clock = clock;
+    this.catalog = catalog;
+  }
+
+  /**
+   * Sets the clock when no node has the time, and returns whether that was possible.
+   *
+   * @param offsetsMillis wall clocks minus the local steady time, from which {@code range} follows
+   */
+  boolean establishTime(MajorityRange range, Collection<Long> offsetsMillis) {
+    Optional<ClockReading> recorded = catalog.findRecordedTime();
+    long baseMillis = clock.getSteadyMillis();
+    long offsetMillis = range.lowMillis();
+    if (range.getWidthMillis() > ClockService.MAX_CLOCK_ERROR_MILLIS) {
+      // Further servers may decide. Otherwise the recorded time exposes a clock that is behind.
+      if (!hasDisagreementLasted()
+          || (recorded.isEmpty() && range.getWidthMillis() > MAX_COUNTED_OUTAGE_MILLIS)) {
+        return false;
+      }
+      long minOffsetMillis = recorded.map(ClockReading::timeMillis).orElse(0L) - baseMillis;
+      offsetMillis =
+          range.clampMillis(
+              offsetsMillis.stream()
+                  .filter(offset -> offset >= minOffsetMillis)
+                  .min(Long::compare)
+                  .orElse(range.highMillis()));
+    }
+    long timeMillis = baseMillis + offsetMillis;
+    long steadyMillis =
+        recorded.map(last -> continueSteadyTime(last, timeMillis)).orElse(timeMillis);
+    clock.setReading(new ClockReading(timeMillis, steadyMillis));
+    clearDisagreement();
+    recordTimeIfDue();
+    return true;
+  }
+
+  /** Steps the time of day into {@code range}, which is relative to the steady time. */
+  void correctTime(MajorityRange range) {
+    long offsetMillis = range.clampMillis(clock.getOffsetMillis());
+    long stepMillis = offsetMillis - clock.getOffsetMillis();
+    if (Math.abs(stepMillis) < MIN_STEP_MILLIS) {
+      clearDisagreement();
+    } else if (hasDisagreementLasted()) {
+      LOG.warn("the cluster time follows a majority of the servers' clocks by {} ms", stepMillis);
+      clock.setOffsetMillis(offsetMillis);
+      clearDisagreement();
+    }
+    recordTimeIfDue();
+  }
+
+  void clearDisagreement() {
+    disagreementStartNanos = NO_DISAGREEMENT;
+  }
+
+  /** Reports of clocks that were wrong one after another must not add up to a majority. */
+  private boolean hasDisagreementLasted() {
+    if (disagreementStartNanos == NO_DISAGREEMENT) {
+      disagreementStartNanos = loop.nowNanos();
+    }
+    return loop.nowNanos() - disagreementStartNanos > ClockService.REPORT_LIFETIME_NANOS;
+  }
+
+  private void recordTimeIfDue() {
+    ClockReading now = clock.getReading();
+    if (recording.isDone()
+        && catalog.findRecordedTime().filter(last -> isCurrent(last, now)).isEmpty()) {
+      recording = catalog.recordTime(now);
+    }
+  }
+
+  private static boolean isCurrent(ClockReading last, ClockReading now) {
+    long elapsedMillis = now.steadyMillis() - last.steadyMillis();
+    return elapsedMillis < RECORD_INTERVAL_MILLIS
+        && now.timeMillis() - last.timeMillis() == elapsedMillis;
+  }
+
+  private static long continueSteadyTime(ClockReading last, long timeMillis) {
+    return last.steadyMillis()
+        + Math.max(0, Math.min(timeMillis - last.timeMillis(), MAX_COUNTED_OUTAGE_MILLIS));
+  }
+}

@@ -1,0 +1,16 @@
+package dev.gtflow.protocol.env;
+
+/** The time that all nodes share, which no minority of wrong clocks can change. Thread-safe. */
+@FunctionalInterface
+public interface ClusterClock {
+  /** Returns the time of day. It steps when the wall clocks of a majority of the servers do. */
+  long getTimeMillis();
+
+  /**
+   * Returns the time by which stored records age. It begins at the time of day, but follows no step
+   * of any wall clock, and omits most of a long outage.
+   */
+  default long getSteadyMillis() {
+    return getTimeMillis();
+  }
+}

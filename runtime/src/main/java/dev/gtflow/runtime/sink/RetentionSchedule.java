@@ -1,0 +1,90 @@
+package dev.gtflow.runtime.sink;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.runtime.route.RouteService;
+import dev.gtflow.runtime.task.JobDefinitions;
+import dev.gtflow.runtime.task.NodeServices;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Decides when this node's sinks delete which records. It follows the metadata, so a retention
+ * changes without a restart of tasks. Main loop only.
+ */
+final class RetentionSchedule {
+  private static final long MIN_CHECK_INTERVAL_MILLIS = 1_000;
+  private static final long MAX_CHECK_INTERVAL_MILLIS = 60_000;
+
+  /** Deletes a local partition's records that are older than a steady time. */
+  interface Trimmer {
+    void applyRetention(TaskId task, String sinkName, long cutoffMillis);
+  }
+
+  private record JobRetention(long jobVersion, Map<String, Long> millisBySink) {}
+
+  private final NodeServices services;
+  private final Map<Long, JobRetention> retentionsByJobId = new HashMap<>();
+
+  RetentionSchedule(NodeServices services) {
+    this.services = services;
+  }
+
+  void start(Trimmer trimmer) {
+    services.cluster().addListener(() -> updateJobs(trimmer));
+    updateJobs(trimmer);
+  }
+
+  /** Returns the steady time before which the sink's records have expired. */
+  long getCutoffMillis(long jobId, String sinkName) {
+    return Optional.ofNullable(retentionsByJobId.get(jobId))
+        .map(retention -> retention.millisBySink().get(sinkName))
+        .map(millis -> services.clock().getSteadyMillis() - millis)
+        .orElse(Long.MIN_VALUE);
+  }
+
+  private void updateJobs(Trimmer trimmer) {
+    retentionsByJobId.keySet().removeIf(jobId -> services.cluster().findJob(jobId).isEmpty());
+    for (JobInfo job : services.cluster().getJobs()) {
+      if (isCurrent(job)) {
+        continue;
+      }
+      Map<String, Long> millisBySink = JobDefinitions.decodeDefinition(job).retentionMillis();
+      retentionsByJobId.put(job.id(), new JobRetention(job.version(), millisBySink));
+      for (JobEndpoints.Endpoint sink : RouteService.describeEndpoints(job).sinks()) {
+        Long millis = millisBySink.get(sink.name());
+        if (millis != null) {
+          long intervalMillis =
+              Math.max(MIN_CHECK_INTERVAL_MILLIS, Math.min(millis / 10, MAX_CHECK_INTERVAL_MILLIS));
+          checkSink(job, sink, MILLISECONDS.toNanos(intervalMillis), trimmer);
+        }
+      }
+    }
+  }
+
+  private void checkSink(
+      JobInfo job, JobEndpoints.Endpoint sink, long intervalNanos, Trimmer trimmer) {
+    if (!isCurrent(job)) {
+      return;
+    }
+    for (TaskAssignment assignment : services.cluster().getLocalAssignments()) {
+      TaskId task = assignment.task();
+      if (task.jobId() == job.id() && sink.hasGroup(task.groupId())) {
+        trimmer.applyRetention(task, sink.name(), getCutoffMillis(job.id(), sink.name()));
+      }
+    }
+    services
+        .getMainLoop()
+        .schedule(intervalNanos, () -> checkSink(job, sink, intervalNanos, trimmer));
+  }
+
+  private boolean isCurrent(JobInfo job) {
+    JobRetention known = retentionsByJobId.get(job.id());
+    return known != null && known.jobVersion() == job.version();
+  }
+}

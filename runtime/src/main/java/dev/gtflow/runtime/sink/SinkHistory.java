@@ -1,0 +1,129 @@
+package dev.gtflow.runtime.sink;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.protocol.read.HistoryRun;
+import dev.gtflow.protocol.wire.FormatVersions;
+import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Who wrote a sink partition's records and when, and which of them are deleted. */
+final class SinkHistory {
+  private static final int FORMAT_VERSION = 1;
+  private static final WireFormat<Update> FORMAT = WireFormat.of(Update.class);
+
+  /** The end of a sink's checkpoint section. Only a snapshot repeats earlier runs. */
+  record Update(long lastWriteMillis, long deletedOffset, List<HistoryRun> runs) {}
+
+  private final LongSupplier steadyMillis;
+  private final int ownHistoryId;
+  private final NavigableMap<Long, HistoryRun> runsByFirstOffset = new TreeMap<>();
+  private long lastWriteMillis;
+  private long deletedOffset;
+  private @Nullable CompletableFuture<Void> unwrittenChange;
+  private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
+
+  SinkHistory(LongSupplier steadyMillis, int ownHistoryId) {
+    this.steadyMillis = steadyMillis;
+    this.ownHistoryId = ownHistoryId;
+    addRun(new HistoryRun(0, HistoryRun.INITIAL_HISTORY_ID));
+  }
+
+  /** Returns the timestamp of records that are written now. It never decreases. */
+  long advanceTimestamp() {
+    lastWriteMillis = Math.max(lastWriteMillis, steadyMillis.getAsLong());
+    return lastWriteMillis;
+  }
+
+  /** Returns a time by which every record was written. */
+  long getLastWriteMillis() {
+    if (lastWriteMillis == 0) {
+      // Release 0.1.0 stored no such time.
+      advanceTimestamp();
+      requestCheckpoint();
+    }
+    return lastWriteMillis;
+  }
+
+  long getDeletedOffset() {
+    return deletedOffset;
+  }
+
+  /** Hides the records before {@code offset}. Completes when that is durable. */
+  CompletableFuture<Void> deleteRecords(long offset) {
+    if (offset > deletedOffset) {
+      deletedOffset = offset;
+      deletion = requestCheckpoint();
+    }
+    return deletion;
+  }
+
+  boolean hasChanges() {
+    return unwrittenChange != null;
+  }
+
+  /** Notes that this epoch checkpoints records from {@code firstOffset} on. */
+  void recordWrite(long firstOffset) {
+    advanceTimestamp();
+    if (runsByFirstOffset.lastEntry().getValue().historyId() != ownHistoryId) {
+      addRun(new HistoryRun(firstOffset, ownHistoryId));
+    }
+  }
+
+  /** Returns the run of the record before {@code offset}, or the first run. */
+  HistoryRun getRunBefore(long offset) {
+    return requireNonNull(runsByFirstOffset.floorEntry(Math.max(0, offset - 1))).getValue();
+  }
+
+  /**
+   * Returns the runs from the record before {@code startOffset} to that before {@code endOffset}.
+   */
+  List<HistoryRun> listRuns(long startOffset, long endOffset) {
+    return List.copyOf(
+        runsByFirstOffset
+            .subMap(getRunBefore(startOffset).firstOffset(), Math.max(0, endOffset))
+            .values());
+  }
+
+  /**
+   * Writes the runs from {@code startOffset} on, and returns the action for when they are durable.
+   */
+  Runnable writeUpdate(WireWriter writer, long startOffset) {
+    writer.writeByte(FORMAT_VERSION);
+    FORMAT.write(
+        writer,
+        new Update(
+            lastWriteMillis,
+            deletedOffset,
+            List.copyOf(runsByFirstOffset.tailMap(startOffset).values())));
+    CompletableFuture<Void> written = unwrittenChange;
+    unwrittenChange = null;
+    return written == null ? () -> {} : () -> written.complete(null);
+  }
+
+  void restoreUpdate(WireReader reader) {
+    FormatVersions.requireVersion("a sink's history", reader.readByte(), FORMAT_VERSION);
+    Update update = FORMAT.read(reader);
+    lastWriteMillis = update.lastWriteMillis();
+    deletedOffset = update.deletedOffset();
+    update.runs().forEach(this::addRun);
+  }
+
+  private CompletableFuture<Void> requestCheckpoint() {
+    if (unwrittenChange == null) {
+      unwrittenChange = new CompletableFuture<>();
+    }
+    return unwrittenChange;
+  }
+
+  private void addRun(HistoryRun run) {
+    runsByFirstOffset.put(run.firstOffset(), run);
+  }
+}
