@@ -4,6 +4,7 @@ import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.PlanOptions;
 import dev.gtflow.api.plan.PlanReport;
 import dev.gtflow.api.plan.Planner;
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.server.artifact.JobBuilder;
 import dev.gtflow.server.artifact.JobClassLoader;
 import java.io.IOException;
@@ -34,8 +35,10 @@ final class CheckCommand implements Callable<Integer> {
             partitions.getStageCounts(),
             !isFusionDisabled,
             0);
-    try (JobClassLoader loader = new JobClassLoader(jar.getJarFile())) {
-      ExecutionPlan plan = Planner.createPlan(loader.loadJob(jar.getParameters()).graph(), options);
+    Bytes content = jar.readJar();
+    try {
+      ExecutionPlan plan =
+          Planner.createPlan(JobClassLoader.loadJob(content, jar.getParameters()).graph(), options);
       command.commandLine().getOut().append(PlanReport.format(plan)).flush();
     } catch (RuntimeException e) {
       throw JobBuilder.convertFailure(e);

@@ -10,7 +10,7 @@ import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.TlsSettings;
 import dev.gtflow.runtime.task.TaskSettings;
-import dev.gtflow.server.artifact.JarLoader;
+import dev.gtflow.server.artifact.JobClassLoader;
 import dev.gtflow.server.http.DashboardFiles;
 import dev.gtflow.server.http.HttpRoute;
 import dev.gtflow.server.http.HttpServer;
@@ -55,11 +55,12 @@ public final class NodeProcess {
             config.tokens(),
             tls);
     environment = SystemEnvironment.createForNode(network, config.dataDirectory());
-    JarLoader jars = new JarLoader(config.dataDirectory().resolve("jars"));
+
     NodeSettings settings = createSettings(config);
     node =
         CompletableFuture.supplyAsync(
-                () -> new Node(environment, settings, jars), environment.getMainLoop())
+                () -> new Node(environment, settings, JobClassLoader::loadJob),
+                environment.getMainLoop())
             .join();
   }
 

@@ -8,6 +8,9 @@ public final class AdminErrors {
   /** The jar holds no job, or its code failed while defining the graph. */
   public static final String INVALID_JOB = "invalid_job";
 
+  /** The file is no jar, or does not match its checksums. */
+  public static final String DAMAGED_JAR = "damaged_jar";
+
   public static final String INVALID_REQUEST = "invalid_request";
   public static final String CONCURRENT_CHANGE = "concurrent_change";
   public static final String JOB_EXISTS = "job_exists";

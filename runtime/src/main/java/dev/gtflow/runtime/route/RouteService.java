@@ -60,7 +60,7 @@ public final class RouteService {
 
   private boolean isCheckScheduled;
 
-  /** The most waiters since the last view check; their requests tend to end together. */
+  /** The most other waiters since the last view check; their requests tend to end together. */
   private int clientCount;
 
   /** Creates the service. {@code isViewCurrent} is false while the node has no controller. */
@@ -95,8 +95,8 @@ public final class RouteService {
     Waiter waiter = new Waiter(request);
     respondIfChanged(waiter);
     if (!waiter.response.isDone()) {
-      waiters.add(waiter);
       clientCount = Math.max(clientCount, waiters.size());
+      waiters.add(waiter);
       scheduleViewCheck();
       long waitMillis = Math.max(0, Math.min(request.waitMillis(), MAX_WAIT_MILLIS));
       waiter.timeout =
@@ -118,7 +118,7 @@ public final class RouteService {
         VIEW_CHECK_NANOS,
         () -> {
           isCheckScheduled = false;
-          clientCount = waiters.size();
+          clientCount = Math.max(0, waiters.size() - 1);
           if (!isViewCurrent.getAsBoolean()) {
             List.copyOf(waiters).forEach(this::respondIfChanged);
           }

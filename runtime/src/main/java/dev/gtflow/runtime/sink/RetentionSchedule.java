@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.runtime.route.RouteService;
@@ -51,7 +52,7 @@ final class RetentionSchedule {
   private void updateJobs(Trimmer trimmer) {
     retentionsByJobId.keySet().removeIf(jobId -> services.cluster().findJob(jobId).isEmpty());
     for (JobInfo job : services.cluster().getJobs()) {
-      if (isCurrent(job)) {
+      if (job.state() == JobState.DEPLOYING || isCurrent(job)) {
         continue;
       }
       Map<String, Long> millisBySink = JobDefinitions.decodeDefinition(job).retentionMillis();

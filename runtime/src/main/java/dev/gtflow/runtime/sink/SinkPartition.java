@@ -227,7 +227,14 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     if (limitOffset == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    return blocks.trimBlocks(isNeeded.or(header -> header.endOffset() > limitOffset));
+    return blocks.trimBlocks(
+        header -> {
+          if (isNeeded.test(header) || header.endOffset() > limitOffset) {
+            return true;
+          }
+          tail.evictChunks(header.endOffset(), Long.MAX_VALUE, 0);
+          return false;
+        });
   }
 
   /** Deletes all records of a retired partition, also those that never became a block. */

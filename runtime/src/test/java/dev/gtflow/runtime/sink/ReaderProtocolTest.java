@@ -245,7 +245,7 @@ class ReaderProtocolTest {
         TaskCall.start(
             routes,
             cluster.getTask(0),
-            new TrimRequest(cluster.getTask(0), SINK, 1_000),
+            new TrimRequest(cluster.getTask(0), SINK, 1_000, Optional.empty()),
             TrimRequest.Response.class,
             0));
     cluster.restartNode(cluster.getOwner(0));

@@ -156,7 +156,7 @@ class SinkPartitionTest {
   }
 
   private static SinkPartition.Section decodeSection(CheckpointSection section) {
-    return WireFormat.of(SinkPartition.Section.class).decode(Bytes.concatenate(section.parts()));
+    return WireFormat.of(SinkPartition.Section.class).decode(section.parts().get(0));
   }
 
   private static List<String> createRecords(int start, int end) {

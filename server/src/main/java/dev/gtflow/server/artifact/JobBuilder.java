@@ -3,17 +3,14 @@ package dev.gtflow.server.artifact;
 import dev.gtflow.api.graph.JobRejectedException;
 import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.protocol.admin.AdminErrors;
-import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Runs a job's graph-building code on a loop of its own, where it cannot harm the node. */
@@ -56,26 +53,14 @@ public final class JobBuilder {
     return result;
   }
 
-  /**
-   * Like {@link #buildJob}, but waits out a full or failing disk while {@code mayRetry} is true.
-   */
-  <T> CompletableFuture<T> retryBuild(
-      Bytes jar,
-      Map<String, String> parameters,
-      Function<LoadedJob, T> analysis,
-      BooleanSupplier mayRetry) {
-    return Retries.retryWhile(
-        environment.getMainLoop(), mayRetry, () -> buildJob(jar, parameters, analysis));
-  }
-
   /** Classifies what loading, building or checking a job threw. */
   public static RequestException convertFailure(Throwable failure) {
     if (failure instanceof JobRejectedException) {
       return new RequestException(
           AdminErrors.JOB_REJECTED, "the job is rejected:\n" + failure.getMessage());
     }
-    if (failure instanceof IOException) {
-      return Retries.createUnavailable("cannot access the jar file: " + failure);
+    if (failure instanceof VerifiedJar.DamagedJarException) {
+      return new RequestException(AdminErrors.DAMAGED_JAR, String.valueOf(failure.getMessage()));
     }
     if (failure instanceof IllegalArgumentException && failure.getMessage() != null) {
       return new RequestException(AdminErrors.INVALID_JOB, failure.getMessage());

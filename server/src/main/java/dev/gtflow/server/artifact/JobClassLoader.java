@@ -2,18 +2,28 @@ package dev.gtflow.server.artifact;
 
 import dev.gtflow.api.Jobs;
 import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.Path;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
+import java.nio.file.NoSuchFileException;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.List;
 import java.util.Map;
-import java.util.jar.JarFile;
-import java.util.zip.ZipException;
+import java.util.stream.Stream;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Loads one job's jar. Of the node's own class path it exposes only the job API and the logging
- * facade, so a job may bundle its own version of any other library.
+ * Loads one job's jar from memory, so that no fault of the local disk reaches a task. Of the node's
+ * own class path it exposes only the job API and the logging facade, so a job may bundle its own
+ * version of any other library.
  */
 public final class JobClassLoader extends URLClassLoader {
   private static final List<String> SHARED_PACKAGES =
@@ -23,28 +33,41 @@ public final class JobClassLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
-  private final Path jar;
+  private final VerifiedJar jar;
 
-  public JobClassLoader(Path jar) throws IOException {
-    super("job", new URL[] {jar.toUri().toURL()}, getPlatformClassLoader());
+  private JobClassLoader(VerifiedJar jar) {
+    super("job", new URL[0], getPlatformClassLoader());
     this.jar = jar;
   }
 
-  /** Finds the jar's job and builds its graph. */
-  public LoadedJob loadJob(Map<String, String> parameters) throws IOException {
-    try {
-      new JarFile(jar.toFile()).close();
-    } catch (ZipException e) {
-      throw new IllegalArgumentException("the file is not a jar: " + e.getMessage(), e);
-    }
+  /** Verifies a jar, finds its job and builds the graph. */
+  public static LoadedJob loadJob(Bytes jar, Map<String, String> parameters) {
+    byte[] content = jar.length() == jar.array().length ? jar.array() : jar.toArray();
+    JobClassLoader loader = new JobClassLoader(new VerifiedJar(content));
     Thread thread = Thread.currentThread();
     ClassLoader previousLoader = thread.getContextClassLoader();
-    thread.setContextClassLoader(this);
+    thread.setContextClassLoader(loader);
     try {
-      return Jobs.load(this, parameters);
+      return Jobs.load(loader, parameters);
     } finally {
       thread.setContextClassLoader(previousLoader);
     }
+  }
+
+  @Override
+  public @Nullable URL findResource(String name) {
+    try {
+      return jar.findEntry(name).isEmpty()
+          ? null
+          : new URL("job", "", -1, "/" + name, new EntryHandler());
+    } catch (MalformedURLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Enumeration<URL> findResources(String name) {
+    return Collections.enumeration(Stream.ofNullable(findResource(name)).toList());
   }
 
   @Override
@@ -52,5 +75,50 @@ public final class JobClassLoader extends URLClassLoader {
     return SHARED_PACKAGES.stream().anyMatch(name::startsWith)
         ? JobClassLoader.class.getClassLoader().loadClass(name)
         : super.loadClass(name, resolve);
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    ZipArchiveEntry entry =
+        jar.findEntry(name.replace('.', '/') + ".class")
+            .orElseThrow(() -> new ClassNotFoundException(name));
+    definePackageOf(name);
+    try {
+      byte[] code = jar.readEntry(entry);
+      return defineClass(name, code, 0, code.length);
+    } catch (IOException e) {
+      throw new ClassNotFoundException(name, e);
+    }
+  }
+
+  private synchronized void definePackageOf(String className) {
+    String name = className.substring(0, Math.max(0, className.lastIndexOf('.')));
+    if (!name.isEmpty() && getDefinedPackage(name) == null) {
+      definePackage(name, jar.getManifest(), null);
+    }
+  }
+
+  /** Opens the URLs of the jar's resources. */
+  private final class EntryHandler extends URLStreamHandler {
+    @Override
+    protected URLConnection openConnection(URL resource) throws IOException {
+      ZipArchiveEntry entry =
+          jar.findEntry(resource.getFile().substring(1))
+              .orElseThrow(() -> new NoSuchFileException(resource.toString()));
+      return new URLConnection(resource) {
+        @Override
+        public void connect() {}
+
+        @Override
+        public long getContentLengthLong() {
+          return entry.getSize();
+        }
+
+        @Override
+        public InputStream getInputStream() throws IOException {
+          return jar.openEntry(entry);
+        }
+      };
+    }
   }
 }

@@ -2,18 +2,22 @@ package dev.gtflow.server.artifact;
 
 import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.task.JobCodeLoader;
 import dev.gtflow.runtime.task.JobDefinitions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /** Fetches and loads each job's jar once per node, and forgets it when the job is deleted. */
 public final class JobCodeCache implements JobCodeLoader {
+
+  /** A jar that is damaged in this many copies is damaged in its log. */
+  private static final int MAX_FETCH_COUNT = 3;
 
   private record Entry(long deploymentId, CompletableFuture<LoadedJob> code) {}
 
@@ -36,19 +40,25 @@ public final class JobCodeCache implements JobCodeLoader {
     if (cached.isPresent()) {
       return cached.get().code();
     }
-    BooleanSupplier isNeeded = () -> findEntry(job, definition).isPresent();
-    CompletableFuture<LoadedJob> code =
-        artifacts
-            .fetchJar(job.id(), definition.artifact(), isNeeded)
-            .thenCompose(
-                jar ->
-                    builder.retryBuild(
-                        jar,
-                        definition.parameters(),
-                        loaded -> requireSameGraph(loaded, definition),
-                        isNeeded));
+    CompletableFuture<LoadedJob> code = fetchCode(job, definition, MAX_FETCH_COUNT);
     entriesByJobId.put(job.id(), new Entry(definition.deploymentId(), code));
     return code;
+  }
+
+  private CompletableFuture<LoadedJob> fetchCode(
+      JobInfo job, JobDefinition definition, int remainingCount) {
+    return artifacts
+        .fetchJar(job.id(), definition.artifact(), () -> findEntry(job, definition).isPresent())
+        .thenCompose(
+            jar ->
+                builder.buildJob(
+                    jar, definition.parameters(), loaded -> requireSameGraph(loaded, definition)))
+        .exceptionallyCompose(
+            cause ->
+                remainingCount > 1
+                        && RequestException.from(cause).getCode().equals(AdminErrors.DAMAGED_JAR)
+                    ? fetchCode(job, definition, remainingCount - 1)
+                    : CompletableFuture.failedFuture(cause));
   }
 
   private Optional<Entry> findEntry(JobInfo job, JobDefinition definition) {
