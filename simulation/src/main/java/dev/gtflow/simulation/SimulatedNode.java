@@ -1,24 +1,18 @@
 package dev.gtflow.simulation;
 
-import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.ServerAddress;
-import dev.gtflow.protocol.env.Disk;
-import dev.gtflow.protocol.env.DiskFile;
 import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.NodeSettings;
 import dev.gtflow.server.artifact.ArtifactLoader;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -28,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** One node's address, configuration, disk and clock, and the process that presently uses them. */
 final class SimulatedNode {
   private static final Logger LOG = LoggerFactory.getLogger(SimulatedNode.class);
-  private static final String JAR_PATH = "jars/job.jar";
+
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
 
   private final Simulator simulator;
@@ -194,9 +188,7 @@ final class SimulatedNode {
         Duration.ofHours(Math.floorMod(Objects.hash(address.host(), startCount++), 1000)));
     started.setHaltHandler(cause -> handleExit(started, cause));
     process = started;
-    node =
-        new Node(
-            started, settings, (jar, parameters) -> loadJob(started.getDisk(), jar, parameters));
+    node = new Node(started, settings, artifactLoader);
     node.start()
         .whenComplete(
             (unused, failure) -> {
@@ -204,17 +196,6 @@ final class SimulatedNode {
                 started.getMainLoop().execute(() -> started.halt(failure));
               }
             });
-  }
-
-  /** A real node writes each jar to its disk before it can load the classes. */
-  private LoadedJob loadJob(Disk target, Bytes jar, Map<String, String> parameters)
-      throws IOException {
-    try (DiskFile file = target.open(JAR_PATH)) {
-      file.write(0, jar.asByteBuffer());
-    } finally {
-      target.delete(JAR_PATH);
-    }
-    return artifactLoader.loadJob(jar, parameters);
   }
 
   private void handleExit(SimulatedProcess exited, Throwable cause) {

@@ -38,11 +38,11 @@ final class OwnerMonitor {
     long nowNanos = loop.nowNanos();
     if (nowNanos - messenger.getLastReceiveNanos(owner) >= PROBE_INTERVAL_NANOS
         && suspects.add(owner)) {
-      probeOwner(owner, nowNanos);
+      probeOwner(owner, nowNanos, 0);
     }
   }
 
-  private void probeOwner(Peer owner, long startNanos) {
+  private void probeOwner(Peer owner, long startNanos, int probeCount) {
     if (messenger.getLastReceiveNanos(owner) >= startNanos || !routes.isNeededOwner(owner)) {
       suspects.remove(owner);
       return;
@@ -55,12 +55,15 @@ final class OwnerMonitor {
     if (!localPeer.isClient()) {
       // The faulty end may be this node, so it reports the link and not the owner.
       messenger.send(localPeer, new UnreachableOwnerReport(owner));
-    } else if (isCredible && loop.nowNanos() - startNanos >= PROBES_BEFORE_REPORT * intervalNanos) {
+    } else if (isCredible && probeCount >= PROBES_BEFORE_REPORT) {
       Peer server =
-          Collections.max(servers, Comparator.comparingLong(messenger::getLastReceiveNanos));
+          Collections.max(
+              servers,
+              Comparator.comparing((Peer peer) -> !suspects.contains(peer))
+                  .thenComparingLong(messenger::getLastReceiveNanos));
       messenger.send(server, new UnreachableOwnerReport(owner));
     }
     routes.requestRoutes(owner, 0);
-    loop.schedule(intervalNanos, () -> probeOwner(owner, startNanos));
+    loop.schedule(intervalNanos, () -> probeOwner(owner, startNanos, probeCount + 1));
   }
 }

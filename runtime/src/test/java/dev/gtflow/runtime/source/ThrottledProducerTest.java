@@ -28,7 +28,9 @@ class ThrottledProducerTest {
     sendFor10Seconds(1);
     long normalCount = sendFor10Seconds(1);
 
-    assertThat(throttledCount).isBetween(1L, normalCount / 3);
+    // The backlog extends the interval from 0.1 s to at least 1.6 s.
+    assertThat(throttledCount).isBetween(1L, 7L);
+    assertThat(normalCount).isGreaterThanOrEqualTo(17);
     cluster.await(producer.flush());
     cluster.verifyOutput(createLines(0, lineCount));
   }
