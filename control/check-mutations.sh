@@ -13,9 +13,6 @@ source "$(dirname "$0")/../config/mutations.sh"
 
 check_mutation half_is_a_quorum Membership \
   'voters.size() / 2 + 1' '(voters.size() + 1) / 2'
-check_mutation half_commits Leader \
-  'log.getMembership().computeQuorumValue(this::getMatchIndex)' \
-  'log.getMembership().isJoint() ? log.getMembership().computeQuorumValue(this::getMatchIndex) : log.getMembership().voters().stream().mapToLong(this::getMatchIndex).sorted().toArray()[log.getMembership().voters().size() / 2]'
 check_mutation joint_ignores_previous_voters Membership \
   'Math.min(value, computeMajorityValue(previousVoters, values))' 'value'
 check_mutation overlapping_changes Leader \

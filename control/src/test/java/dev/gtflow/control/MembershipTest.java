@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
@@ -159,6 +160,49 @@ class MembershipTest {
     assertThat(StoredMetadata.readVersions(node.disk))
         .map(metadata -> metadata.getJobTable().getJobs().size())
         .containsExactly(2, 1);
+  }
+
+  @Test
+  void serversThatRestartAsWorkersStopBeingVoters() {
+    List<TestNode> original = List.copyOf(cluster.nodes);
+    for (TestNode added : addServers(3)) {
+      restartInRole(added, NodeRole.WORKER);
+    }
+
+    cluster.getLeader().getProcess().kill();
+
+    assertThat(cluster.createJob("second", 1).id()).isEqualTo(job.id() + 1);
+    assertThat(cluster.getLeader().getView().getServers()).hasSameSizeAs(original);
+  }
+
+  @Test
+  void removedServersVoteAgainOnTheirOldDisksAfterRunningAsWorkers() {
+    for (TestNode added : addServers(2)) {
+      restartInRole(added, NodeRole.WORKER);
+      cluster.awaitResult(cluster.getLeader().getControl().getNodeCatalog().removeNode(added.id));
+      restartInRole(added, NodeRole.SERVER);
+      cluster.waitUntil("admission", added.getControl()::isVoter);
+    }
+
+    cluster.nodes.subList(0, 2).forEach(node -> node.getProcess().kill());
+
+    assertThat(cluster.createJob("second", 1).id()).isEqualTo(job.id() + 1);
+  }
+
+  private List<TestNode> addServers(int count) {
+    List<TestNode> added =
+        IntStream.range(0, count)
+            .mapToObj(index -> cluster.addNode("m" + (3 + index), NodeRole.SERVER))
+            .toList();
+    added.forEach(this::restartAndAwaitVote);
+    return added;
+  }
+
+  private void restartInRole(TestNode node, NodeRole role) {
+    node.getProcess().kill();
+    node.role = role;
+    node.startProcess();
+    cluster.waitUntilConnected();
   }
 
   @Test

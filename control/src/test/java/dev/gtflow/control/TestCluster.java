@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -62,18 +63,20 @@ final class TestCluster {
   }
 
   TestNode addNode(String machine, NodeRole role) {
-    ControlSettings settings =
-        new ControlSettings(
-            "n" + nodes.size(),
-            machine,
-            role,
-            founders,
-            ControlSettings.DEFAULT_FAILURE_TIMEOUT,
-            /* hasHotStandbys= */ false,
-            0,
-            "",
-            "");
-    TestNode node = new TestNode(simulator, settings, witnessedPositions);
+    String id = "n" + nodes.size();
+    Function<NodeRole, ControlSettings> settings =
+        startRole ->
+            new ControlSettings(
+                id,
+                machine,
+                startRole,
+                founders,
+                ControlSettings.DEFAULT_FAILURE_TIMEOUT,
+                /* hasHotStandbys= */ false,
+                0,
+                "",
+                "");
+    TestNode node = new TestNode(simulator, role, settings, witnessedPositions);
     nodes.add(node);
     return node;
   }

@@ -17,13 +17,14 @@ import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated node that runs only its control plane. */
 final class TestNode {
   final String id;
   final Peer address;
-  final NodeRole role;
+  NodeRole role;
   SimulatedDisk disk;
   long incarnation = Member.FIRST_INCARNATION;
 
@@ -32,18 +33,22 @@ final class TestNode {
       CompletableFuture.completedFuture(new PrepareMove.Response());
 
   private final Simulator simulator;
-  private final ControlSettings settings;
+  private final Function<NodeRole, ControlSettings> settingsByRole;
   private final Map<Member, Long> witnessedPositions;
   private @Nullable SimulatedProcess process;
   private @Nullable ControlPlane control;
   private Metrics metrics = new Metrics();
 
-  TestNode(Simulator simulator, ControlSettings settings, Map<Member, Long> witnessedPositions) {
+  TestNode(
+      Simulator simulator,
+      NodeRole role,
+      Function<NodeRole, ControlSettings> settingsByRole,
+      Map<Member, Long> witnessedPositions) {
     this.simulator = simulator;
-    this.settings = settings;
+    this.settingsByRole = settingsByRole;
     this.witnessedPositions = witnessedPositions;
-    id = settings.nodeId();
-    role = settings.role();
+    this.role = role;
+    id = settingsByRole.apply(role).nodeId();
     address = new Peer(id, 1);
     disk = simulator.createDisk();
   }
@@ -53,7 +58,7 @@ final class TestNode {
     metrics = new Metrics();
     Messenger messenger = new Messenger(process);
     messenger.serve(PrepareMove.class, Permission.NODE, (peer, request) -> preparation);
-    ControlPlane plane = new ControlPlane(process, messenger, metrics, settings);
+    ControlPlane plane = new ControlPlane(process, messenger, metrics, settingsByRole.apply(role));
     control = plane;
     if (role == NodeRole.WORKER) {
       plane.startWorker();

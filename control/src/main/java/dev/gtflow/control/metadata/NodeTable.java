@@ -81,8 +81,15 @@ public final class NodeTable {
       return nodes.size() < MAX_NODE_COUNT && !isRemoved(node);
     }
     NodeInfo previous = existing.info();
-    if (command.observedIndex() < existing.changedIndex() || previous.role() != node.role()) {
+    if (command.observedIndex() < existing.changedIndex()) {
       return false;
+    }
+    if (previous.role() != node.role()) {
+      // A server that restarts as a worker is removed first, or it would remain a silent voter.
+      return node.role() == NodeRole.WORKER
+          && previous.address().equals(node.address())
+          && !existing.isLeaving()
+          && hasRunningMajority(listOtherRecords(existing));
     }
     // Two live processes with one identifier must not displace each other in turn.
     return !previous.isRunning()
@@ -112,6 +119,15 @@ public final class NodeTable {
     }
     NodeInfo node = command.node();
     NodeRecord existing = nodes.get(node.id());
+    if (existing != null && existing.info().role() != node.role()) {
+      putRecord(
+          new NodeRecord(
+              existing.info().withState(NodeState.DOWN),
+              index,
+              /* isDraining= */ true,
+              /* isLeaving= */ true));
+      return;
+    }
     boolean isLeaving = existing != null && existing.isLeaving();
     boolean isDraining =
         isLeaving
@@ -151,8 +167,7 @@ public final class NodeTable {
       return refuseChange("the cluster has no node \"" + change.nodeId() + "\"");
     }
     NodeInfo node = target.info();
-    List<NodeRecord> others =
-        nodes.values().stream().filter(other -> !other.equals(target)).toList();
+    List<NodeRecord> others = listOtherRecords(target);
     if (others.stream().noneMatch(other -> other.info().state() == NodeState.UP)) {
       return refuseChange(
           "no node other than \"" + node.id() + "\" can take tasks; start one first");
@@ -184,6 +199,10 @@ public final class NodeTable {
 
   private void putRecord(NodeRecord node) {
     nodes.put(node.info().id(), node);
+  }
+
+  private List<NodeRecord> listOtherRecords(NodeRecord excluded) {
+    return nodes.values().stream().filter(other -> !other.equals(excluded)).toList();
   }
 
   private static boolean hasRunningMajority(List<NodeRecord> records) {
