@@ -31,6 +31,8 @@ final class ElectionSchedule {
   private final Set<Voter> supportedCandidates = new HashSet<>();
   private Optional<Voter> lastLeader = Optional.empty();
   private int lastLeaderTerm;
+  private long lastLeaderCommitIndex = -1;
+  private int stalledLeaderCount;
   private OptionalLong cachedRank = OptionalLong.empty();
   private boolean hasCampaigned;
   private int yieldCount;
@@ -53,7 +55,9 @@ final class ElectionSchedule {
             .thenComparingLong(voter -> new SplittableRandom(voter.nodeId().hashCode()).nextLong());
   }
 
-  void recordLeader(Voter leader) {
+  void recordLeader(Voter leader, long commitIndex) {
+    stalledLeaderCount = commitIndex == lastLeaderCommitIndex ? stalledLeaderCount + 1 : 0;
+    lastLeaderCommitIndex = commitIndex;
     lastLeader = Optional.of(leader);
     lastLeaderTerm = store.getTerm();
     supportedCandidates.clear();
@@ -113,6 +117,18 @@ final class ElectionSchedule {
         MAX_ROUND_NANOS,
         (roundNanos << Math.min(MAX_ROUND_DOUBLINGS, failedTermCount))
             + 4 * store.getRecentWriteNanos());
+  }
+
+  /**
+   * Returns the time without a quorum, or without a completed write, after which a leader resigns.
+   * It exceeds the election timeout, since an overloaded leader would be replaced by an equal one.
+   * It doubles with each leader that committed nothing, in case every quorum has a slower disk.
+   */
+  long computeCheckQuorumNanos() {
+    long baseNanos = settings.electionTimeoutNanos() * 3 / 2;
+    return Math.max(
+        baseNanos,
+        Math.min(MAX_ROUND_NANOS, baseNanos << Math.min(MAX_ROUND_DOUBLINGS, stalledLeaderCount)));
   }
 
   private long getRank() {

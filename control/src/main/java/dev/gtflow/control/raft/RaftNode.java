@@ -328,7 +328,7 @@ final class RaftNode implements RaftNetwork.Receiver {
   private void checkLeadership(Leader leader) {
     long stallNanos =
         Math.max(loop.nowNanos() - leader.getQuorumReplyNanos(), store.getPendingWriteNanos());
-    if (stallNanos > settings.getCheckQuorumNanos()
+    if (stallNanos > schedule.computeCheckQuorumNanos()
         || !log.isVoterSince(local, replicatedLog.getCommitIndex())) {
       leader.findSuccessor().ifPresent(leader::transferLeadership);
       transitionToUnattached(schedule.computeRoundNanos());
@@ -340,7 +340,7 @@ final class RaftNode implements RaftNetwork.Receiver {
 
   private void recordLeader(Voter leader) {
     LOG.info("controller in term {}: {}", store.getTerm(), leader.nodeId());
-    schedule.recordLeader(leader);
+    schedule.recordLeader(leader, replicatedLog.getCommitIndex());
     stateMachine.handleGroupChange();
   }
 

@@ -33,12 +33,4 @@ record RaftSettings(
   long getElectionSlotNanos(int voterCount) {
     return voterCount > maxDirectCount ? RELAYED_SLOT_NANOS : DIRECT_SLOT_NANOS;
   }
-
-  /**
-   * Returns the time without a quorum, or without a completed write, after which a leader resigns.
-   * It exceeds the election timeout, since an overloaded leader would be replaced by an equal one.
-   */
-  long getCheckQuorumNanos() {
-    return electionTimeoutNanos * 3 / 2;
-  }
 }

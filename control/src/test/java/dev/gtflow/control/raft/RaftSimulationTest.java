@@ -25,6 +25,11 @@ class RaftSimulationTest {
   }
 
   @Test
+  void commitsWhenEveryQuorumSyncsMoreSlowlyThanTheElectionTimeout() {
+    new RaftSimulation(1451).run();
+  }
+
+  @Test
   void replaysSeedExactly() {
     assertThat(new RaftSimulation(5).run()).isEqualTo(new RaftSimulation(5).run());
   }
