@@ -53,3 +53,33 @@ would pay for order and durable positions merely because `parse` could offer the
 A watermark is a minimum over all senders, so one paused sender would stall every window. Each key's own records close its
 windows, and a wall-clock timeout closes the last one. A record that is too old gets a result of its own: dropping it,
 the usual default, would lose data silently.
+
+One timestamp a year ahead then made every later record of its key late.
+
+| Option | Result |
+|---|---|
+| Compare with the cluster's time | Fails for a backfill, and for times that are counters |
+| Aggregate late records in a second open window | Delays their results by up to the idle timeout |
+| Go back at any earlier record | One straggler after an ordinary gap splits a good window |
+| **Go back once the records within a jump are as many as those beyond it** | Chosen; a step back of under an hour needs two more. `Window.Trigger` gets no new constant, since it is part of users' stored schemas |
+
+## What a type does not show
+
+Three accepted jobs gave wrong results: `deduplicate` behind `commitArrivalOrder` passed 1,280 of 10,000 records; a `coProcess` of
+one source's even and odd records gave 1 3 5 7 9 0 2 4 6 8; and a `lookupJoin` on repeats billed one trip 50 and 100. Each needs a
+fact about a channel's ancestry. A further type parameter would have broken every job's source, so `LineageChecker` infers these facts.
+
+The rules are conservative. A ledger that numbers its lines behind an order of arrival could be deduplicated by that number, but
+the checker cannot tell it from a stage that forwards the source's identifiers. `reorder` serves there. Typing the output of such a
+`coProcess` as unordered was not enough either: a lookup into an unordered sink would still use the wrong price.
+
+`RandomGraphTest` wires 13 kinds of step at random, and runs every accepted graph fused and unfused.
+
+## Fused and unfused stages agree
+
+| Difference | Now |
+|---|---|
+| A reused list reached a fused stage with its last content | Records with mutable parts are copied by their structure. Encoding on every fused edge would cost immutable records too |
+| A key from another field than the source's failed fused, and was reordered unfused | The sender checks that the key belongs to its partition. It cannot if explicit partition counts merge upstream partitions before it |
+| A throwing key selector rolled back the upstream stage when unfused | The record is passed on, and fails in its own stage |
+| Latin-1 `Müller` and `Möller` became one `String` | Invalid bytes decode to distinct surrogates, and such a key is an error. A throwing `Text.toString` would have suspended deployed jobs that copy bad lines to a sink; refusing U+FFFD would have refused valid keys |

@@ -31,7 +31,7 @@ public final class AccountsJob implements Job {
 
   private static final LineFormat FORMAT = new LineFormat(',');
   private static final LineFormat.TextField ACCOUNT_FIELD = FORMAT.addIdentifier(32);
-  private static final LineFormat.NumberField CENTS_FIELD = FORMAT.addDecimal(9, 2);
+  private static final LineFormat.NumberField CENTS_FIELD = FORMAT.addExactDecimal(9, 2);
 
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
@@ -51,7 +51,7 @@ public final class AccountsJob implements Job {
     return line -> {
       if (!fields.parseLine(line)) {
         throw new IllegalArgumentException(
-            "expected ACCOUNT,AMOUNT, with 1 to 32 of A-Z a-z 0-9 _ - and a decimal such as -2.50");
+            "expected ACCOUNT,AMOUNT, with 1 to 32 of A-Z a-z 0-9 _ - and whole cents such as -2.50");
       }
       payments.emit(new Payment(fields.get(ACCOUNT_FIELD), fields.get(CENTS_FIELD)));
     };

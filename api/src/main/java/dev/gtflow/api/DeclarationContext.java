@@ -7,18 +7,23 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.graph.StateSpec;
 import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
+import dev.gtflow.api.operator.Timer;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs an operator's factory without a runtime, to record the state that it declares. */
@@ -83,6 +88,24 @@ final class DeclarationContext implements KeyedContext<Object> {
   }
 
   @Override
+  public Timer getTimer(String name, LongConsumer onTimer) {
+    return declareState(Timer.class, name, StateSpec.Kind.TIMER);
+  }
+
+  @Override
+  public IdleTimer getIdleTimer(String name, Duration timeout, Runnable onIdle) {
+    if (timeout.toMillis() < 1) {
+      throw new IllegalArgumentException("timeout " + timeout + " must be at least 1 ms");
+    }
+    return declareState(IdleTimer.class, name, StateSpec.Kind.IDLE_TIMER);
+  }
+
+  @Override
+  public MetricCounter getRecordCount(String name) {
+    return declareState(MetricCounter.class, name, StateSpec.Kind.RECORD_COUNT);
+  }
+
+  @Override
   public Object getKey() {
     throw createUsageException("getKey");
   }
@@ -93,18 +116,13 @@ final class DeclarationContext implements KeyedContext<Object> {
   }
 
   @Override
-  public void setTimer(long timeMillis) {
-    throw createUsageException("setTimer");
+  public Timer getDefaultTimer() {
+    return createHandle(Timer.class);
   }
 
   @Override
-  public void cancelTimer() {
-    throw createUsageException("cancelTimer");
-  }
-
-  @Override
-  public boolean hasTimer() {
-    throw createUsageException("hasTimer");
+  public void runIsolated(Runnable action, Supplier<String> description) {
+    throw createUsageException("runIsolated");
   }
 
   @Override
@@ -125,6 +143,10 @@ final class DeclarationContext implements KeyedContext<Object> {
   private <S> S declareState(
       Class<S> handleType, String name, StateSpec.Kind kind, Codec<?>... codecs) {
     states.add(new StateSpec(name, kind, Stream.of(codecs).map(Codec::getSchema).toList()));
+    return createHandle(handleType);
+  }
+
+  private <S> S createHandle(Class<S> handleType) {
     return handleType.cast(
         Proxy.newProxyInstance(
             handleType.getClassLoader(),

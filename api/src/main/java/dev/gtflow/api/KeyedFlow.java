@@ -22,12 +22,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** A flow with a key selector, from which stages with per-key state are built. */
 public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
     extends Flow<T, O, D> {
+  private static final String DROPPED_OUTPUT = "dropped";
+  private static final String HELD_OUTPUT = "held";
+
   private final Key<K> key;
   private final Function<? super T, K> keySelector;
 
@@ -51,7 +55,10 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
         .buildOperator(List.of(outputs), operatorFactory);
   }
 
-  /** Adds a keyed stage with this flow as its first input and {@code second} as its second. */
+  /**
+   * Adds a keyed stage with this flow as its first input and {@code second} as its second. Their
+   * interleaving is unspecified, so ordered inputs must not descend from the same ordered flow.
+   */
   public <U> StageOutputs<O, D> coProcess(
       String name,
       KeyedFlow<K, U, ? extends O, ? extends D> second,
@@ -64,15 +71,53 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
   }
 
   /**
+   * Like {@link #coProcess}, for an operator whose output is the same for every interleaving of its
+   * inputs, such as a join that waits for each record's match. The inputs may share a source.
+   */
+  public <U> StageOutputs<O, D> coProcessCommutative(
+      String name,
+      KeyedFlow<K, U, ? extends O, ? extends D> second,
+      Guarantee<O, D> requirement,
+      Function<KeyedContext<K>, TwoInputOperator<T, U>> operatorFactory,
+      Output<?>... outputs) {
+    return createKeyedStage(name, StageKind.COMMUTATIVE_PROCESS, toRequiredType(requirement))
+        .addKeyedInput(second, second.toRequiredType(requirement))
+        .buildOperator(List.of(outputs), operatorFactory);
+  }
+
+  /**
    * Makes a flow that is ordered by this key exactly-once, by dropping each record whose identifier
    * is not above its key's highest. It stores one identifier for each key.
    */
   public KeyedFlow<K, T, O, ExactlyOnce> deduplicate(
       String name, ToLongFunction<? super T> increasingId) {
     return addStrengtheningStage(
-        createKeyedStage(
-            name, StageKind.DEDUPLICATE, toRequiredType(Guarantee.orderedBy(key).atLeastOnce())),
-        (context, emitter) -> new DeduplicateOperator<>(context, emitter, increasingId));
+        createDeduplicateStage(name),
+        (context, emitter) ->
+            new DeduplicateOperator<>(context, emitter, record -> {}, increasingId));
+  }
+
+  /**
+   * Like {@link #deduplicate(String, ToLongFunction)}, and lets the job wire the dropped records.
+   */
+  public KeyedFlow<K, T, O, ExactlyOnce> deduplicate(
+      String name,
+      ToLongFunction<? super T> increasingId,
+      Consumer<Flow<T, Unordered, AtLeastOnce>> wireDropped) {
+    Output<T> output = new Output<>(StageBuilder.DEFAULT_OUTPUT, getCodec());
+    Output<T> dropped = new Output<>(DROPPED_OUTPUT, getCodec());
+    StageOutputs<O, ExactlyOnce> outputs =
+        createDeduplicateStage(name)
+            .buildOperator(
+                List.of(output, dropped),
+                context ->
+                    new DeduplicateOperator<>(
+                        context,
+                        context.getEmitter(output),
+                        context.getEmitter(dropped),
+                        increasingId));
+    wireDropped.accept(outputs.get(dropped).unordered().atLeastOnce());
+    return outputs.get(output).keyBy(key, keySelector);
   }
 
   /**
@@ -87,10 +132,50 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
   public KeyedFlow<K, T, KeyOrdered, ExactlyOnce> reorder(
       String name, ToLongFunction<? super T> sequence, long firstSequence, int maxLookahead) {
     return addStrengtheningStage(
-        createKeyedStage(name, StageKind.REORDER, getAnyOrderType(Delivery.AT_LEAST_ONCE)),
+        createReorderStage(name),
         (context, emitter) ->
             new ReorderOperator<>(
-                context, emitter, getCodec(), sequence, firstSequence, maxLookahead));
+                context,
+                emitter,
+                record -> {},
+                record -> {},
+                getCodec(),
+                sequence,
+                firstSequence,
+                maxLookahead));
+  }
+
+  /**
+   * Like {@link #reorder(String, ToLongFunction, long, int)}, and lets the job wire a copy of each
+   * record that has to wait for an earlier one, and the records dropped as repeats.
+   */
+  public KeyedFlow<K, T, KeyOrdered, ExactlyOnce> reorder(
+      String name,
+      ToLongFunction<? super T> sequence,
+      long firstSequence,
+      int maxLookahead,
+      Consumer<Flow<T, Unordered, AtLeastOnce>> wireHeld,
+      Consumer<Flow<T, Unordered, AtLeastOnce>> wireDropped) {
+    Output<T> output = new Output<>(StageBuilder.DEFAULT_OUTPUT, getCodec());
+    Output<T> held = new Output<>(HELD_OUTPUT, getCodec());
+    Output<T> dropped = new Output<>(DROPPED_OUTPUT, getCodec());
+    StageOutputs<KeyOrdered, ExactlyOnce> outputs =
+        createReorderStage(name)
+            .buildOperator(
+                List.of(output, held, dropped),
+                context ->
+                    new ReorderOperator<>(
+                        context,
+                        context.getEmitter(output),
+                        context.getEmitter(held),
+                        context.getEmitter(dropped),
+                        getCodec(),
+                        sequence,
+                        firstSequence,
+                        maxLookahead));
+    wireHeld.accept(outputs.get(held).unordered().atLeastOnce());
+    wireDropped.accept(outputs.get(dropped).unordered().atLeastOnce());
+    return outputs.get(output).keyBy(key, keySelector);
   }
 
   /**
@@ -163,6 +248,15 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
 
   Function<? super T, K> getKeySelector() {
     return keySelector;
+  }
+
+  private StageBuilder createDeduplicateStage(String name) {
+    return createKeyedStage(
+        name, StageKind.DEDUPLICATE, toRequiredType(Guarantee.orderedBy(key).atLeastOnce()));
+  }
+
+  private StageBuilder createReorderStage(String name) {
+    return createKeyedStage(name, StageKind.REORDER, getAnyOrderType(Delivery.AT_LEAST_ONCE));
   }
 
   private StageBuilder createKeyedStage(String name, StageKind kind, ChannelType requiredType) {

@@ -1,8 +1,13 @@
 package dev.gtflow.cli;
 
+import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.protocol.admin.JobSummary;
+import dev.gtflow.protocol.admin.RecordCount;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,7 +40,23 @@ final class FlushCommand implements Callable<Integer> {
       throw new ParameterException(
           command.commandLine(), "--timeout-seconds must be positive, got " + timeoutSeconds);
     }
-    client.callAdmin(admin -> admin.flushJob(name, Duration.ofSeconds(timeoutSeconds)));
+    client
+        .callAdmin(
+            admin ->
+                admin
+                    .flushJob(name, Duration.ofSeconds(timeoutSeconds))
+                    .thenCompose(flushed -> fetchRecordCounts(admin)))
+        .forEach(command.commandLine().getErr()::println);
     return 0;
+  }
+
+  /**
+   * The flush has succeeded even if the status is unavailable, as it is with a producer's token.
+   */
+  private CompletableFuture<List<RecordCount>> fetchRecordCounts(AdminClient admin) {
+    return admin
+        .getStatus()
+        .thenApply(status -> status.findJob(name).map(JobSummary::recordCounts).orElse(List.of()))
+        .exceptionally(failure -> List.of());
   }
 }

@@ -84,6 +84,8 @@ final class StatusCommand implements Callable<Integer> {
 
   private static void printJob(JobSummary job, PrintWriter output) {
     output.printf("%nJob %s: %s%n", job.name(), job.state());
+    job.warnings().forEach(warning -> output.println("Warning: " + warning));
+    job.recordCounts().forEach(output::println);
     if (job.stallCause() != null) {
       output.println("Stalled by " + TextTable.sanitizeText(job.stallCause()));
     }

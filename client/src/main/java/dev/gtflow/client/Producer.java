@@ -98,7 +98,7 @@ public final class Producer implements AutoCloseable {
   /** Sends one value to a source without keys. */
   public <T> void send(Codec<T> codec, T value) {
     typeChecker.checkCodec(codec);
-    byte[] record = codec.encode(value);
+    byte[] record = Codecs.normalize(codec).encode(value);
     send(record, 0, record.length);
   }
 
@@ -117,7 +117,7 @@ public final class Producer implements AutoCloseable {
     typeChecker.checkKeyCodec(keyCodec);
     typeChecker.checkCodec(codec);
     byte[] keyBytes = keyCodec.encode(key);
-    byte[] record = codec.encode(value);
+    byte[] record = Codecs.normalize(codec).encode(value);
     addRecord(
         Partitioner.computeRoutingHash(keyBytes, 0, keyBytes.length), record, 0, record.length);
   }

@@ -1,10 +1,13 @@
 package dev.gtflow.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Utf8;
 import java.io.IOException;
 import java.util.List;
 
@@ -35,16 +38,20 @@ final class RecordJsonWriter {
       case INT -> generator -> generator.writeNumber(decoder.readInt());
       case LONG -> generator -> generator.writeNumber(decoder.readLong());
       case DOUBLE -> generator -> generator.writeNumber(decoder.readDouble());
-      case STRING -> generator -> generator.writeString(readText(isWholeRecord).toString());
+      case STRING -> generator -> writeString(generator, readText(isWholeRecord));
       case BYTES -> generator -> generator.writeBinary(readText(isWholeRecord).toByteArray());
       case ENUM ->
           generator -> generator.writeString(schema.constants().get((int) decoder.readUnsigned()));
-      case OPTIONAL -> generator -> writeOptional(generator, fields.get(0));
+      case OPTIONAL ->
+          // Without the array, null would stand for the absence of either level.
+          schema.fields().get(0).schema().kind() == Schema.Kind.OPTIONAL
+              ? generator -> writeOptional(generator, element -> writeTuple(element, fields))
+              : generator -> writeOptional(generator, fields.get(0));
       case LIST -> generator -> writeArray(generator, fields.get(0));
       case MAP ->
           schema.fields().get(0).schema().kind() == Schema.Kind.STRING
               ? generator -> writeTextMap(generator, fields.get(1))
-              : generator -> writeArray(generator, entry -> writePair(entry, fields));
+              : generator -> writeArray(generator, entry -> writeTuple(entry, fields));
       case RECORD -> createObjectWriter(schema, fields);
     };
   }
@@ -85,17 +92,31 @@ final class RecordJsonWriter {
   private void writeTextMap(JsonGenerator generator, ValueWriter value) throws IOException {
     generator.writeStartObject();
     for (long remaining = decoder.readUnsigned(); remaining > 0; remaining--) {
-      generator.writeFieldName(readText(false).toString());
+      writeMapKey(generator, readText(false).toString());
       value.writeValue(generator);
     }
     generator.writeEndObject();
   }
 
-  private static void writePair(JsonGenerator generator, List<ValueWriter> fields)
+  private static void writeString(JsonGenerator generator, Text text) throws IOException {
+    generator.writeString(new String(text.getArray(), text.getOffset(), text.getLength(), UTF_8));
+  }
+
+  /**
+   * Escapes the surrogates that stand for invalid UTF-8, because equal names would lose an entry.
+   */
+  private static void writeMapKey(JsonGenerator generator, String key) throws IOException {
+    generator.setHighestNonEscapedChar(Utf8.findUnpairedSurrogate(key, 0) < 0 ? 0 : Byte.MAX_VALUE);
+    generator.writeFieldName(key);
+    generator.setHighestNonEscapedChar(0);
+  }
+
+  private static void writeTuple(JsonGenerator generator, List<ValueWriter> fields)
       throws IOException {
     generator.writeStartArray();
-    fields.get(0).writeValue(generator);
-    fields.get(1).writeValue(generator);
+    for (ValueWriter field : fields) {
+      field.writeValue(generator);
+    }
     generator.writeEndArray();
   }
 }

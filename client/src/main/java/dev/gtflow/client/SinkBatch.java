@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
@@ -35,9 +36,10 @@ public record SinkBatch(
               + ", but the sink has "
               + schema.describeStructure());
     }
+    Codec<T> recordCodec = Codecs.normalize(codec);
     List<T> values = new ArrayList<>(recordCount);
     for (RecordCursor cursor = new RecordCursor(records); cursor.advance(); ) {
-      values.add(codec.decode(cursor.getArray(), cursor.getOffset(), cursor.getLength()));
+      values.add(recordCodec.decode(cursor.getArray(), cursor.getOffset(), cursor.getLength()));
     }
     return values;
   }

@@ -2,7 +2,7 @@ package dev.gtflow.client;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.CodecException;
-import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.plan.JobEndpoints;
@@ -25,15 +25,8 @@ record SourceTypeChecker(JobEndpoints.Endpoint source) {
   /** Requires the slice to be exactly one value of the source's schema. */
   void checkEncodedRecord(byte[] record, int offset, int length) {
     Schema schema = source.schema();
-    if (schema.kind() == Schema.Kind.STRING || schema.kind() == Schema.Kind.BYTES) {
-      return;
-    }
     try {
-      Decoder decoder = new Decoder().reset(record, offset, length);
-      skipValue(decoder, schema);
-      if (decoder.getRemaining() > 0) {
-        throw new CodecException(decoder.getRemaining() + " bytes follow the value");
-      }
+      Encodings.requireValidRecord(schema, record, offset, length);
     } catch (CodecException e) {
       throw new IllegalArgumentException(
           "source \"%s\" takes %s, which the record is not: %s"
@@ -52,33 +45,5 @@ record SourceTypeChecker(JobEndpoints.Endpoint source) {
                   expected.describeStructure(),
                   codec.getSchema().describeStructure()));
     }
-  }
-
-  private static void skipValue(Decoder decoder, Schema schema) {
-    switch (schema.kind()) {
-      case BOOLEAN -> readOrdinal(decoder, 2);
-      case INT -> decoder.readInt();
-      case LONG -> decoder.readLong();
-      case DOUBLE -> decoder.readDouble();
-      case STRING, BYTES -> decoder.readRaw(decoder.readLength());
-      case ENUM -> readOrdinal(decoder, schema.constants().size());
-      case OPTIONAL -> skipFields(decoder, schema, readOrdinal(decoder, 2));
-      case LIST, MAP -> skipFields(decoder, schema, decoder.readLength());
-      case RECORD -> skipFields(decoder, schema, 1);
-    }
-  }
-
-  private static void skipFields(Decoder decoder, Schema schema, int repeatCount) {
-    for (int index = 0; index < repeatCount; index++) {
-      schema.fields().forEach(field -> skipValue(decoder, field.schema()));
-    }
-  }
-
-  private static int readOrdinal(Decoder decoder, int valueCount) {
-    long ordinal = decoder.readUnsigned();
-    if (ordinal < 0 || ordinal >= valueCount) {
-      throw new CodecException("ordinal " + ordinal + " must be below " + valueCount);
-    }
-    return (int) ordinal;
   }
 }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,6 +69,18 @@ class SinkBatchTest {
     SinkBatch batch = createBatch(Codecs.TEXT.getSchema(), new byte[] {'a', -1}, new byte[] {'b'});
 
     assertThat(batch.toJson()).containsExactly("\"a\uFFFD\"", "\"b\"");
+  }
+
+  @Test
+  void keepsNestedOptionalsAndInvalidMapKeysDistinct() {
+    var codec = Codecs.ofMap(Codecs.TEXT, Codecs.ofOptional(Codecs.ofOptional(Codecs.LONG)));
+    Map<Text, Optional<Optional<Long>>> map = new LinkedHashMap<>();
+    map.put(Text.wrap(new byte[] {-4}, 0, 1), Optional.empty());
+    map.put(Text.wrap(new byte[] {-10}, 0, 1), Optional.of(Optional.empty()));
+    map.put(Text.of("ü"), Optional.of(Optional.of(1L)));
+
+    assertThat(createBatch(codec.getSchema(), codec.encode(map)).toJson())
+        .containsExactly("{\"\\uDCFC\":null,\"\\uDCF6\":[null],\"ü\":[1]}");
   }
 
   @Test

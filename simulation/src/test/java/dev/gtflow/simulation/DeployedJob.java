@@ -11,8 +11,10 @@ import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.net.Permission;
@@ -40,6 +42,15 @@ final class DeployedJob {
   private final AdminClient admin;
   private final Map<String, SimulatedProcess> producerProcesses = new HashMap<>();
 
+  /** Deploys on three servers with the default settings. */
+  DeployedJob(Simulator simulator, Job job, DeployOptions options) {
+    this(
+        simulator,
+        ClusterShape.createDefault(3, ControlSettings.DEFAULT_FAILURE_TIMEOUT),
+        job,
+        options);
+  }
+
   DeployedJob(Simulator simulator, ClusterShape shape, Job job, DeployOptions options) {
     this.simulator = simulator;
     cluster =
@@ -58,6 +69,10 @@ final class DeployedJob {
     ClusterView view =
         cluster.findController().orElseThrow().getNode().getControl().getClusterView();
     return JobDefinitions.decodeDefinition(view.findJob(NAME).orElseThrow()).plan();
+  }
+
+  JobSummary getSummary() {
+    return simulator.await(admin.getStatus(), TIMEOUT).findJob(NAME).orElseThrow();
   }
 
   CompletableFuture<Void> startChange(ChangeJob.Action action) {

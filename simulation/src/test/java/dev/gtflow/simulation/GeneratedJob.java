@@ -29,6 +29,7 @@ import dev.gtflow.api.operator.TwoInputOperator;
 import dev.gtflow.simulation.GeneratedOperators.Item;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -82,7 +83,8 @@ final class GeneratedJob implements Job {
     LOOKUP
   }
 
-  private record Step(Flow<Item, KeyOrdered, ExactlyOnce> flow, Model model) {}
+  private record Step(
+      Flow<Item, KeyOrdered, ExactlyOnce> flow, Model model, List<String> sources) {}
 
   private record CompositeKey(Text text, Optional<Integer> length) {
     static CompositeKey of(Item item) {
@@ -157,10 +159,14 @@ final class GeneratedJob implements Job {
         random.nextInt(4) == 0
             ? addReorder(pipeline.readLines(sourceName).map(qualifyName("parse"), CODEC, parser))
             : pipeline.readLines(sourceName, KEY, ',', 0).map(qualifyName("parse"), CODEC, parser),
-        items -> items);
+        items -> items,
+        List.of(sourceName));
   }
 
   private Step addStep(Kind kind, Step input, Step other) {
+    if (kind == Kind.LOOKUP && !Collections.disjoint(input.sources(), other.sources())) {
+      return addStep(Kind.ZIP, input, other);
+    }
     Model model =
         switch (kind) {
           case MAP ->
@@ -169,7 +175,11 @@ final class GeneratedJob implements Job {
           case ZIP -> items -> zipItems(input.model().apply(items), other.model().apply(items));
           default -> input.model();
         };
-    return new Step(addStages(kind, input.flow(), keyItems(other.flow())), model);
+    boolean hasTwoInputs = kind == Kind.ZIP || kind == Kind.LOOKUP;
+    return new Step(
+        addStages(kind, input.flow(), keyItems(other.flow())),
+        model,
+        concatenate(input.sources(), hasTwoInputs ? other.sources() : List.of()));
   }
 
   private Flow<Item, KeyOrdered, ExactlyOnce> addStages(
@@ -223,7 +233,7 @@ final class GeneratedJob implements Job {
         Function<KeyedContext<String>, TwoInputOperator<Item, Item>> factory =
             GeneratedOperators.Zipper::new;
         yield keyItems(flow)
-            .coProcess(
+            .coProcessCommutative(
                 name,
                 other,
                 BY_KEY,
@@ -288,7 +298,7 @@ final class GeneratedJob implements Job {
           .commitArrivalOrder(qualifyName("branch"))
           .writeTo(registerSink("branch-sink", model), orderedBy(COMPOSITE).exactlyOnce());
     }
-    return new Step(flow, step.model());
+    return new Step(flow, step.model(), step.sources());
   }
 
   private void addSink(Step step, Step other) {
@@ -362,7 +372,7 @@ final class GeneratedJob implements Job {
         .toList();
   }
 
-  private static List<Item> concatenate(List<Item> first, List<Item> second) {
+  private static <T> List<T> concatenate(List<T> first, List<T> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

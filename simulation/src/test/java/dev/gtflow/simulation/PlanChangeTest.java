@@ -12,7 +12,6 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.client.producer.AsyncProducer;
-import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
@@ -73,7 +72,7 @@ class PlanChangeTest {
                   .commitArrivalOrder("shuffle")
                   .keyBy(KEY, line -> line)
                   .commitArrivalOrder("commit")
-                  .deduplicate("indirect", Text::getLength)
+                  .reorder("indirect", Text::getLength, 1, 10)
                   .merge(direct)
                   .writeTo("out", unordered().exactlyOnce());
             },
@@ -104,10 +103,7 @@ class PlanChangeTest {
 
   private DeployedJob deployJob(Job job, Map<String, Integer> stageCounts) {
     return new DeployedJob(
-        simulator,
-        ClusterShape.createDefault(3, ControlSettings.DEFAULT_FAILURE_TIMEOUT),
-        job,
-        new DeployOptions(Map.of(), Optional.of(2), stageCounts, true, Map.of()));
+        simulator, job, new DeployOptions(Map.of(), Optional.of(2), stageCounts, true, Map.of()));
   }
 
   private void sendLines(AsyncProducer producer, String... lines) {

@@ -43,13 +43,10 @@ final class JobExecution {
   private final Map<String, List<byte[]>> recordsBySink = new HashMap<>();
   private long timeMillis = START_TIME_MILLIS;
 
-  JobExecution(LoadedJob job, long seed) {
+  JobExecution(LoadedJob job, @Nullable PlanOptions options, long seed) {
     random = new SplittableRandom(seed);
-    PlanOptions options =
-        seed % 4 == 0
-            ? PlanOptions.of(random.nextInt(1, 4), true)
-            : separateStages(job.graph(), random);
-    plan = Planner.createPlan(job.graph(), options);
+    plan =
+        Planner.createPlan(job.graph(), options == null ? drawOptions(job.graph(), seed) : options);
     for (ChainPlan chain : plan.chains()) {
       tasksByGroup.add(
           IntStream.range(0, chain.partitionCount())
@@ -110,6 +107,12 @@ final class JobExecution {
               .reduce(endMillis, Math::min);
       runUntilIdle();
     }
+  }
+
+  private PlanOptions drawOptions(JobGraph graph, long seed) {
+    return seed % 4 == 0
+        ? PlanOptions.of(random.nextInt(1, 4), true)
+        : separateStages(graph, random);
   }
 
   /** Gives connected stages different partition counts, so that no channel at all is fused. */
@@ -199,6 +202,16 @@ final class JobExecution {
     @Override
     public long getCurrentTimeMillis() {
       return timeMillis;
+    }
+
+    @Override
+    public long nowNanos() {
+      return 0;
+    }
+
+    @Override
+    public long requestIdleLimitMillis(long timeoutMillis) {
+      return pendingQueues.isEmpty() ? timeMillis : 0;
     }
 
     @Override

@@ -11,11 +11,13 @@ import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.graph.StageKind;
 import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.plan.PlanOptions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a job in the caller's thread. A seed decides the partition counts, how records are reordered
@@ -29,9 +31,13 @@ public final class JobTester {
 
   /** Starts one run. Throws {@link JobRejectedException} if the job is ill-typed. */
   public JobTester(Job job, Map<String, String> parameters, long seed) throws JobRejectedException {
-    LoadedJob loadedJob = Jobs.build(job, parameters);
-    this.graph = loadedJob.graph();
-    this.execution = new JobExecution(loadedJob, seed);
+    this(Jobs.build(job, parameters), null, seed);
+  }
+
+  /** Starts a run whose plan has {@code options}, or random ones if that is null. */
+  JobTester(LoadedJob job, @Nullable PlanOptions options, long seed) {
+    this.graph = job.graph();
+    this.execution = new JobExecution(job, options, seed);
   }
 
   /** Runs {@code test} with 20 seeds. A failure names its seed. */
@@ -71,7 +77,7 @@ public final class JobTester {
   /** Queues a record for a source without a key. */
   public <T> void sendRecord(String sourceName, Codec<T> codec, T record) {
     checkKeyRule(getEndpoint(sourceName, StageKind.SOURCE, codec), SourceKeyRule.Kind.NONE);
-    execution.addSourceRecord(sourceName, null, codec.encode(record));
+    execution.addSourceRecord(sourceName, null, Codecs.normalize(codec).encode(record));
   }
 
   /** Queues a record for a source whose producers supply the key. */
@@ -79,7 +85,8 @@ public final class JobTester {
       String sourceName, Key<K> key, K keyValue, Codec<T> codec, T record) {
     checkKeyRule(
         getEndpoint(sourceName, StageKind.SOURCE, codec), SourceKeyRule.Kind.PRODUCER_SUPPLIED);
-    execution.addSourceRecord(sourceName, key.codec().encode(keyValue), codec.encode(record));
+    execution.addSourceRecord(
+        sourceName, key.codec().encode(keyValue), Codecs.normalize(codec).encode(record));
   }
 
   /** Processes all queued records and due timers. An operator's exception propagates. */
@@ -87,7 +94,7 @@ public final class JobTester {
     execution.runUntilIdle();
   }
 
-  /** Flushes, and then advances the wall clock, which fires timers. */
+  /** Flushes, and then advances the clock, which fires timers. */
   public void advanceTime(Duration duration) {
     if (duration.isNegative()) {
       throw new IllegalArgumentException("duration " + duration + " must not be negative");
@@ -104,7 +111,7 @@ public final class JobTester {
   public <T> List<T> readSink(String sinkName, Codec<T> codec) {
     getEndpoint(sinkName, StageKind.SINK, codec);
     return execution.getSinkRecords(sinkName).stream()
-        .map(record -> codec.decode(record, 0, record.length))
+        .map(record -> Codecs.normalize(codec).decode(record, 0, record.length))
         .toList();
   }
 

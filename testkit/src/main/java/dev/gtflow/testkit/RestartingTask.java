@@ -63,7 +63,7 @@ final class RestartingTask {
   }
 
   long getNextTimerMillis() {
-    return chain.getNextTimerMillis();
+    return Math.min(chain.getNextTimerMillis(), chain.getNextIdleTimerMillis());
   }
 
   private void finishStep() {

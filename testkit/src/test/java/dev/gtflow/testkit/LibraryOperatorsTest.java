@@ -1,5 +1,6 @@
 package dev.gtflow.testkit;
 
+import static dev.gtflow.api.Guarantee.unordered;
 import static dev.gtflow.api.library.Window.Trigger.IDLE_TIMEOUT;
 import static dev.gtflow.api.library.Window.Trigger.LATER_RECORD;
 import static dev.gtflow.api.library.Window.Trigger.LATE_RECORD;
@@ -22,8 +23,10 @@ import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.api.library.Windows;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Timer;
 import dev.gtflow.api.operator.TwoInputOperator;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.testkit.TestJobs.Item;
@@ -87,6 +90,100 @@ class LibraryOperatorsTest {
   }
 
   @Test
+  void aTimeInTheFutureSplitsOnlyTheOpenWindow() {
+    long future = Duration.ofDays(365).toMillis();
+    JobTester.forEachSeed(
+        createCountJob(Windows.ofTumbling(Item::value, ofMillis(10), ofMillis(100))),
+        tester -> {
+          sendValues(tester, future, 1, 2, 2 * future, 3, 4, 5, 10, 11, 20);
+          assertThat(tester.readSink("out", Count.class))
+              .containsExactly(
+                  new Count(future, future + 10, LATE_RECORD, 1),
+                  new Count(0, 10, LATER_RECORD, 2),
+                  new Count(2 * future, 2 * future + 10, LATE_RECORD, 1),
+                  new Count(0, 10, LATER_RECORD, 3),
+                  new Count(10, 20, LATER_RECORD, 2));
+        });
+  }
+
+  @Test
+  void keysShareNoAccumulator() {
+    var aggregate =
+        new WindowAggregate<String, Item, byte[], Item>(
+            Codecs.BYTES,
+            new byte[1],
+            (counts, item) -> {
+              counts[0]++;
+              return counts;
+            },
+            ITEMS.codec(),
+            (key, window, counts) -> new Item(key, counts[0]));
+    Windows<Item> windows = Windows.ofTumbling(Item::value, ofMillis(10), ofMillis(100));
+    JobTester.forEachSeed(
+        createJob(items -> items.aggregateWindows("count", windows, aggregate)),
+        tester -> {
+          tester.sendLines("in", "a,1", "b,1", "b,2");
+          tester.advanceTime(ofMillis(100));
+          assertThat(tester.readSink("out", Item.class))
+              .containsExactlyInAnyOrder(new Item("a", 1), new Item("b", 2));
+        });
+  }
+
+  @Test
+  void droppedAndHeldRecordsCanBeWired() {
+    var anyOrder = unordered().atLeastOnce();
+    Job job =
+        createJob(
+            items ->
+                items
+                    .deduplicate(
+                        "unique", Item::value, dropped -> dropped.writeTo("dropped", anyOrder))
+                    .reorder(
+                        "sort",
+                        Item::value,
+                        1,
+                        10,
+                        held -> held.writeTo("held", anyOrder),
+                        dropped -> {}));
+    JobTester tester = new JobTester(job, Map.of(), 0);
+
+    sendValues(tester, 1, 3, 4, 2);
+
+    assertThat(readValues(tester)).containsExactly(1);
+    assertThat(tester.readSink("dropped", Item.class)).containsExactly(new Item("a", 2));
+    assertThat(tester.readSink("held", Item.class)).extracting(Item::value).containsExactly(3L, 4L);
+  }
+
+  @Test
+  void namedTimersFireIndependentlyInTheOrderOfTheirDeadlines() {
+    Job job =
+        createKeyedJob(
+            context -> {
+              Emitter<Item> emitter = context.getEmitter(ITEMS);
+              Timer slow =
+                  context.getTimer("slow", time -> emitter.emit(new Item(context.getKey(), 30)));
+              Timer fast =
+                  context.getTimer("fast", time -> emitter.emit(new Item(context.getKey(), 10)));
+              IdleTimer idle =
+                  context.getIdleTimer(
+                      "idle", ofMillis(20), () -> emitter.emit(new Item(context.getKey(), 20)));
+              return item -> {
+                slow.set(context.getCurrentTimeMillis() + item.value() + 30);
+                fast.set(context.getCurrentTimeMillis() + item.value() + 10);
+                idle.restart();
+              };
+            });
+    JobTester.forEachSeed(
+        job,
+        tester -> {
+          sendValues(tester, -100);
+          sendValues(tester, 0);
+          tester.advanceTime(ofMillis(100));
+          assertThat(readValues(tester)).containsExactly(10, 30, 10, 20, 30);
+        });
+  }
+
+  @Test
   void sessionsGrowInBothDirections() {
     JobTester.forEachSeed(
         createCountJob(Windows.ofSessions(Item::value, ofMillis(10), ofMillis(100))),
@@ -99,7 +196,7 @@ class LibraryOperatorsTest {
   }
 
   @Test
-  void aWindowStillTimesOutAfterItsTimerWasDeadLettered() {
+  void aWindowWhoseResultThrowsIsOneDeadLetter() {
     WindowAggregate<String, Item, Long, Long> aggregate =
         WindowAggregate.ofCount(Codecs.LONG, (key, window, count) -> count / (count - 1));
     Windows<Item> windows = Windows.ofTumbling(Item::value, ofMillis(10), ofMillis(100));
@@ -107,12 +204,16 @@ class LibraryOperatorsTest {
         createJob(items -> items.aggregateWindows("count", windows, aggregate)),
         Map.of(DeadLetter.PARAMETER_PREFIX + "count", "true"),
         tester -> {
-          for (long value : new long[] {1, 2}) {
-            sendValues(tester, value);
-            tester.advanceTime(ofMillis(100));
-          }
-          assertThat(tester.readSink("count-dead-letters", DeadLetter.class)).hasSize(1);
-          assertThat(tester.readSink("out", Codecs.LONG)).containsExactly(2L);
+          sendValues(tester, 1, 11, 12, 21);
+          tester.advanceTime(ofMillis(100));
+          sendValues(tester, 22, 23, 24);
+          tester.advanceTime(ofMillis(100));
+          assertThat(tester.readSink("count-dead-letters", DeadLetter.class))
+              .extracting(DeadLetter::record)
+              .containsExactly(
+                  "key a, " + new Window(0, 10, LATER_RECORD) + ", accumulator 1",
+                  "key a, " + new Window(20, 30, IDLE_TIMEOUT) + ", accumulator 1");
+          assertThat(tester.readSink("out", Codecs.LONG)).containsExactly(2L, 1L);
         });
   }
 
@@ -197,24 +298,20 @@ class LibraryOperatorsTest {
                 ITEMS.codec(),
                 (Item query, Optional<Item> row) -> row.orElse(query));
     Job job =
-        createJob(
-            items -> {
-              var queries =
-                  items.filter("queries", item -> item.value() == 0).keyBy(KEY, Item::key);
-              var rows = items.filter("rows", item -> item.value() != 0).keyBy(KEY, Item::key);
-              return queries
-                  .coProcess(
-                      "join",
-                      rows,
-                      TestJobs.BY_KEY,
-                      new StateExpiry(ofMillis(100)).wrapTwoInput(join),
-                      ITEMS)
-                  .get(ITEMS);
-            });
+        (pipeline, parameters) ->
+            TestJobs.readItems(pipeline, "in")
+                .coProcess(
+                    "join",
+                    TestJobs.readItems(pipeline, "rows"),
+                    TestJobs.BY_KEY,
+                    new StateExpiry(ofMillis(100)).wrapTwoInput(join),
+                    ITEMS)
+                .get(ITEMS)
+                .writeTo("out", TestJobs.BY_KEY);
     JobTester.forEachSeed(
         job,
         tester -> {
-          sendValues(tester, 7);
+          tester.sendLines("rows", "a,7");
           for (long idleMillis : new long[] {99, 99, 100}) {
             tester.advanceTime(ofMillis(idleMillis));
             sendValues(tester, 0);

@@ -7,6 +7,7 @@ import dev.gtflow.api.Job;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.KeyOrdered;
 import dev.gtflow.api.KeyedFlow;
+import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
@@ -36,11 +37,15 @@ final class TestJobs {
   static Job createJob(
       Function<KeyedFlow<String, Item, KeyOrdered, ExactlyOnce>, Flow<?, KeyOrdered, ExactlyOnce>>
           wiring) {
-    return (pipeline, parameters) -> {
-      var items =
-          pipeline.readLines("in", KEY, ',', 0).map("parse", ITEMS.codec(), Item::parseLine);
-      wiring.apply(items.keyBy(KEY, Item::key)).writeTo("out", BY_KEY);
-    };
+    return (pipeline, parameters) -> wiring.apply(readItems(pipeline, "in")).writeTo("out", BY_KEY);
+  }
+
+  static KeyedFlow<String, Item, KeyOrdered, ExactlyOnce> readItems(
+      Pipeline pipeline, String sourceName) {
+    return pipeline
+        .readLines(sourceName, KEY, ',', 0)
+        .map("parse-" + sourceName, ITEMS.codec(), Item::parseLine)
+        .keyBy(KEY, Item::key);
   }
 
   static Job createKeyedJob(Function<KeyedContext<String>, OneInputOperator<Item>> factory) {

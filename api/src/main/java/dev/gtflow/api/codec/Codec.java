@@ -36,6 +36,26 @@ public interface Codec<T> {
 
   /** Decodes the record form. {@link Text} values in the result are views of {@code array}. */
   default T decode(byte[] array, int offset, int length) {
-    return readRecord(new Decoder().reset(array, offset, length));
+    Decoder decoder = new Decoder().reset(array, offset, length);
+    T value = readRecord(decoder);
+    decoder.requireEnd();
+    return value;
+  }
+
+  /**
+   * Returns an equal value that shares nothing mutable with {@code value}. Fused stages exchange
+   * such copies. Override it for a mutable class that has a cheaper way than encoding.
+   */
+  default T copy(T value) {
+    if (ImmutableClasses.isImmutable(value)) {
+      return value;
+    }
+    byte[] bytes = encode(value);
+    return decode(bytes, 0, bytes.length);
+  }
+
+  /** Returns whether no value can change after its creation, so that none needs a {@link #copy}. */
+  default boolean hasImmutableValues() {
+    return false;
   }
 }

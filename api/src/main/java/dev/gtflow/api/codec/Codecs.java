@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The standard codecs. */
 public final class Codecs {
@@ -27,7 +29,7 @@ public final class Codecs {
   /** Text as zero-copy views. This is the codec of line sources. */
   public static final Codec<Text> TEXT = new TextCodec(Schema.ofScalar(Schema.Kind.STRING));
 
-  public static final Codec<String> STRING = ofConverted(TEXT, Text::toString, Text::of);
+  public static final Codec<String> STRING = new StringCodec();
   public static final Codec<byte[]> BYTES =
       ofConverted(
           new TextCodec(Schema.ofScalar(Schema.Kind.BYTES)),
@@ -51,23 +53,27 @@ public final class Codecs {
     return new ConvertedCodec<>(storedCodec, fromStored, toStored);
   }
 
+  /**
+   * Returns a codec whose record form is the one that its schema describes, as sources and sinks
+   * need. That is {@code codec}, unless it is a custom codec of text or bytes that implements only
+   * the field form.
+   */
+  public static <T> Codec<T> normalize(Codec<T> codec) {
+    return NormalizedCodec.isNeeded(codec) ? new NormalizedCodec<>(codec) : codec;
+  }
+
   /** Returns the codec of an enum class. */
   public static <T> Codec<T> ofEnum(Class<T> type) {
     if (!type.isEnum()) {
       throw new CodecException(type.getName() + " is not an enum");
     }
     T[] constants = type.getEnumConstants();
+    String name = type.getSimpleName();
     List<String> names = Stream.of(constants).map(constant -> ((Enum<?>) constant).name()).toList();
     return new FunctionCodec<>(
-        new Schema(Schema.Kind.ENUM, type.getSimpleName(), List.of(), names),
+        new Schema(Schema.Kind.ENUM, name, List.of(), names),
         (encoder, value) -> encoder.writeUnsigned(((Enum<?>) value).ordinal()),
-        decoder -> {
-          long ordinal = decoder.readUnsigned();
-          if (ordinal < 0 || ordinal >= constants.length) {
-            throw new CodecException(type.getSimpleName() + " has no ordinal " + ordinal);
-          }
-          return constants[(int) ordinal];
-        });
+        decoder -> constants[decoder.readOrdinal(name, constants.length)]);
   }
 
   public static <T> Codec<Optional<T>> ofOptional(Codec<T> elementCodec) {
@@ -81,7 +87,8 @@ public final class Codecs {
           }
         },
         decoder ->
-            decoder.readBoolean() ? Optional.of(elementCodec.read(decoder)) : Optional.empty());
+            decoder.readBoolean() ? Optional.of(elementCodec.read(decoder)) : Optional.empty(),
+        elementCodec.hasImmutableValues() ? null : value -> value.map(elementCodec::copy));
   }
 
   public static <T> Codec<List<T>> ofList(Codec<T> elementCodec) {
@@ -99,7 +106,8 @@ public final class Codecs {
             list.add(elementCodec.read(decoder));
           }
           return Collections.unmodifiableList(list);
-        });
+        },
+        list -> copyList(list, elementCodec));
   }
 
   /** Returns a map codec that preserves iteration order. */
@@ -122,7 +130,20 @@ public final class Codecs {
             map.put(keyCodec.read(decoder), valueCodec.read(decoder));
           }
           return Collections.unmodifiableMap(map);
+        },
+        map -> {
+          Map<K, V> copy = new LinkedHashMap<>();
+          map.forEach((key, value) -> copy.put(keyCodec.copy(key), valueCodec.copy(value)));
+          return Collections.unmodifiableMap(copy);
         });
+  }
+
+  private static <T> List<T> copyList(List<T> list, Codec<T> elementCodec) {
+    List<T> copy = new ArrayList<>(list);
+    if (!elementCodec.hasImmutableValues()) {
+      copy.replaceAll(elementCodec::copy);
+    }
+    return Collections.unmodifiableList(copy);
   }
 
   private static Schema createContainerSchema(Schema.Kind kind, Schema.Field... fields) {
@@ -131,8 +152,26 @@ public final class Codecs {
 
   // The implementations are records because the JIT compiler constant-folds record fields.
   private record FunctionCodec<T>(
-      Schema schema, BiConsumer<Encoder, T> writer, Function<Decoder, T> reader)
+      Schema schema,
+      BiConsumer<Encoder, T> writer,
+      Function<Decoder, T> reader,
+      @Nullable UnaryOperator<T> copier)
       implements Codec<T> {
+    FunctionCodec(Schema schema, BiConsumer<Encoder, T> writer, Function<Decoder, T> reader) {
+      this(schema, writer, reader, null);
+    }
+
+    @Override
+    @SuppressWarnings("NullAway") // Fused stages may exchange nulls, which only encoding refuses.
+    public T copy(T value) {
+      return copier == null || value == null ? value : copier.apply(value);
+    }
+
+    @Override
+    public boolean hasImmutableValues() {
+      return copier == null;
+    }
+
     @Override
     public Schema getSchema() {
       return schema;

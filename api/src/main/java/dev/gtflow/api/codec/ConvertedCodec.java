@@ -29,4 +29,14 @@ record ConvertedCodec<S, T>(
   public T readRecord(Decoder decoder) {
     return fromStored.apply(storedCodec.readRecord(decoder));
   }
+
+  @Override
+  public T copy(T value) {
+    if (value instanceof byte[] bytes) {
+      @SuppressWarnings("unchecked") // T is byte[].
+      T clone = (T) bytes.clone();
+      return clone;
+    }
+    return Codec.super.copy(value);
+  }
 }

@@ -26,8 +26,27 @@ public final class Decoder {
     return limit - position;
   }
 
+  /** Throws if bytes follow the record that was read, which means that it has another schema. */
+  public void requireEnd() {
+    if (position != limit) {
+      throw new CodecException(getRemaining() + " bytes follow the value");
+    }
+  }
+
   public boolean readBoolean() {
-    return array[consumeBytes(1)] != 0;
+    byte value = array[consumeBytes(1)];
+    if ((value & ~1) != 0) {
+      throw new CodecException("boolean has the value " + value + ", but must be 0 or 1");
+    }
+    return value != 0;
+  }
+
+  int readOrdinal(String enumName, int constantCount) {
+    long ordinal = readUnsigned();
+    if (ordinal < 0 || ordinal >= constantCount) {
+      throw new CodecException(enumName + " has no ordinal " + ordinal);
+    }
+    return (int) ordinal;
   }
 
   public int readInt() {

@@ -1,6 +1,7 @@
 package dev.gtflow.api.codec;
 
 import java.lang.invoke.MethodHandle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The codec of a Java record. Each direction is one method handle tree, which the JIT compiler
@@ -8,8 +9,14 @@ import java.lang.invoke.MethodHandle;
  *
  * @param writer of type {@code (Encoder, Object)void}
  * @param reader of type {@code (Decoder)Object}
+ * @param copier of type {@code (Object)Object}, or null if all components are immutable
  */
-record RecordCodec<T>(Class<T> type, Schema schema, MethodHandle writer, MethodHandle reader)
+record RecordCodec<T>(
+    Class<T> type,
+    Schema schema,
+    MethodHandle writer,
+    MethodHandle reader,
+    @Nullable MethodHandle copier)
     implements Codec<T> {
   @Override
   public Schema getSchema() {
@@ -42,5 +49,24 @@ record RecordCodec<T>(Class<T> type, Schema schema, MethodHandle writer, MethodH
     } catch (Throwable e) {
       throw new CodecException("cannot decode " + schema.name(), e);
     }
+  }
+
+  @Override
+  @SuppressWarnings("NullAway") // Fused stages may exchange nulls, which only encoding refuses.
+  public T copy(T value) {
+    try {
+      return copier == null || value == null
+          ? value
+          : type.cast((Object) copier.invokeExact((Object) value));
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new CodecException("cannot copy " + schema.name(), e);
+    }
+  }
+
+  @Override
+  public boolean hasImmutableValues() {
+    return copier == null;
   }
 }

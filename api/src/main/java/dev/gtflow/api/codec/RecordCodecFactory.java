@@ -65,6 +65,8 @@ final class RecordCodecFactory {
         MethodHandles.dropArguments(constructor, components.length, Decoder.class);
     MethodHandle writer = MethodHandles.empty(methodType(void.class, Encoder.class, type));
     List<Schema.Field> fields = new ArrayList<>();
+    MethodHandle[] componentCopiers = new MethodHandle[components.length];
+    boolean isImmutable = true;
     // foldArguments runs its combiner first, so composing backwards executes in declaration order.
     for (int index = components.length - 1; index >= 0; index--) {
       RecordComponent component = components[index];
@@ -74,13 +76,34 @@ final class RecordCodecFactory {
           MethodHandles.filterArguments(
               findWriter(component.getType(), codec), 1, lookup.unreflect(component.getAccessor()));
       writer = MethodHandles.foldArguments(writer, componentWriter);
+      componentCopiers[index] =
+          MethodHandles.filterReturnValue(
+              lookup.unreflect(component.getAccessor()), findCopier(component.getType(), codec));
+      isImmutable &= codec.hasImmutableValues();
       reader = MethodHandles.foldArguments(reader, index, findReader(component.getType(), codec));
     }
+    MethodHandle copier =
+        MethodHandles.permuteArguments(
+            MethodHandles.filterArguments(constructor, 0, componentCopiers),
+            methodType(type, type),
+            new int[components.length]);
     return new RecordCodec<>(
         type,
         new Schema(Schema.Kind.RECORD, type.getSimpleName(), fields, List.of()),
         writer.asType(methodType(void.class, Encoder.class, Object.class)),
-        reader.asType(methodType(Object.class, Decoder.class)));
+        reader.asType(methodType(Object.class, Decoder.class)),
+        isImmutable ? null : copier.asType(methodType(Object.class, Object.class)));
+  }
+
+  private static MethodHandle findCopier(Class<?> type, Codec<?> codec)
+      throws ReflectiveOperationException {
+    if (codec.hasImmutableValues()) {
+      return MethodHandles.identity(type);
+    }
+    return LOOKUP
+        .findVirtual(Codec.class, "copy", methodType(Object.class, Object.class))
+        .bindTo(codec)
+        .asType(methodType(type, type));
   }
 
   private static MethodHandle findWriter(Class<?> type, Codec<?> codec)

@@ -51,6 +51,11 @@ public record Schema(Kind kind, String name, List<Field> fields, List<String> co
     return new Schema(kind, kind.name().toLowerCase(Locale.ROOT), List.of(), List.of());
   }
 
+  /** Returns whether this is text or bytes, whose record form omits the length. */
+  public boolean isByteSequence() {
+    return kind == Kind.STRING || kind == Kind.BYTES;
+  }
+
   /** Returns whether this schema or one nested in it has {@code expectedKind}. */
   public boolean containsKind(Kind expectedKind) {
     return kind == expectedKind

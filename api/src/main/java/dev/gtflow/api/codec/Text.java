@@ -1,7 +1,5 @@
 package dev.gtflow.api.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +25,10 @@ public sealed class Text implements Comparable<Text> permits TextBatch.Element {
   /**
    * Encodes {@code value}.
    *
-   * @throws CodecException if it has an unpaired surrogate, which UTF-8 cannot represent
+   * @throws CodecException if it has an unpaired surrogate, other than those of {@link #toString}
    */
   public static Text of(String value) {
-    requirePairedSurrogates(value);
-    byte[] bytes = value.getBytes(UTF_8);
+    byte[] bytes = Utf8.encode(value);
     return new Text(bytes, 0, bytes.length);
   }
 
@@ -95,22 +92,12 @@ public sealed class Text implements Comparable<Text> permits TextBatch.Element {
     return (int) Partitioner.hashKey(array, offset, length);
   }
 
-  /** Decodes the bytes, replacing malformed sequences with U+FFFD. */
+  /**
+   * Decodes the bytes. Each malformed byte becomes one of the unpaired surrogates U+DC80 to U+DCFF,
+   * which encodes to that byte again.
+   */
   @Override
   public String toString() {
-    return new String(array, offset, length, UTF_8);
-  }
-
-  /** {@link String#getBytes} would write "?" instead, so that different strings became equal. */
-  private static void requirePairedSurrogates(String value) {
-    for (int index = 0; index < value.length(); index++) {
-      if (Character.isSurrogate(value.charAt(index))
-          && Character.isBmpCodePoint(value.codePointAt(index))
-          && Character.isBmpCodePoint(value.codePointBefore(index + 1))) {
-        throw new CodecException(
-            "cannot encode the unpaired surrogate U+%04X at index %d of a string; was it cut within a character?"
-                .formatted((int) value.charAt(index), index));
-      }
-    }
+    return Utf8.decode(array, offset, length);
   }
 }

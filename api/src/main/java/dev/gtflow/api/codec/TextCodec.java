@@ -27,4 +27,14 @@ record TextCodec(Schema schema) implements Codec<Text> {
   public Text readRecord(Decoder decoder) {
     return decoder.readRaw(decoder.getRemaining());
   }
+
+  @Override
+  public Text copy(Text value) {
+    return value;
+  }
+
+  @Override
+  public boolean hasImmutableValues() {
+    return true;
+  }
 }

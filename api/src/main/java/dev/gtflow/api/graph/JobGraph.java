@@ -2,6 +2,7 @@ package dev.gtflow.api.graph;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The stages and channels of a job as plain data. It may be ill-typed until it is checked. */
 public record JobGraph(List<Stage> stages, List<Channel> channels) {
@@ -41,5 +42,16 @@ public record JobGraph(List<Stage> stages, List<Channel> channels) {
                     && other.toStage().equals(channel.toStage())
                     && other.inputIndex() == channel.inputIndex())
         .count();
+  }
+
+  /**
+   * Returns whether this graph equals {@code deployed}, apart from the states that a later release
+   * has added to built-in operators.
+   */
+  public boolean implementsGraph(JobGraph deployed) {
+    return channels.equals(deployed.channels)
+        && stages.size() == deployed.stages.size()
+        && IntStream.range(0, stages.size())
+            .allMatch(index -> stages.get(index).implementsStage(deployed.stages.get(index)));
   }
 }

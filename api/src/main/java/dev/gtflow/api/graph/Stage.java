@@ -44,4 +44,9 @@ public record Stage(
           throw new IllegalStateException("stage \"" + name + "\" is neither a source nor a sink");
     };
   }
+
+  boolean implementsStage(Stage deployed) {
+    return states.containsAll(deployed.states)
+        && deployed.equals(new Stage(name, kind, key, keyRule, inputs, outputs, deployed.states));
+  }
 }

@@ -19,5 +19,12 @@ public enum StageKind {
   /** A fold whose final value does not depend on order. */
   COMMUTATIVE_AGGREGATE,
   /** A fold whose final value depends on neither order nor repeats. */
-  IDEMPOTENT_AGGREGATE
+  IDEMPOTENT_AGGREGATE,
+  /** User code with two inputs, whose output does not depend on how they interleave. */
+  COMMUTATIVE_PROCESS;
+
+  /** Returns whether the stage runs arbitrary user code. */
+  public boolean isProcess() {
+    return this == PROCESS || this == COMMUTATIVE_PROCESS;
+  }
 }

@@ -17,29 +17,46 @@ public final class TypeChecker {
   private final JobGraph graph;
   private final Map<String, List<ChannelType>> inputTypesByStage = new HashMap<>();
   private final List<String> violations;
+  private final LineageChecker lineageChecker;
 
   private TypeChecker(JobGraph graph) {
     this.graph = graph;
     this.violations = new ArrayList<>(StructureChecker.findViolations(graph));
+    lineageChecker = new LineageChecker(graph);
+    if (violations.isEmpty()) {
+      TopologicalOrder.sortStages(graph).forEach(this::checkStage);
+    }
   }
 
   /** Throws {@link JobRejectedException} with every violation, if there is any. */
   public static void checkGraph(JobGraph graph) {
-    TypeChecker checker = new TypeChecker(graph);
-    if (checker.violations.isEmpty()) {
-      TopologicalOrder.sortStages(graph).forEach(checker::checkStage);
-    }
-    if (!checker.violations.isEmpty()) {
-      throw new JobRejectedException(checker.violations);
+    checkGraph(graph, List.of());
+  }
+
+  /** Like {@link #checkGraph(JobGraph)}, but accepts {@code toleratedViolations}. */
+  public static void checkGraph(JobGraph graph, List<String> toleratedViolations) {
+    List<String> violations = new ArrayList<>(findViolations(graph));
+    violations.removeAll(toleratedViolations);
+    if (!violations.isEmpty()) {
+      throw new JobRejectedException(violations);
     }
   }
 
+  /** Returns every violation. A deployed job has some if an earlier release accepted it. */
+  public static List<String> findViolations(JobGraph graph) {
+    TypeChecker checker = new TypeChecker(graph);
+    return checker.violations.isEmpty()
+        ? checker.lineageChecker.getViolations()
+        : checker.violations;
+  }
+
   private void checkStage(Stage stage) {
-    inputTypesByStage.put(
-        stage.name(),
+    List<ChannelType> inputTypes =
         IntStream.range(0, stage.inputs().size())
             .mapToObj(index -> checkInput(stage, index))
-            .toList());
+            .toList();
+    inputTypesByStage.put(stage.name(), inputTypes);
+    lineageChecker.checkStage(stage, inputTypes);
   }
 
   /** Returns what the input receives, or what it requires after a violation, so none cascades. */
@@ -53,13 +70,18 @@ public final class TypeChecker {
     for (Channel channel : channels) {
       checkDeclaration(channel, stage);
       checkSubtype(
-          "stage \"" + stage.name() + "\" requires", required, channel + " is", channel.type());
+          stage,
+          "stage \"" + stage.name() + "\" requires",
+          required,
+          channel + " is",
+          channel.type());
     }
     ChannelType merged = TypeRules.inferMergedType(channels.stream().map(Channel::type).toList());
     if (violations.size() == violationCount) {
       String channelList =
           channels.stream().map(Channel::toString).collect(Collectors.joining(" and "));
       checkSubtype(
+          stage,
           "stage \"" + stage.name() + "\" requires",
           required,
           "the merge of " + channelList + " is",
@@ -80,11 +102,15 @@ public final class TypeChecker {
         routedType.equals(outputType)
             ? "stage \"" + sender.name() + "\" provides"
             : "partitioning by " + receiver.key().orElseThrow().name() + " leaves";
-    checkSubtype(channel + " declares", channel.type(), origin, routedType);
+    checkSubtype(receiver, channel + " declares", channel.type(), origin, routedType);
   }
 
   private void checkSubtype(
-      String requiredPhrase, ChannelType required, String actualPhrase, ChannelType actual) {
+      Stage receiver,
+      String requiredPhrase,
+      ChannelType required,
+      String actualPhrase,
+      ChannelType actual) {
     List<String> remedies = new ArrayList<>();
     if (!actual.element().equals(required.element())) {
       remedies.add(
@@ -93,14 +119,18 @@ public final class TypeChecker {
                   actual.element().describeStructure(), required.element().describeStructure()));
     }
     if (!actual.ordering().satisfies(required.ordering())) {
+      String alternative =
+          receiver.kind() == StageKind.DEDUPLICATE
+              ? "instead of deduplicate"
+              : "or commitArrivalOrder to fix the order of arrival";
       remedies.add(
-          "after keyBy(%s), add reorder to restore a sequence or commitArrivalOrder to fix the order of arrival"
-              .formatted(String.join(" or ", required.ordering().keys())));
+          "after keyBy(%s), add reorder to restore a sequence %s"
+              .formatted(String.join(" or ", required.ordering().keys()), alternative));
     }
     if (!actual.delivery().satisfies(required.delivery())) {
       remedies.add(
           "keep the upstream channels exactly-once, or add "
-              + (actual.ordering().isOrdered() ? "deduplicate" : "reorder")
+              + (actual.ordering().keys().size() == 1 ? "deduplicate" : "reorder")
               + " to drop repeats");
     }
     if (!remedies.isEmpty()) {

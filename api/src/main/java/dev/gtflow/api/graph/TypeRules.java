@@ -17,7 +17,7 @@ public final class TypeRules {
     return switch (stage.kind()) {
       case SOURCE, REORDER, IDEMPOTENT_AGGREGATE ->
           new ChannelType(element, keyOrder, Delivery.EXACTLY_ONCE);
-      case TRANSFORM, PROCESS, SINK -> inherited;
+      case TRANSFORM, PROCESS, COMMUTATIVE_PROCESS, SINK -> inherited;
       case DEDUPLICATE ->
           inherited.ordering().satisfies(keyOrder)
               ? inherited.withDelivery(Delivery.EXACTLY_ONCE)

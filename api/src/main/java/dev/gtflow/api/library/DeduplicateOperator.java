@@ -2,6 +2,7 @@ package dev.gtflow.api.library;
 
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.state.RowState;
 import java.util.function.ToLongFunction;
@@ -15,12 +16,19 @@ public final class DeduplicateOperator<T> implements OneInputOperator<T> {
 
   private final RowState<Field> highest;
   private final Emitter<T> emitter;
+  private final Emitter<T> droppedRecords;
+  private final MetricCounter droppedCount;
   private final ToLongFunction<? super T> idSelector;
 
   public DeduplicateOperator(
-      KeyedContext<?> context, Emitter<T> emitter, ToLongFunction<? super T> idSelector) {
+      KeyedContext<?> context,
+      Emitter<T> emitter,
+      Emitter<T> droppedRecords,
+      ToLongFunction<? super T> idSelector) {
     this.highest = context.getRowState("highest", Field.class);
     this.emitter = emitter;
+    this.droppedRecords = droppedRecords;
+    this.droppedCount = context.getRecordCount("dropped");
     this.idSelector = idSelector;
   }
 
@@ -31,6 +39,9 @@ public final class DeduplicateOperator<T> implements OneInputOperator<T> {
       highest.set(Field.IS_PRESENT, 1);
       highest.set(Field.ID, id);
       emitter.emit(record);
+    } else {
+      droppedCount.add(1);
+      droppedRecords.emit(record);
     }
   }
 }

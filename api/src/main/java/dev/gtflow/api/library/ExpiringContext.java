@@ -2,90 +2,74 @@ package dev.gtflow.api.library;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
+import dev.gtflow.api.operator.Timer;
 import dev.gtflow.api.state.KeyedState;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
-/** Tracks an operator's states, and shares the stage's one timer between it and expiry. */
+/** Tracks the states and timers that an operator requests, and clears the states of idle keys. */
 final class ExpiringContext<K> implements KeyedContext<K> {
+  /** The row of keys that an earlier release wrote, when expiry shared the default timer. */
   private enum Field {
     EXPIRY_MILLIS,
     HAS_USER_TIMER,
-    /** Unused, but part of the stored rows. */
     IS_RESUME_PENDING
   }
 
   private final KeyedContext<K> delegate;
-  private final long timeToLiveMillis;
-  private final RowState<Field> row;
+  private final RowState<Field> legacyRow;
+  private final IdleTimer expiryTimer;
   private final List<KeyedState> states = new ArrayList<>();
+  private final List<Timer> timers = new ArrayList<>();
 
-  ExpiringContext(KeyedContext<K> delegate, long timeToLiveMillis) {
+  ExpiringContext(KeyedContext<K> delegate, Duration timeToLive) {
     this.delegate = delegate;
-    this.timeToLiveMillis = timeToLiveMillis;
-    this.row = trackState(delegate.getRowState("state-expiry", Field.class));
+    legacyRow = delegate.getRowState("state-expiry", Field.class);
+    expiryTimer = delegate.getIdleTimer("state-expiry-timer", timeToLive, this::expireKey);
+    timers.add(delegate.getDefaultTimer());
   }
 
   void extendLifetime() {
-    long previousExpiryMillis = row.get(Field.EXPIRY_MILLIS);
-    long nowMillis = getCurrentTimeMillis();
-    boolean hasTimer = delegate.hasTimer();
-    if (!hasTimer && previousExpiryMillis != 0 && previousExpiryMillis <= nowMillis) {
-      // A dead-lettered callback left the key without the timer that would have cleared it.
-      clearUnlessResumePending();
-    }
-    row.set(Field.EXPIRY_MILLIS, Windows.computeDeadlineMillis(nowMillis, timeToLiveMillis));
-    if (!hasTimer) {
-      cancelTimer();
-    } else if (previousExpiryMillis == 0) {
-      // The operator set it before an upgrade added expiry.
-      row.set(Field.HAS_USER_TIMER, 1);
-    } else if (row.get(Field.EXPIRY_MILLIS) < previousExpiryMillis) {
-      // An upgrade has shortened the time to live.
-      scheduleTimer();
+    migrateKey();
+    expiryTimer.restart();
+  }
+
+  void handleDefaultTimer(Operator operator, long timeMillis) {
+    if (!migrateKey()) {
+      runCallback(() -> operator.onTimer(timeMillis));
     }
   }
 
-  void handleTimer(Operator operator, long timeMillis) {
-    if (startMissingLifetime() || row.get(Field.HAS_USER_TIMER) != 0) {
-      cancelTimer();
-      operator.onTimer(timeMillis);
-    } else if (timeMillis < row.get(Field.EXPIRY_MILLIS)) {
-      scheduleTimer();
-    } else {
-      clearUnlessResumePending();
+  /** A key from before an upgrade added expiry has no lifetime yet. */
+  void runCallback(Runnable callback) {
+    migrateKey();
+    if (!expiryTimer.isSet()) {
+      expiryTimer.restart();
     }
-  }
-
-  void handleResume(Operator operator) {
-    startMissingLifetime();
-    operator.onResume();
-    scheduleTimer();
+    callback.run();
   }
 
   @Override
-  public void setTimer(long timeMillis) {
-    row.set(Field.HAS_USER_TIMER, 1);
-    delegate.setTimer(timeMillis);
+  public Timer getTimer(String name, LongConsumer onTimer) {
+    return trackTimer(
+        delegate.getTimer(name, timeMillis -> runCallback(() -> onTimer.accept(timeMillis))));
   }
 
   @Override
-  public void cancelTimer() {
-    row.set(Field.HAS_USER_TIMER, 0);
-    scheduleTimer();
-  }
-
-  @Override
-  public void resumeLater() {
-    delegate.resumeLater();
+  public IdleTimer getIdleTimer(String name, Duration timeout, Runnable onIdle) {
+    return trackTimer(delegate.getIdleTimer(name, timeout, () -> runCallback(onIdle)));
   }
 
   @Override
@@ -109,6 +93,21 @@ final class ExpiringContext<K> implements KeyedContext<K> {
   }
 
   @Override
+  public Timer getDefaultTimer() {
+    return delegate.getDefaultTimer();
+  }
+
+  @Override
+  public MetricCounter getRecordCount(String name) {
+    return delegate.getRecordCount(name);
+  }
+
+  @Override
+  public void runIsolated(Runnable action, Supplier<String> description) {
+    delegate.runIsolated(action, description);
+  }
+
+  @Override
   public K getKey() {
     return delegate.getKey();
   }
@@ -119,8 +118,8 @@ final class ExpiringContext<K> implements KeyedContext<K> {
   }
 
   @Override
-  public boolean hasTimer() {
-    return row.get(Field.HAS_USER_TIMER) != 0 && delegate.hasTimer();
+  public void resumeLater() {
+    delegate.resumeLater();
   }
 
   @Override
@@ -143,30 +142,41 @@ final class ExpiringContext<K> implements KeyedContext<K> {
     return delegate.getCounter(name);
   }
 
-  /** Returns whether the key's state was from before an upgrade added expiry. */
-  private boolean startMissingLifetime() {
-    boolean hasNoLifetime = row.get(Field.EXPIRY_MILLIS) == 0;
-    if (hasNoLifetime) {
-      extendLifetime();
-    }
-    return hasNoLifetime;
+  /** No idle timer fires while a resumption is pending, so only timers can defer expiry. */
+  private void expireKey() {
+    timers.stream()
+        .filter(Timer::isSet)
+        .mapToLong(
+            timer ->
+                Math.max(
+                    timer.getTimeMillis(),
+                    timer instanceof IdleTimer ? getCurrentTimeMillis() + 1 : 0))
+        .min()
+        .ifPresentOrElse(expiryTimer::set, () -> states.forEach(KeyedState::clear));
   }
 
-  private void clearUnlessResumePending() {
-    if (!isResumePending()) {
-      states.forEach(KeyedState::clear);
+  /** Moves a legacy deadline to the expiry timer, and returns whether it had the default timer. */
+  private boolean migrateKey() {
+    long expiryMillis = legacyRow.get(Field.EXPIRY_MILLIS);
+    if (expiryMillis == 0) {
+      return false;
     }
-  }
-
-  /** Uses the timer for expiry, unless the operator is using it. */
-  private void scheduleTimer() {
-    if (row.get(Field.HAS_USER_TIMER) == 0) {
-      delegate.setTimer(row.get(Field.EXPIRY_MILLIS));
+    boolean hadDefaultTimer = legacyRow.get(Field.HAS_USER_TIMER) == 0;
+    if (hadDefaultTimer) {
+      cancelTimer();
     }
+    legacyRow.clear();
+    expiryTimer.set(expiryMillis);
+    return hadDefaultTimer;
   }
 
   private <S extends KeyedState> S trackState(S state) {
     states.add(state);
     return state;
+  }
+
+  private <T extends Timer> T trackTimer(T timer) {
+    timers.add(timer);
+    return timer;
   }
 }

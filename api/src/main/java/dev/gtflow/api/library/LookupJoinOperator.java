@@ -1,6 +1,7 @@
 package dev.gtflow.api.library;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.graph.StateSpec;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.TwoInputOperator;
@@ -19,7 +20,7 @@ public final class LookupJoinOperator<T, U, R> implements TwoInputOperator<T, U>
       Emitter<R> emitter,
       Codec<U> tableCodec,
       BiFunction<? super T, Optional<U>, ? extends R> joiner) {
-    this.latestRow = context.getValueState("latest-row", tableCodec);
+    this.latestRow = context.getValueState(StateSpec.LOOKUP_TABLE_NAME, tableCodec);
     this.emitter = emitter;
     this.joiner = joiner;
   }

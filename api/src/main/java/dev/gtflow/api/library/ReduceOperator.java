@@ -1,11 +1,11 @@
 package dev.gtflow.api.library;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.state.ValueState;
-import java.util.Arrays;
 import java.util.function.BinaryOperator;
 
 /** Combines each record with its key's running value, and emits the result. */
@@ -33,7 +33,10 @@ public final class ReduceOperator<T> implements OneInputOperator<T> {
   @Override
   public void process(T record) {
     T previous = runningValue.get();
-    T next = previous == null ? record : reducer.apply(previous, record);
+    T next =
+        previous == null
+            ? record
+            : reducer.apply(emitsChangesOnly ? codec.copy(previous) : previous, record);
     if (emitsChangesOnly && previous != null && isSameValue(previous, next)) {
       return;
     }
@@ -41,8 +44,9 @@ public final class ReduceOperator<T> implements OneInputOperator<T> {
     emitter.emit(next);
   }
 
-  /** Also compares encodings, because {@code equals} compares byte arrays by identity. */
+  /** A record's {@code equals} may ignore components, and compares byte arrays by identity. */
+  @SuppressWarnings("ReferenceEquality") // A reducer usually returns one of its arguments.
   private boolean isSameValue(T previous, T next) {
-    return previous.equals(next) || Arrays.equals(codec.encode(previous), codec.encode(next));
+    return previous == next || Encodings.areEqual(codec, previous, next);
   }
 }

@@ -2,8 +2,10 @@ package dev.gtflow.api.library;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.graph.StateSpec;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
@@ -22,6 +24,9 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
 
   private final KeyedContext<?> context;
   private final Emitter<T> emitter;
+  private final Emitter<T> heldRecords;
+  private final Emitter<T> droppedRecords;
+  private final MetricCounter droppedCount;
   private final RowState<Field> progress;
   private final MapState<Long, T> earlyRecords;
   private final ToLongFunction<? super T> sequenceSelector;
@@ -31,14 +36,19 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
   public ReorderOperator(
       KeyedContext<?> context,
       Emitter<T> emitter,
+      Emitter<T> heldRecords,
+      Emitter<T> droppedRecords,
       Codec<T> codec,
       ToLongFunction<? super T> sequenceSelector,
       long firstSequence,
       int maxLookahead) {
     this.context = context;
     this.emitter = emitter;
+    this.heldRecords = heldRecords;
+    this.droppedRecords = droppedRecords;
+    this.droppedCount = context.getRecordCount("dropped");
     this.progress = context.getRowState("progress", Field.class);
-    this.earlyRecords = context.getMapState("early-records", Codecs.LONG, codec);
+    this.earlyRecords = context.getMapState(StateSpec.HELD_RECORDS_NAME, Codecs.LONG, codec);
     this.sequenceSelector = sequenceSelector;
     this.firstSequence = firstSequence;
     this.maxLookahead = maxLookahead;
@@ -59,10 +69,18 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
     }
     if (lookahead == 0 && earlyRecords.isEmpty()) {
       emitNext(record);
-    } else if (lookahead >= 0) {
-      earlyRecords.put(sequence, record);
-      onResume();
+      return;
     }
+    if (lookahead < 0 || earlyRecords.get(sequence) != null) {
+      droppedCount.add(1);
+      droppedRecords.emit(record);
+    } else {
+      earlyRecords.put(sequence, record);
+      if (lookahead > 0) {
+        heldRecords.emit(record);
+      }
+    }
+    onResume();
   }
 
   @Override

@@ -9,21 +9,21 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Clears all of a key's state in a stage once the key has had no record for a wall-clock duration.
- * A key with a pending timer or resumption does not expire.
+ * Clears all of a key's state in a stage once the key has had no record for a duration. A key with
+ * a pending timer or resumption does not expire.
  */
 public final class StateExpiry {
-  private final long timeToLiveMillis;
+  private final Duration timeToLive;
 
   public StateExpiry(Duration timeToLive) {
-    this.timeToLiveMillis = Windows.toPositiveMillis(timeToLive);
+    this.timeToLive = Duration.ofMillis(Windows.toPositiveMillis(timeToLive));
   }
 
   /** Wraps a factory for {@code process}. */
   public <K, T> Function<KeyedContext<K>, OneInputOperator<T>> wrapOneInput(
       Function<KeyedContext<K>, OneInputOperator<T>> factory) {
     return stageContext -> {
-      ExpiringContext<K> context = new ExpiringContext<>(stageContext, timeToLiveMillis);
+      ExpiringContext<K> context = new ExpiringContext<>(stageContext, timeToLive);
       OneInputOperator<T> operator = factory.apply(context);
       return new ExpiringOperator<T, T>(context, operator, operator::process, operator::process);
     };
@@ -33,7 +33,7 @@ public final class StateExpiry {
   public <K, A, B> Function<KeyedContext<K>, TwoInputOperator<A, B>> wrapTwoInput(
       Function<KeyedContext<K>, TwoInputOperator<A, B>> factory) {
     return stageContext -> {
-      ExpiringContext<K> context = new ExpiringContext<>(stageContext, timeToLiveMillis);
+      ExpiringContext<K> context = new ExpiringContext<>(stageContext, timeToLive);
       TwoInputOperator<A, B> operator = factory.apply(context);
       return new ExpiringOperator<A, B>(
           context, operator, operator::processFirst, operator::processSecond);
@@ -65,12 +65,12 @@ public final class StateExpiry {
 
     @Override
     public void onTimer(long timeMillis) {
-      context.handleTimer(operator, timeMillis);
+      context.handleDefaultTimer(operator, timeMillis);
     }
 
     @Override
     public void onResume() {
-      context.handleResume(operator);
+      context.runCallback(operator::onResume);
     }
   }
 }

@@ -11,7 +11,10 @@ public record Window(long startMillis, long endMillis, Trigger trigger) {
     LATER_RECORD,
     /** The key had no record for the idle timeout. */
     IDLE_TIMEOUT,
-    /** The result holds one record that was too old for the key's open window. */
+    /**
+     * The records were out of sequence: one that was too old for the key's open window, or those of
+     * a window that the key's next records showed to be ahead of its time.
+     */
     LATE_RECORD
   }
 }

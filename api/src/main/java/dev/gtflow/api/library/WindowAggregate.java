@@ -5,8 +5,8 @@ import dev.gtflow.api.codec.Codecs;
 import java.util.function.BiFunction;
 
 /**
- * Folds a window's records into an immutable accumulator of type {@code A}, and turns that into a
- * result of type {@code R}.
+ * Folds a window's records into an accumulator of type {@code A}, and turns that into a result of
+ * type {@code R}.
  */
 public record WindowAggregate<K, T, A, R>(
     Codec<A> accumulatorCodec,

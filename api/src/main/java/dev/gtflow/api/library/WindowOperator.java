@@ -2,8 +2,11 @@ package dev.gtflow.api.library;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
@@ -13,6 +16,7 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
   private enum Field {
     START_MILLIS,
     END_MILLIS,
+    /** Nonzero only in the windows of an earlier release, which used the default timer. */
     IDLE_DEADLINE_MILLIS
   }
 
@@ -22,6 +26,9 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
   private final WindowAggregate<K, T, A, R> aggregate;
   private final RowState<Field> window;
   private final ValueState<A> accumulator;
+  private final EventTimeHistory history;
+  private final IdleTimer idleTimer;
+  private final MetricCounter lateRecords;
 
   public WindowOperator(
       KeyedContext<K> context,
@@ -34,6 +41,10 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
     this.aggregate = aggregate;
     this.window = context.getRowState("window", Field.class);
     this.accumulator = context.getValueState("accumulator", aggregate.accumulatorCodec());
+    this.history = new EventTimeHistory(context);
+    this.idleTimer =
+        context.getIdleTimer("idle-timer", windows.getIdleTimeout(), this::closeIdleWindow);
+    this.lateRecords = context.getRecordCount("late");
   }
 
   @Override
@@ -41,44 +52,60 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
     long startMillis = windows.getStartMillis(record);
     long endMillis = startMillis + windows.getLengthMillis();
     A value = accumulator.get();
-    if (value != null && endMillis <= window.get(Field.START_MILLIS)) {
-      emitResult(
-          new Window(startMillis, endMillis, Window.Trigger.LATE_RECORD),
-          aggregate.addFunction().apply(aggregate.initialValue(), record));
-      return;
-    }
-    long idleDeadlineMillis =
-        Windows.computeDeadlineMillis(
-            context.getCurrentTimeMillis(), windows.getIdleTimeoutMillis());
-    // A dead-lettered timer leaves an open window without one. An upgrade may shorten the timeout.
-    if (!context.hasTimer() || idleDeadlineMillis < window.get(Field.IDLE_DEADLINE_MILLIS)) {
-      context.setTimer(idleDeadlineMillis);
-    }
     if (value == null) {
-      value = aggregate.initialValue();
+      history.openWindow(Long.MIN_VALUE);
+      value = createAccumulator();
     } else if (startMillis >= window.get(Field.END_MILLIS)) {
       emitOpenWindow(Window.Trigger.LATER_RECORD, value);
-      value = aggregate.initialValue();
-    } else {
+      history.openWindow(window.get(Field.START_MILLIS));
+      value = createAccumulator();
+    } else if (endMillis > window.get(Field.START_MILLIS)) {
       startMillis = Math.min(startMillis, window.get(Field.START_MILLIS));
       endMillis = Math.max(endMillis, window.get(Field.END_MILLIS));
+    } else if (tryRewind(startMillis, endMillis, value)) {
+      value = createAccumulator();
+    } else {
+      lateRecords.add(1);
+      emitResult(
+          new Window(startMillis, endMillis, Window.Trigger.LATE_RECORD),
+          aggregate.addFunction().apply(createAccumulator(), record));
+      return;
     }
     accumulator.set(aggregate.addFunction().apply(value, record));
     window.set(Field.START_MILLIS, startMillis);
     window.set(Field.END_MILLIS, endMillis);
-    window.set(Field.IDLE_DEADLINE_MILLIS, idleDeadlineMillis);
+    history.countRecord();
+    idleTimer.restart();
   }
 
+  /** Moves the deadline of an earlier release's window to the idle timer. */
   @Override
   public void onTimer(long timeMillis) {
-    // Records only move the deadline; moving the timer for each of them would cost more.
-    if (timeMillis < window.get(Field.IDLE_DEADLINE_MILLIS)) {
-      context.setTimer(window.get(Field.IDLE_DEADLINE_MILLIS));
-      return;
+    if (window.get(Field.IDLE_DEADLINE_MILLIS) != 0 && !idleTimer.isSet()) {
+      idleTimer.set(window.get(Field.IDLE_DEADLINE_MILLIS));
     }
+  }
+
+  private boolean tryRewind(long startMillis, long endMillis, A openValue) {
+    long openRecordCount = history.getRecordCount();
+    if (!history.tryRewind(startMillis, endMillis, window.get(Field.START_MILLIS))) {
+      return false;
+    }
+    lateRecords.add(openRecordCount);
+    emitOpenWindow(Window.Trigger.LATE_RECORD, openValue);
+    return true;
+  }
+
+  private void closeIdleWindow() {
     emitOpenWindow(Window.Trigger.IDLE_TIMEOUT, requireNonNull(accumulator.get()));
     accumulator.clear();
     window.clear();
+    history.clear();
+  }
+
+  /** All keys and tasks share the initial value, and the add function may modify its argument. */
+  private A createAccumulator() {
+    return aggregate.accumulatorCodec().copy(aggregate.initialValue());
   }
 
   private void emitOpenWindow(Window.Trigger trigger, A value) {
@@ -86,7 +113,14 @@ public final class WindowOperator<K, T, A, R> implements OneInputOperator<T> {
         new Window(window.get(Field.START_MILLIS), window.get(Field.END_MILLIS), trigger), value);
   }
 
+  /** A failed result must not roll back the record that closes its window, or it never closes. */
   private void emitResult(Window closedWindow, A value) {
-    emitter.emit(aggregate.resultFunction().createResult(context.getKey(), closedWindow, value));
+    K key = context.getKey();
+    context.runIsolated(
+        () -> emitter.emit(aggregate.resultFunction().createResult(key, closedWindow, value)),
+        () ->
+            "key %s, %s, accumulator %s"
+                .formatted(
+                    key, closedWindow, Encodings.formatValue(aggregate.accumulatorCodec(), value)));
   }
 }

@@ -27,7 +27,7 @@ public final class Windows<T> {
   /**
    * Returns consecutive windows of {@code size}, aligned to the Unix epoch.
    *
-   * @param idleTimeout the wall-clock time without a record after which a key's window closes
+   * @param idleTimeout the time without a record after which a key's window closes
    */
   public static <T> Windows<T> ofTumbling(
       ToLongFunction<? super T> timeMillis, Duration size, Duration idleTimeout) {
@@ -55,13 +55,8 @@ public final class Windows<T> {
     return lengthMillis;
   }
 
-  long getIdleTimeoutMillis() {
-    return idleTimeoutMillis;
-  }
-
-  /** Saturates at {@link Long#MAX_VALUE}, a time that no timer reaches. */
-  static long computeDeadlineMillis(long nowMillis, long timeoutMillis) {
-    return nowMillis > Long.MAX_VALUE - timeoutMillis ? Long.MAX_VALUE : nowMillis + timeoutMillis;
+  Duration getIdleTimeout() {
+    return Duration.ofMillis(idleTimeoutMillis);
   }
 
   static long toPositiveMillis(Duration duration) {

@@ -1,6 +1,6 @@
 package dev.gtflow.api.operator;
 
-/** A user metric. It is not checkpointed, so replayed records count again. */
+/** A count that the runtime reports. */
 @FunctionalInterface
 public interface MetricCounter {
   void add(long amount);

@@ -8,5 +8,6 @@ public interface StageContext {
   /** Returns the emitter of a declared output. An output without a consumer discards records. */
   <T> Emitter<T> getEmitter(Output<T> output);
 
+  /** Returns a metric. It is not checkpointed, so replayed records count again. */
   MetricCounter getCounter(String name);
 }

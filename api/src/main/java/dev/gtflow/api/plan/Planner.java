@@ -40,6 +40,17 @@ public final class Planner {
   public static ExecutionPlan createPlan(JobGraph graph, PlanOptions options)
       throws JobRejectedException {
     TypeChecker.checkGraph(graph);
+    return planCheckedGraph(graph, options);
+  }
+
+  /** Plans the successor of {@code deployedGraph}, which may keep that graph's violations. */
+  public static ExecutionPlan createPlan(
+      JobGraph graph, PlanOptions options, JobGraph deployedGraph) throws JobRejectedException {
+    TypeChecker.checkGraph(graph, TypeChecker.findViolations(deployedGraph));
+    return planCheckedGraph(graph, options);
+  }
+
+  private static ExecutionPlan planCheckedGraph(JobGraph graph, PlanOptions options) {
     options.stagePartitionCounts().keySet().forEach(graph::getStage);
     return new ExecutionPlan(
         graph, options, new Planner(graph, options).planChains(options.firstGroupId()));

@@ -47,7 +47,9 @@ public final class UpgradeChecker {
           subject + " is missing, so its data would be lost; keep the stage and its name");
       return;
     }
-    checkUnchanged("the kind of " + subject, oldStage.kind(), newStage.kind());
+    if (!oldStage.kind().isProcess() || !newStage.kind().isProcess()) {
+      checkUnchanged("the kind of " + subject, oldStage.kind(), newStage.kind());
+    }
     checkUnchanged("the key of " + subject, describeKey(oldStage), describeKey(newStage));
     checkUnchanged("the key rule of " + subject, oldStage.keyRule(), newStage.keyRule());
     if (isExternal && oldStage.kind() == newStage.kind()) {

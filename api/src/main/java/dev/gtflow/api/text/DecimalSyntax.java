@@ -9,8 +9,14 @@ import static dev.gtflow.api.text.UnsignedSyntax.hasOnlyDigits;
 import dev.gtflow.api.codec.Text;
 import java.math.BigInteger;
 
-/** A decimal, read as a fixed-point number. {@code unit} is 10 to the power of {@code scale}. */
-record DecimalSyntax(int maxIntegerDigits, int scale, long unit) implements FieldSyntax {
+/**
+ * A decimal, read as a fixed-point number.
+ *
+ * @param isExact whether a nonzero digit beyond the scale is invalid, instead of being truncated
+ * @param unit 10 to the power of {@code scale}
+ */
+record DecimalSyntax(int maxIntegerDigits, int scale, boolean isExact, long unit)
+    implements FieldSyntax {
   /** A word must also hold the sign and the delimiter. */
   private static final int MAX_COLUMN_INTEGER_DIGITS = Long.BYTES - 2;
 
@@ -18,8 +24,8 @@ record DecimalSyntax(int maxIntegerDigits, int scale, long unit) implements Fiel
   private static final long POINTS = AsciiWords.repeatCharacter('.');
   private static final long MINUS_SIGNS = AsciiWords.repeatCharacter('-');
 
-  DecimalSyntax(int maxIntegerDigits, int scale) {
-    this(maxIntegerDigits, scale, BigInteger.TEN.pow(scale).longValueExact());
+  DecimalSyntax(int maxIntegerDigits, int scale, boolean isExact) {
+    this(maxIntegerDigits, scale, isExact, BigInteger.TEN.pow(scale).longValueExact());
   }
 
   @Override
@@ -34,6 +40,11 @@ record DecimalSyntax(int maxIntegerDigits, int scale, long unit) implements Fiel
         || !hasOnlyDigits(field, signLength, pointIndex)
         || (pointIndex < length && !hasOnlyDigits(field, pointIndex + 1, length))) {
       return INVALID;
+    }
+    for (int index = pointIndex + 1 + scale; isExact && index < length; index++) {
+      if (field.getByte(index) != '0') {
+        return INVALID;
+      }
     }
     long integer = appendDigits(0, field, signLength, pointIndex);
     long magnitude = appendDigits(integer, field, pointIndex + 1, pointIndex + 1 + scale);
@@ -69,12 +80,18 @@ record DecimalSyntax(int maxIntegerDigits, int scale, long unit) implements Fiel
     }
   }
 
-  private static void convertFractions(ColumnScanner scanner, int digitCount) {
+  private void convertFractions(ColumnScanner scanner, int digitCount) {
     scanner.extractDigits(scanner.values);
     for (int line = 0; line < scanner.getLineCount(); line++) {
       scanner.values[line] <<= Long.numberOfLeadingZeros(scanner.runMasks[line]);
     }
     int shift = (AsciiWords.MAX_RUN_LENGTH - digitCount) * Byte.SIZE;
+    if (isExact) {
+      long truncatedDigits = (1L << shift) - 1;
+      for (int line = 0; line < scanner.getLineCount(); line++) {
+        scanner.mismatches[line] |= scanner.values[line] & truncatedDigits;
+      }
+    }
     for (int line = 0; line < scanner.getLineCount(); line++) {
       scanner.values[line] >>>= shift;
     }

@@ -56,14 +56,23 @@ public final class LineFormat {
    */
   public NumberField addDecimal(int maxIntegerDigits, int scale) {
     checkDigitCounts(maxIntegerDigits, scale);
-    return new NumberField(addSyntax(new DecimalSyntax(maxIntegerDigits, scale)));
+    return new NumberField(
+        addSyntax(new DecimalSyntax(maxIntegerDigits, scale, /* isExact= */ false)));
+  }
+
+  /** Like {@link #addDecimal}, but a value that it would truncate is invalid. Use it for money. */
+  public NumberField addExactDecimal(int maxIntegerDigits, int scale) {
+    checkDigitCounts(maxIntegerDigits, scale);
+    return new NumberField(
+        addSyntax(new DecimalSyntax(maxIntegerDigits, scale, /* isExact= */ true)));
   }
 
   /** Adds a decimal that may be empty. */
   public OptionalField addOptionalDecimal(int maxIntegerDigits, int scale) {
     checkDigitCounts(maxIntegerDigits, scale);
     return new OptionalField(
-        addSyntax(new OptionalSyntax(new DecimalSyntax(maxIntegerDigits, scale))));
+        addSyntax(
+            new OptionalSyntax(new DecimalSyntax(maxIntegerDigits, scale, /* isExact= */ false))));
   }
 
   /** Returns a new reader of the fields added so far. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -111,5 +112,24 @@ class CodecsTest {
         .hasMessageContaining("Timeout.duration uses unsupported type java.time.Duration");
     assertThatThrownBy(() -> Codecs.ofRecord(Label.class).encode(new Label(null)))
         .hasMessageContaining("null in Label; use Optional");
+  }
+
+  @Property
+  void anyBytesSurviveDecodingAsAString(@ForAll byte[] bytes) {
+    assertThat(Codecs.STRING.encode(Codecs.STRING.decode(bytes, 0, bytes.length))).isEqualTo(bytes);
+  }
+
+  @Test
+  void refusesBytesAfterTheRecord() {
+    assertThatThrownBy(() -> Codecs.LONG.decode(new byte[] {2, 0}, 0, 2))
+        .hasMessageContaining("1 bytes follow");
+  }
+
+  @Test
+  void mapsAreEqualInAnyOrder() {
+    Codec<Map<Long, Long>> codec = Codecs.ofMap(Codecs.LONG, Codecs.LONG);
+    TreeMap<Long, Long> map = new TreeMap<>(Map.of(1L, 2L, 3L, 4L));
+    assertThat(Encodings.areEqual(codec, map, map.descendingMap())).isTrue();
+    assertThat(Encodings.areEqual(codec, map, Map.of(1L, 4L, 3L, 2L))).isFalse();
   }
 }

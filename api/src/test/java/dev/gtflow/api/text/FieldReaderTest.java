@@ -93,6 +93,31 @@ class FieldReaderTest {
   }
 
   @Test
+  void anExactDecimalRefusesNonzeroDigitsBeyondItsScale() {
+    LineFormat format = new LineFormat(',');
+    LineFormat.NumberField cents = format.addExactDecimal(4, 2);
+    FieldReader reader = format.createReader();
+    List<String> lines =
+        List.of(
+            "0.009",
+            "0.009",
+            "-1.2300001",
+            "1.230000001",
+            "1.23",
+            "-1.2300000",
+            "1.230000000",
+            "4",
+            "0.5");
+    TextBatch batch = createBatch(lines, ',', new Random(1));
+
+    assertThat(
+            IntStream.range(0, lines.size())
+                .mapToLong(
+                    index -> reader.parseLine(batch.getRecord(index)) ? reader.get(cents) : -1))
+        .containsExactly(-1L, -1L, -1L, -1L, 123L, -123L, 123L, 400L, 50L);
+  }
+
+  @Test
   void refusesAmbiguousDelimitersAndNumbersBeyondLong() {
     assertThatThrownBy(() -> new LineFormat('-')).hasMessageContaining("delimiter '-'");
     assertThatThrownBy(() -> new LineFormat(',').addDecimal(10, 9))

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The status of one job.
  *
  * @param stallCause the root cause among its tasks' stall causes
+ * @param warnings the type rules that the job breaks, if an earlier release deployed it
+ * @param recordCounts the dropped, held and late records that its running tasks report
  * @param tasks the tasks that run stages, upstream first
  * @param systemTasks the tasks that relay HTTP input and store the jar
  */
@@ -14,6 +16,8 @@ public record JobSummary(
     String name,
     String state,
     @Nullable String stallCause,
+    List<String> warnings,
+    List<RecordCount> recordCounts,
     List<StageSummary> stages,
     List<ChannelSummary> channels,
     List<TaskSummary> tasks,

@@ -11,5 +11,14 @@ public interface ChainEnvironment {
 
   long getCurrentTimeMillis();
 
+  /** Returns a monotonic time, by which the chain divides its work into slices. */
+  long nowNanos();
+
+  /**
+   * Returns the latest deadline at which an idle timer with this timeout may fire. The chain asks
+   * only while such a timer is due.
+   */
+  long requestIdleLimitMillis(long timeoutMillis);
+
   MetricCounter getCounter(String stageName, String counterName);
 }

@@ -10,11 +10,16 @@ import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.HexFormat;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** A source or inbound channel of a chain. It pauses only for the outputs that it can reach. */
 public final class ChainInput {
-  private static final int BYTES_PER_READINESS_CHECK = 64 << 10;
+  private static final int MAX_SLICE_BYTES = 64 << 10;
+
+  /** How long one call works, unless a single record takes longer. */
+  private static final long TARGET_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private static final int CACHE_LINE_BYTES = 64;
 
   /** Above the node's limit, each input may still add this fraction, so none can block another. */
@@ -22,6 +27,7 @@ public final class ChainInput {
 
   private final String stageName;
   private final Invocation invocation;
+  private final ChainEnvironment environment;
   private final Codec<Object> codec;
 
   /** Lines skip the codec, and keep their batch for parsers. */
@@ -32,17 +38,22 @@ public final class ChainInput {
   private final Decoder decoder = new Decoder();
   private long usedReserveBytes;
 
+  /** Follows the speed of the job's code, which is unknown at first. */
+  private int sliceBytes = 1;
+
   @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from removal.
   private int loadedBits;
 
   ChainInput(
       String stageName,
       Invocation invocation,
+      ChainEnvironment environment,
       Codec<Object> codec,
       Emitter<Object> target,
       BooleanSupplier hasOutputCapacity) {
     this.stageName = stageName;
     this.invocation = invocation;
+    this.environment = environment;
     this.codec = codec;
     isText = ((Codec<?>) codec).equals(Codecs.TEXT);
     this.target = target;
@@ -63,7 +74,8 @@ public final class ChainInput {
   }
 
   /**
-   * Processes length-prefixed records while the input is ready, and returns the bytes consumed.
+   * Processes length-prefixed records for a few milliseconds while the input is ready, and returns
+   * the bytes consumed.
    *
    * @throws StageFailure if a stage throws or a record cannot be decoded
    */
@@ -71,19 +83,34 @@ public final class ChainInput {
     KeyedStore store = invocation.store;
     int position = offset;
     int end = offset + length;
-    while (position < end && isReady()) {
+    long nowNanos = environment.nowNanos();
+    long deadlineNanos = nowNanos + TARGET_DURATION_NANOS;
+    while (position < end && nowNanos < deadlineNanos && isReady()) {
+      int sliceStart = position;
+      long sliceStartNanos = nowNanos;
+      invocation.sliceTimeMillis = environment.getCurrentTimeMillis();
       long previousBytes = store.getUsedBytes();
 
-      prefetchBytes(batch, position, Math.min(end - position, BYTES_PER_READINESS_CHECK));
+      prefetchBytes(batch, position, Math.min(end - position, sliceBytes));
       position = isText ? processLines(batch, position, end) : processSlice(batch, position, end);
       invocation.flushInputs();
       invocation.throwIfFailed();
+      nowNanos = environment.nowNanos();
+      adjustSliceBytes(position - sliceStart, nowNanos - sliceStartNanos);
       usedReserveBytes =
           store.getNodeMemory().isExhausted()
               ? usedReserveBytes + store.getUsedBytes() - previousBytes
               : 0;
     }
     return position - offset;
+  }
+
+  private void adjustSliceBytes(int byteCount, long elapsedNanos) {
+    if (elapsedNanos > TARGET_DURATION_NANOS) {
+      sliceBytes = (int) Math.max(1, byteCount * TARGET_DURATION_NANOS / elapsedNanos);
+    } else if (byteCount >= sliceBytes && elapsedNanos < TARGET_DURATION_NANOS / 2) {
+      sliceBytes = (int) Math.min(MAX_SLICE_BYTES, 2L * byteCount);
+    }
   }
 
   /** Independent loads overlap their cache misses, unlike a walk from one length to the next. */
@@ -100,9 +127,13 @@ public final class ChainInput {
     int recordCount = 0;
     try {
       RecordCursor cursor = new RecordCursor(new Bytes(batch, start, end - start));
-      while (position - start < BYTES_PER_READINESS_CHECK && cursor.advance()) {
+      while (position - start < sliceBytes
+          && recordCount < TextBatch.MAX_SIZE
+          && cursor.advance()) {
         position = cursor.getOffset();
-        target.emit(codec.readRecord(decoder.reset(batch, position, cursor.getLength())));
+        Object record = codec.readRecord(decoder.reset(batch, position, cursor.getLength()));
+        decoder.requireEnd();
+        target.emit(record);
         position += cursor.getLength();
         recordCount++;
       }
@@ -115,7 +146,7 @@ public final class ChainInput {
 
   private int processLines(byte[] batch, int start, int end) {
     try {
-      TextBatch lines = new TextBatch(batch, start, end - start, BYTES_PER_READINESS_CHECK);
+      TextBatch lines = new TextBatch(batch, start, end - start, sliceBytes);
       for (int index = 0; index < lines.getSize(); index++) {
         target.emit(lines.getRecord(index));
       }

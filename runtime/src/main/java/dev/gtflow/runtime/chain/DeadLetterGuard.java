@@ -2,6 +2,7 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.graph.Stage;
@@ -12,10 +13,9 @@ import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.plan.StageCode;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +33,14 @@ final class DeadLetterGuard {
   private final Stage stage;
   private final KeyedStore store;
   private final Emitter<Object> deadLetters;
+  private final boolean hasState;
   private final List<Emission> emissions = new ArrayList<>();
 
   private DeadLetterGuard(Stage stage, KeyedStore store, Emitter<Object> deadLetters) {
     this.stage = stage;
     this.store = store;
     this.deadLetters = deadLetters;
+    hasState = stage.key().isPresent() && stage.kind() != StageKind.SOURCE;
   }
 
   static @Nullable DeadLetterGuard createIfDeclared(
@@ -49,16 +51,18 @@ final class DeadLetterGuard {
 
   /** Returns an emitter that decodes a source's records, as one invocation each. */
   Emitter<Object> wrapSource(Codec<Object> codec, Emitter<Object> target) {
-    Emitter<Object> output = wrapEmitter(target);
+
     OneInputOperator<Object> decoder =
         record -> {
           Text bytes = (Text) record;
-          output.emit(codec.decode(bytes.getArray(), bytes.getOffset(), bytes.getLength()));
+          emissions.add(
+              new Emission(
+                  target, codec.decode(bytes.getArray(), bytes.getOffset(), bytes.getLength())));
         };
     Function<Object, String> formatter =
         codec.getSchema().kind() == Schema.Kind.STRING
             ? Object::toString
-            : record -> formatBytes(((Text) record).toByteArray());
+            : record -> Encodings.formatBytes(((Text) record).toByteArray());
     return record -> invoke(decoder, record, formatter);
   }
 
@@ -76,7 +80,8 @@ final class DeadLetterGuard {
       } catch (Exception e) {
         // This dead letter bypasses the buffer before the operator, and may enter a later one.
         invocation.flushInputsUnlessKeyed();
-        emitDeadLetter(e, formatRecord(code.inputCodecs().get(inputIndex), record));
+        deadLetters.emit(
+            createDeadLetter(e, Encodings.formatValue(code.inputCodecs().get(inputIndex), record)));
         invocation.flushInputsUnlessKeyed();
         return;
       }
@@ -84,58 +89,55 @@ final class DeadLetterGuard {
     };
   }
 
-  Emitter<Object> wrapEmitter(Emitter<Object> target) {
-    return record -> emissions.add(new Emission(target, record));
+  Emitter<Object> wrapEmitter(Emitter<Object> target, Codec<Object> codec) {
+    return CopyingEmitter.wrapIfMutable(
+        codec, record -> emissions.add(new Emission(target, record)));
   }
 
   /** Returns an operator whose invocations are atomic. {@code codec} is that of its input. */
   OneInputOperator<Object> wrapOperator(OneInputOperator<Object> operator, Codec<Object> codec) {
-    Function<Object, String> formatter = record -> formatRecord(codec, record);
+    Function<Object, String> formatter = record -> Encodings.formatValue(codec, record);
     return record -> invoke(operator, record, formatter);
+  }
+
+  /** Runs a part of an invocation, whose failure the rest survives. */
+  void runIsolated(Runnable action, Supplier<String> description) {
+    runAtomically(unused -> action.run(), action, unused -> description.get());
   }
 
   private void invoke(
       OneInputOperator<Object> operator, Object record, Function<Object, String> formatter) {
-    if (stage.key().isPresent() && stage.kind() != StageKind.SOURCE) {
-      store.beginTransaction();
-    }
-    try {
-      operator.process(record);
-      for (Emission emission : emissions) {
-        CheckedEmitter.checkRecord(emission.target(), emission.record());
-      }
-      store.commitTransaction();
-    } catch (Exception e) {
-      store.rollBackTransaction();
-      emissions.clear();
-      emitDeadLetter(e, formatter.apply(record));
-    }
+    runAtomically(operator, record, formatter);
     for (Emission emission : emissions) {
       emission.target().emit(emission.record());
     }
     emissions.clear();
   }
 
-  /** Uses the encoding of a record whose {@code toString} omits content. */
-  private static String formatRecord(Codec<Object> codec, Object record) {
-    String text = String.valueOf(record);
-    boolean isDefaultText = text.endsWith("@" + Integer.toHexString(Objects.hashCode(record)));
-    if (!isDefaultText && !codec.getSchema().containsKind(Schema.Kind.BYTES)) {
-      return text;
+  private void runAtomically(
+      OneInputOperator<Object> operator, Object record, Function<Object, String> formatter) {
+    int firstEmission = emissions.size();
+    if (hasState) {
+      store.beginTransaction();
     }
     try {
-      return formatBytes(codec.encode(record));
+      operator.process(record);
+      for (int index = firstEmission; index < emissions.size(); index++) {
+        CheckedEmitter.checkRecord(emissions.get(index).target(), emissions.get(index).record());
+      }
+      if (hasState) {
+        store.commitTransaction();
+      }
     } catch (Exception e) {
-      // A fused stage may pass on a record that cannot be encoded.
-      return text;
+      if (hasState) {
+        store.rollBackTransaction();
+      }
+      emissions.subList(firstEmission, emissions.size()).clear();
+      emissions.add(new Emission(deadLetters, createDeadLetter(e, formatter.apply(record))));
     }
   }
 
-  private static String formatBytes(byte[] bytes) {
-    return "0x" + HexFormat.of().formatHex(bytes);
-  }
-
-  private void emitDeadLetter(Exception failure, String record) {
-    deadLetters.emit(new DeadLetter(stage.name(), failure.toString(), record));
+  private DeadLetter createDeadLetter(Exception failure, String record) {
+    return new DeadLetter(stage.name(), failure.toString(), record);
   }
 }

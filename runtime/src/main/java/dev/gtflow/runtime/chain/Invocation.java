@@ -3,8 +3,10 @@ package dev.gtflow.runtime.chain;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Utf8;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +26,9 @@ final class Invocation {
   @Nullable Codec<Object> activeKeyCodec;
 
   long processedRecordCount;
+
+  /** The time at which the present slice of records or callbacks began. */
+  long sliceTimeMillis;
 
   private final int partition;
   private final int partitionCount;
@@ -72,7 +77,11 @@ final class Invocation {
   }
 
   void requireActiveKey(Object key, Codec<Object> keyCodec) {
-    if (!key.equals(activeKey) && !Arrays.equals(keyCodec.encode(key), store.copyCurrentKey())) {
+    // Another class may define equals by a part of its content.
+    boolean isEqual =
+        (key instanceof String || key instanceof Text || key instanceof Long)
+            && key.equals(activeKey);
+    if (!isEqual && !Arrays.equals(keyCodec.encode(key), store.copyCurrentKey())) {
       throw new IllegalStateException(
           "a stage changed the key from "
               + activeKey
@@ -103,30 +112,36 @@ final class Invocation {
   /** Selects the state of the active key. */
   void selectKey(Text encodedKey) {
     if (store.selectKey(encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength())) {
-      requireLocalKey(activeKey, encodedKey);
+      requireValidKey(activeKey, encodedKey);
     }
   }
 
   /** Throws, without any effect, if a stage could not process a record with {@code key} now. */
   void checkKey(Object key, Codec<Object> keyCodec) {
     if (activeKey == null) {
-      requireLocalKey(key, encodeKey(key, keyCodec));
+      requireValidKey(key, encodeKey(key, keyCodec));
     } else {
       requireActiveKey(key, keyCodec);
     }
   }
 
-  private void requireLocalKey(@Nullable Object key, Text encodedKey) {
+  private void requireValidKey(@Nullable Object key, Text encodedKey) {
+    if (key instanceof String text && Utf8.findUnpairedSurrogate(text, 0) >= 0) {
+      throw new IllegalArgumentException(
+          "key %s is not valid UTF-8, so readers could not tell it from similar keys; convert the input to UTF-8"
+              .formatted(Encodings.formatBytes(encodedKey.toByteArray())));
+    }
     int keyPartition =
         Partitioner.computePartition(
             encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength(), partitionCount);
     if (keyPartition != partition) {
-      throw new IllegalStateException(
-          "key "
-              + key
-              + " does not belong to partition "
-              + partition
-              + "; a key selector must return the key by which its input was partitioned");
+      throw createForeignKeyException(key, partition);
     }
+  }
+
+  static IllegalStateException createForeignKeyException(@Nullable Object key, int partition) {
+    return new IllegalStateException(
+        "key %s does not belong to partition %d; a key selector must return the key by which its input was partitioned"
+            .formatted(key, partition));
   }
 }

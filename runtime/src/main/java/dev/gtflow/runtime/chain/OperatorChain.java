@@ -1,15 +1,18 @@
 package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.graph.Channel;
 import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.graph.StageKind;
+import dev.gtflow.api.graph.StateSpec;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.api.plan.StageCode;
+import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,9 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +34,7 @@ import java.util.stream.IntStream;
  */
 public final class OperatorChain {
   private static final int MAX_CALLBACKS_PER_RUN = 64;
+  private static final long MAX_NANOS_PER_RUN = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final ExecutionPlan plan;
   private final ChainPlan chain;
@@ -70,6 +75,7 @@ public final class OperatorChain {
           inbound.id(), createInput(channel.toStage(), codec, createReceiver(channel)));
     }
     store.open();
+    skipStatesOfOtherChains(store);
   }
 
   public ChainInput getSourceInput(String sourceName) {
@@ -84,16 +90,27 @@ public final class OperatorChain {
     return invocation.processedRecordCount;
   }
 
+  /** Returns the counts that the stages report. Any thread may call this. */
+  public List<RecordCount> getRecordCounts() {
+    List<RecordCount> counts = new ArrayList<>();
+    runnersByStage.forEach(
+        (stageName, runner) ->
+            runner
+                .getRecordCounts()
+                .forEach(
+                    (name, count) ->
+                        counts.add(new RecordCount(stageName, name, count.getAsLong()))));
+    return counts;
+  }
+
   /** Returns the earliest timer of the stages that are not paused, or {@link Long#MAX_VALUE}. */
   public long getNextTimerMillis() {
-    long earliest = Long.MAX_VALUE;
-    for (Map.Entry<String, StageRunner> stage : runnersByStage.entrySet()) {
-      long timeMillis = stage.getValue().getNextTimerMillis();
-      if (timeMillis < earliest && hasOutputCapacity(stage.getKey())) {
-        earliest = timeMillis;
-      }
-    }
-    return earliest;
+    return findEarliestDeadline(StageTimers::getNextTimerMillis);
+  }
+
+  /** Like {@link #getNextTimerMillis}, for idle timers, which may wait for input when due. */
+  public long getNextIdleTimerMillis() {
+    return findEarliestDeadline(StageTimers::getNextIdleTimerMillis);
   }
 
   public boolean hasResumptions() {
@@ -102,28 +119,47 @@ public final class OperatorChain {
 
   /** Runs a bounded number of due timers, and returns whether it ran any. */
   public boolean runTimers() {
-    long nowMillis = environment.getCurrentTimeMillis();
+    // The records that a resumption still has to emit are input that waits.
+    boolean isInputComplete = !hasResumptions();
     return runCallbacks(
-        runner -> runner.getNextTimerMillis() <= nowMillis, StageRunner::runNextTimer);
+        runner ->
+            runner.getTimers().tryFireTimer(invocation.sliceTimeMillis)
+                || (isInputComplete
+                    && runner.getTimers().tryFireIdleTimer(invocation.sliceTimeMillis)));
   }
 
   /** Continues a bounded number of yielded invocations, and returns whether it continued any. */
   public boolean runResumptions() {
-    return runCallbacks(StageRunner::hasResumptions, StageRunner::runNextResumption);
+    return runCallbacks(StageRunner::tryResume);
   }
 
-  private boolean runCallbacks(Predicate<StageRunner> isDue, Consumer<StageRunner> callback) {
-    int count = 0;
+  /** Gives every stage a turn, which ends after a number of callbacks or a time. */
+  private boolean runCallbacks(Predicate<StageRunner> tryCallback) {
+    invocation.sliceTimeMillis = environment.getCurrentTimeMillis();
+    long deadlineNanos = environment.nowNanos() + MAX_NANOS_PER_RUN;
+    boolean hasRun = false;
     for (Map.Entry<String, StageRunner> stage : runnersByStage.entrySet()) {
-      for (;
-          count < MAX_CALLBACKS_PER_RUN
-              && isDue.test(stage.getValue())
-              && hasOutputCapacity(stage.getKey());
+      for (int count = 1;
+          hasOutputCapacity(stage.getKey()) && tryCallback.test(stage.getValue());
           count++) {
-        callback.accept(stage.getValue());
+        hasRun = true;
+        if (count == MAX_CALLBACKS_PER_RUN || environment.nowNanos() >= deadlineNanos) {
+          break;
+        }
       }
     }
-    return count > 0;
+    return hasRun;
+  }
+
+  private long findEarliestDeadline(ToLongFunction<StageTimers> deadlineGetter) {
+    long earliest = Long.MAX_VALUE;
+    for (Map.Entry<String, StageRunner> stage : runnersByStage.entrySet()) {
+      long timeMillis = deadlineGetter.applyAsLong(stage.getValue().getTimers());
+      if (timeMillis < earliest && hasOutputCapacity(stage.getKey())) {
+        earliest = timeMillis;
+      }
+    }
+    return earliest;
   }
 
   private boolean hasOutputCapacity(String stageName) {
@@ -139,6 +175,19 @@ public final class OperatorChain {
     return reachableOutputsByStage.computeIfAbsent(stageName, name -> new LinkedHashSet<>());
   }
 
+  /** A repartitioning may import the state of a task that had other stages too. */
+  private void skipStatesOfOtherChains(KeyedStore store) {
+    for (Stage stage : job.graph().stages()) {
+      if (stage.key().isPresent() && !runnersByStage.containsKey(stage.name())) {
+        store.skipImportedTimers(StateNames.ofTimers(stage));
+        store.skipImportedTimers(StateNames.ofResumptions(stage));
+        for (StateSpec state : stage.states()) {
+          store.skipImportedState(StateNames.ofState(stage, state.name()), state);
+        }
+      }
+    }
+  }
+
   private void addStage(Stage stage) {
     String name = stage.name();
     StageCode code = job.getCode(name);
@@ -147,7 +196,8 @@ public final class OperatorChain {
             .mapToObj(index -> createOutput(name, index))
             .toList();
     if (stage.kind() == StageKind.SOURCE) {
-      sourceInputs.put(name, createSourceInput(stage, code.outputCodecs().get(0), outputs));
+      sourceInputs.put(
+          name, createSourceInput(stage, Codecs.normalize(code.outputCodecs().get(0)), outputs));
     } else if (stage.kind() == StageKind.SINK) {
       getReachableOutputs(name).add(sinkOutputs.computeIfAbsent(name, environment::getSinkOutput));
     } else {
@@ -165,7 +215,8 @@ public final class OperatorChain {
   }
 
   private ChainInput createInput(String stageName, Codec<Object> codec, Emitter<Object> target) {
-    return new ChainInput(stageName, invocation, codec, target, () -> hasOutputCapacity(stageName));
+    return new ChainInput(
+        stageName, invocation, environment, codec, target, () -> hasOutputCapacity(stageName));
   }
 
   /** Returns an emitter that reaches every consumer of one output. */
@@ -175,7 +226,7 @@ public final class OperatorChain {
     List<Emitter<Object>> consumers = new ArrayList<>();
     for (Channel channel : chain.fusedChannels()) {
       if (isConsumer.test(channel)) {
-        consumers.add(createReceiver(channel));
+        consumers.add(createFusedReceiver(channel));
         getReachableOutputs(stageName).addAll(getReachableOutputs(channel.toStage()));
       }
     }
@@ -193,22 +244,35 @@ public final class OperatorChain {
     return consumers.stream().reduce(CheckedEmitter.Pair::new).orElse(record -> {});
   }
 
+  private Emitter<Object> createFusedReceiver(Channel channel) {
+    // A sink encodes at once, and a source's only consumer gets a newly decoded record.
+    boolean isUnshared =
+        sinkOutputs.containsKey(channel.toStage())
+            || (plan.graph().getStage(channel.fromStage()).kind() == StageKind.SOURCE
+                && plan.graph().getChannelsFrom(channel.fromStage()).size() == 1);
+    Codec<Object> codec =
+        job.getCode(channel.fromStage()).outputCodecs().get(channel.outputIndex());
+    return isUnshared
+        ? createReceiver(channel)
+        : CopyingEmitter.wrapIfMutable(codec, createReceiver(channel));
+  }
+
   private Emitter<Object> createReceiver(Channel channel) {
     ChainOutput sink = sinkOutputs.get(channel.toStage());
     return sink == null
         ? Objects.requireNonNull(runnersByStage.get(channel.toStage()))
             .createInput(channel.inputIndex())
         : new RecordWriter(
-            job.getCode(channel.toStage()).inputCodecs().get(0), sink, record -> partition);
+            Codecs.normalize(job.getCode(channel.toStage()).inputCodecs().get(0)),
+            sink,
+            record -> partition);
   }
 
   private ToIntFunction<Object> createRouter(ChannelPlan outbound) {
     Channel channel = outbound.channel();
     int receiverCount = plan.findChain(outbound.toGroupId()).orElseThrow().partitionCount();
     return switch (outbound.routing()) {
-      case HASH ->
-          RecordWriter.createKeyRouter(
-              job.getCode(channel.toStage()), channel.inputIndex(), receiverCount);
+      case HASH -> new KeyRouter(plan, job, channel, partition, invocation);
       case FORWARD -> record -> partition % receiverCount;
       case ANY -> record -> ChainOutput.ANY_PARTITION;
     };

@@ -4,11 +4,6 @@ import static dev.gtflow.protocol.wire.RecordCursor.MAX_RECORD_BYTES;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Encoder;
-import dev.gtflow.api.codec.Partitioner;
-import dev.gtflow.api.codec.Text;
-import dev.gtflow.api.plan.StageCode;
-import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /** Encodes the records that leave a chain, and chooses their partition. */
@@ -23,19 +18,6 @@ final class RecordWriter implements CheckedEmitter {
     this.codec = codec;
     this.output = output;
     this.router = router;
-  }
-
-  /** Returns a router to the partition of the receiving input's key. */
-  static ToIntFunction<Object> createKeyRouter(
-      StageCode receiver, int inputIndex, int partitionCount) {
-    Codec<Object> keyCodec = Objects.requireNonNull(receiver.keyCodec());
-    Function<Object, Object> keySelector = receiver.keySelectors().get(inputIndex);
-    Encoder keyEncoder = new Encoder();
-    return record -> {
-      Text key = Invocation.encodeKey(keySelector.apply(record), keyCodec, keyEncoder);
-      return Partitioner.computePartition(
-          key.getArray(), key.getOffset(), key.getLength(), partitionCount);
-    };
   }
 
   @Override

@@ -2,21 +2,32 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.graph.StageKind;
+import dev.gtflow.api.graph.StateSpec;
 import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
+import dev.gtflow.api.operator.Timer;
 import dev.gtflow.api.operator.TwoInputOperator;
 import dev.gtflow.api.plan.StageCode;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
+import dev.gtflow.runtime.state.CountColumn;
 import dev.gtflow.runtime.state.TimerColumn;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One stage in one task: its operator, the context that the operator sees, and its timers. */
@@ -27,7 +38,9 @@ final class StageRunner implements KeyedContext<Object> {
   private final ChainEnvironment environment;
   private final List<Emitter<Object>> outputs;
   private final @Nullable DeadLetterGuard guard;
-  private final @Nullable TimerColumn timers;
+  private final StageTimers timers;
+  private final @Nullable Timer defaultTimer;
+  private final Map<String, LongSupplier> recordCountsByName = new LinkedHashMap<>();
   private final @Nullable TimerColumn resumptions;
   private final Operator operator;
 
@@ -43,8 +56,11 @@ final class StageRunner implements KeyedContext<Object> {
     this.environment = environment;
     this.outputs = outputs;
     guard = DeadLetterGuard.createIfDeclared(stage, invocation.store, outputs);
-    timers =
-        stage.key().isEmpty() ? null : invocation.store.createTimers(StateNames.ofTimers(stage));
+    timers = new StageTimers(environment);
+    defaultTimer =
+        stage.key().isEmpty()
+            ? null
+            : createTimer(StateNames.ofTimers(stage), this::fireDefaultTimer);
     resumptions =
         stage.key().isEmpty()
             ? null
@@ -53,6 +69,10 @@ final class StageRunner implements KeyedContext<Object> {
       operator = Objects.requireNonNull(code.operatorFactory()).apply(this);
     } catch (Exception | Error e) {
       throw invocation.recordFailure(stage.name(), "(none, in its factory)", e);
+    }
+    if (stage.kind() == StageKind.REORDER) {
+      String stateName = StateNames.ofState(stage, StateSpec.HELD_RECORDS_NAME);
+      recordCountsByName.put("held", () -> invocation.store.getMapSize(stateName));
     }
   }
 
@@ -79,21 +99,25 @@ final class StageRunner implements KeyedContext<Object> {
     return guard == null ? emitter : guard.wrapInput(invocation, code, inputIndex, emitter);
   }
 
-  long getNextTimerMillis() {
-    return timers == null ? Long.MAX_VALUE : timers.getNextDeadline();
+  StageTimers getTimers() {
+    return timers;
+  }
+
+  Map<String, LongSupplier> getRecordCounts() {
+    return recordCountsByName;
   }
 
   boolean hasResumptions() {
     return resumptions != null && resumptions.getNextDeadline() != Long.MAX_VALUE;
   }
 
-  void runNextTimer() {
-    long timeMillis = getNextTimerMillis();
-    runNextCallback(Objects.requireNonNull(timers), key -> operator.onTimer(timeMillis));
-  }
-
-  void runNextResumption() {
-    runNextCallback(Objects.requireNonNull(resumptions), key -> operator.onResume());
+  boolean tryResume() {
+    boolean isDue =
+        hasResumptions() && Objects.requireNonNull(resumptions).trySelectDueKey(Long.MAX_VALUE);
+    if (isDue) {
+      runCallback(operator::onResume);
+    }
+    return isDue;
   }
 
   @Override
@@ -105,7 +129,9 @@ final class StageRunner implements KeyedContext<Object> {
           "stage \"" + stage.name() + "\" does not declare output \"" + output.name() + "\"");
     }
     return (Emitter<T>)
-        (guard == null ? outputs.get(index) : guard.wrapEmitter(outputs.get(index)));
+        (guard == null
+            ? outputs.get(index)
+            : guard.wrapEmitter(outputs.get(index), code.outputCodecs().get(index)));
   }
 
   @Override
@@ -147,18 +173,37 @@ final class StageRunner implements KeyedContext<Object> {
   }
 
   @Override
-  public void setTimer(long timeMillis) {
-    Objects.requireNonNull(timers).set(timeMillis);
+  public Timer getDefaultTimer() {
+    return Objects.requireNonNull(defaultTimer);
   }
 
   @Override
-  public void cancelTimer() {
-    Objects.requireNonNull(timers).cancel();
+  public Timer getTimer(String name, LongConsumer onTimer) {
+    return createTimer(StateNames.ofState(stage, name), onTimer);
   }
 
   @Override
-  public boolean hasTimer() {
-    return Objects.requireNonNull(timers).isSet();
+  public IdleTimer getIdleTimer(String name, Duration timeout, Runnable onIdle) {
+    return timers.addIdleTimer(
+        invocation.store.createIdleTimers(
+            StateNames.ofState(stage, name), timeout.toMillis(), () -> invocation.sliceTimeMillis),
+        () -> runCallback(onIdle));
+  }
+
+  @Override
+  public MetricCounter getRecordCount(String name) {
+    CountColumn count = invocation.store.createCount(StateNames.ofState(stage, name));
+    recordCountsByName.put(name, count::getTotal);
+    return count;
+  }
+
+  @Override
+  public void runIsolated(Runnable action, Supplier<String> description) {
+    if (guard == null) {
+      action.run();
+    } else {
+      guard.runIsolated(action, description);
+    }
   }
 
   @Override
@@ -176,13 +221,23 @@ final class StageRunner implements KeyedContext<Object> {
     Objects.requireNonNull(resumptions).setLast();
   }
 
-  private void runNextCallback(TimerColumn queue, OneInputOperator<Object> callback) {
-    queue.selectNextKey();
+  private Timer createTimer(String columnName, LongConsumer onTimer) {
+    return timers.addTimer(
+        invocation.store.createTimers(columnName),
+        timeMillis -> runCallback(() -> onTimer.accept(timeMillis)));
+  }
+
+  private void fireDefaultTimer(long timeMillis) {
+    operator.onTimer(timeMillis);
+  }
+
+  /** Runs {@code callback} as an invocation for the selected key. */
+  private void runCallback(Runnable callback) {
     Object key = decodeKey();
     invocation.activeKey = key;
     invocation.activeKeyCodec = code.keyCodec();
     try {
-      applyGuard(callback, Objects.requireNonNull(code.keyCodec())).process(key);
+      applyGuard(unused -> callback.run(), Objects.requireNonNull(code.keyCodec())).process(key);
     } catch (Exception | Error e) {
       throw invocation.recordFailure(stage.name(), "(none, in a callback for key " + key + ")", e);
     }

@@ -265,7 +265,8 @@ public final class OutboundChannel implements CheckpointParticipant {
     uncountedRecords = 0;
   }
 
-  private CompletableFuture<Void> awaitAcknowledgment() {
+  /** Completes when everything emitted so far is acknowledged. */
+  public CompletableFuture<Void> awaitAcknowledgment() {
     OutputBatch last = openBatchBytes > 0 ? openBatch : sealedBatches.peekLast();
     return last == null ? CompletableFuture.completedFuture(null) : last.acknowledged;
   }

@@ -85,6 +85,7 @@ final class SourceReceiver {
       return;
     }
     entry.address = sender;
+    queue.reportBacklog(message.backlogNanos());
     replayEndNanos = Math.min(replayEndNanos, context.getLoop().nowNanos() + REPLAY_NANOS);
     senders.recordBatch(entry, context.getLoop().nowNanos());
     if (message.isFlush()) {

@@ -5,39 +5,20 @@ import dev.gtflow.api.codec.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /** A column whose content is one object, its cell, for each key that has any. */
-abstract class CellColumn<C> implements Column {
-  final KeyedStore store;
+abstract class CellColumn<C> extends UpdatedColumn {
   final SlotArray<C> cells = new SlotArray<>();
-  private final SlotSet changedSlots = new SlotSet();
 
   CellColumn(KeyedStore store) {
-    this.store = store;
+    super(store);
   }
-
-  abstract void writeCell(int slot, boolean isFull, Encoder encoder);
 
   final @Nullable C findCurrentCell() {
     return cells.get(store.currentSlot);
   }
 
-  final void markChanged(int slot) {
-    changedSlots.add(slot);
-    store.markCellChanged(slot);
-  }
-
   @Override
   public final boolean isEmpty(int slot) {
     return cells.get(slot) == null;
-  }
-
-  final boolean hasChanges(int slot) {
-    return changedSlots.contains(slot);
-  }
-
-  @Override
-  public final void writeUpdate(int slot, boolean isFull, Encoder encoder) {
-    changedSlots.remove(slot);
-    writeCell(slot, isFull, encoder);
   }
 
   static void writeOptionalBytes(Encoder encoder, byte @Nullable [] value) {

@@ -6,7 +6,7 @@ import java.util.List;
 /** The named columns of a store, numbered with the row columns first. */
 final class ColumnSet {
   final List<RowColumn<?>> rowColumns = new ArrayList<>();
-  final List<CellColumn<?>> cellColumns = new ArrayList<>();
+  final List<UpdatedColumn> cellColumns = new ArrayList<>();
 
   private final List<String> names = new ArrayList<>();
 
@@ -16,7 +16,7 @@ final class ColumnSet {
       rowColumns.add(rowColumn);
     } else {
       names.add(name);
-      cellColumns.add((CellColumn<?>) column);
+      cellColumns.add((UpdatedColumn) column);
     }
   }
 
@@ -41,7 +41,7 @@ final class ColumnSet {
         return false;
       }
     }
-    for (CellColumn<?> column : cellColumns) {
+    for (UpdatedColumn column : cellColumns) {
       if (!column.isEmpty(slot)) {
         return false;
       }
@@ -50,7 +50,7 @@ final class ColumnSet {
   }
 
   boolean hasCellChanges(int slot) {
-    for (CellColumn<?> column : cellColumns) {
+    for (UpdatedColumn column : cellColumns) {
       if (column.hasChanges(slot)) {
         return true;
       }

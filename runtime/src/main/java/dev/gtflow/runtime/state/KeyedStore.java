@@ -14,11 +14,15 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * The keyed state of all stages of one task. They share one key table, so a record pays for one
@@ -42,6 +46,8 @@ public final class KeyedStore implements CheckpointParticipant {
   private final ColumnSet columns = new ColumnSet();
   private final Encoder valueEncoder = new Encoder();
   private final ArrayDeque<Runnable> undoActions = new ArrayDeque<>();
+  private final ArrayDeque<Integer> transactionStarts = new ArrayDeque<>();
+  private final List<IdleTimerColumn> idleTimers = new ArrayList<>();
   private int rowLength = KeyTable.KEY_WORD_COUNT;
   private KeyTable table;
   private SectionWriter writer;
@@ -64,6 +70,10 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   public <F extends Enum<F>> RowState<F> createRowState(String name, Class<F> fields) {
+    return addRowColumn(name, fields);
+  }
+
+  private <F extends Enum<F>> RowColumn<F> addRowColumn(String name, Class<F> fields) {
     int fieldCount = fields.getEnumConstants().length;
     RowColumn<F> column = addColumn(name, new RowColumn<F>(this, rowLength, fieldCount));
     rowLength += fieldCount;
@@ -84,6 +94,18 @@ public final class KeyedStore implements CheckpointParticipant {
 
   public TimerColumn createTimers(String name) {
     return addColumn(name, new TimerColumn(this));
+  }
+
+  public IdleTimerColumn createIdleTimers(String name, long timeoutMillis, LongSupplier clock) {
+    IdleTimerColumn column =
+        new IdleTimerColumn(
+            this, addRowColumn(name, IdleTimerColumn.Field.class), timeoutMillis, clock);
+    idleTimers.add(column);
+    return column;
+  }
+
+  public CountColumn createCount(String name) {
+    return addColumn(name, new CountColumn(this));
   }
 
   /** Fixes the row layout, after all states have been created. */
@@ -107,20 +129,29 @@ public final class KeyedStore implements CheckpointParticipant {
     return table.getKey(currentSlot).toByteArray();
   }
 
-  /** Starts recording the changes to the selected key, so that they can be rolled back. */
+  /** Starts recording the changes to the selected key, for a rollback. Transactions nest. */
   public void beginTransaction() {
+    transactionStarts.push(undoActions.size());
     int start = currentRow + KeyTable.KEY_WORD_COUNT;
     long[] savedFields = Arrays.copyOfRange(rows, start, currentRow + rowLength);
     undoActions.push(() -> System.arraycopy(savedFields, 0, rows, start, savedFields.length));
   }
 
   public void commitTransaction() {
-    undoActions.clear();
+    if (transactionStarts.pop() == 0) {
+      undoActions.clear();
+    }
   }
 
   public void rollBackTransaction() {
-    undoActions.forEach(Runnable::run);
-    undoActions.clear();
+    for (int start = transactionStarts.pop(); undoActions.size() > start; ) {
+      undoActions.pop().run();
+    }
+  }
+
+  /** Returns the entry count of a map state, over all keys. Any thread may call this. */
+  public long getMapSize(String name) {
+    return ((MapColumn<?, ?>) columns.getColumn(name)).getTotalSize();
   }
 
   public StateMemory getNodeMemory() {
@@ -161,7 +192,7 @@ public final class KeyedStore implements CheckpointParticipant {
 
   @Override
   public void restoreSection(Bytes section) {
-    reader.reserveSlots(reader.readSection(section, key -> true));
+    reader.reserveSlots(reader.readSection(section, /* isImport= */ false, key -> true));
     rows = table.rows;
   }
 
@@ -172,6 +203,7 @@ public final class KeyedStore implements CheckpointParticipant {
   public void importSection(Bytes section, IntPredicate isLocalHash) {
     reader.readSection(
         section,
+        /* isImport= */ true,
         key ->
             isLocalHash.test(
                 Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength())));
@@ -186,6 +218,9 @@ public final class KeyedStore implements CheckpointParticipant {
           case LIST -> new ListColumn<>(this, Codecs.BYTES);
           case MAP -> new MapColumn<>(this, Codecs.BYTES, Codecs.BYTES);
           case ROW -> new RowColumn<>(this, 0, state.schemas().get(0).constants().size());
+          case TIMER -> new TimerColumn(this);
+          case IDLE_TIMER -> new RowColumn<>(this, 0, IdleTimerColumn.Field.values().length);
+          case RECORD_COUNT -> new CountColumn(this);
         });
   }
 
@@ -197,6 +232,9 @@ public final class KeyedStore implements CheckpointParticipant {
   /** Must follow the last restored or imported section, before any state is used. */
   public void finishReplay() {
     reader.finishReplay();
+    for (IdleTimerColumn column : idleTimers) {
+      IntStream.range(0, table.getSlotLimit()).forEach(column::enqueueSlot);
+    }
   }
 
   @Override

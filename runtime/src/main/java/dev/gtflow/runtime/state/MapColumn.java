@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,11 +63,16 @@ final class MapColumn<M, V> extends CellColumn<MapColumn.Cell> implements MapSta
 
   private final Codec<M> keyCodec;
   private final Codec<V> valueCodec;
+  private final AtomicLong totalSize = new AtomicLong();
 
   MapColumn(KeyedStore store, Codec<M> keyCodec, Codec<V> valueCodec) {
     super(store);
     this.keyCodec = keyCodec;
     this.valueCodec = valueCodec;
+  }
+
+  long getTotalSize() {
+    return totalSize.get();
   }
 
   @Override
@@ -211,6 +217,8 @@ final class MapColumn<M, V> extends CellColumn<MapColumn.Cell> implements MapSta
 
   private void setValue(int slot, Text key, byte @Nullable [] value) {
     Cell cell = cells.get(slot);
+    totalSize.setOpaque(
+        totalSize.getPlain() + (value == null ? 0 : 1) - (findValue(cell, key) == null ? 0 : 1));
     if (cell == null || (cell instanceof SingleEntry entry && entry.getKey().equals(key))) {
       setCell(slot, SingleEntry.create(key, value));
     } else {

@@ -23,6 +23,10 @@ final class RowColumn<F extends Enum<F>> implements Column, RowState<F> {
     return IntStream.range(firstWord, firstWord + fieldCount);
   }
 
+  long getField(int slot, F field) {
+    return store.rows[getFieldOffset(slot) + field.ordinal()];
+  }
+
   @Override
   public long get(F field) {
     return store.rows[store.currentRow + firstWord + field.ordinal()];

@@ -40,7 +40,7 @@ final class SectionReader {
   }
 
   /** Returns an estimate of the writer's key count, from the slots that changed. */
-  int readSection(Bytes section, Predicate<Text> isLocalKey) {
+  int readSection(Bytes section, boolean isImport, Predicate<Text> isLocalKey) {
     Decoder decoder = new Decoder().reset(section.array(), section.offset(), section.length());
     long version = decoder.readUnsigned();
     FormatVersions.requireVersion("keyed state", version, SectionWriter.FORMAT_VERSION);
@@ -50,7 +50,9 @@ final class SectionReader {
       finishReplay();
     }
     List<Column> sectionColumns =
-        SectionWriter.NAMES_CODEC.read(decoder).stream().map(this::getColumn).toList();
+        SectionWriter.NAMES_CODEC.read(decoder).stream()
+            .map(isImport ? this::getImportedColumn : columns::getColumn)
+            .toList();
     int keyCount = readRowDeltas(decoder, sectionColumns);
     while (decoder.getRemaining() > 0) {
       readKeyUpdate(decoder, sectionColumns, isLocalKey);
@@ -80,7 +82,7 @@ final class SectionReader {
     return bindings.isUnused();
   }
 
-  private Column getColumn(String name) {
+  private Column getImportedColumn(String name) {
     Column skipped = skippedColumnsByName.get(name);
     return skipped == null ? columns.getColumn(name) : skipped;
   }

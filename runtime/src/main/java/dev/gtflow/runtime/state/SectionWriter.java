@@ -182,7 +182,7 @@ final class SectionWriter {
       }
     }
     for (int index = 0; index < columns.cellColumns.size(); index++) {
-      CellColumn<?> column = columns.cellColumns.get(index);
+      UpdatedColumn column = columns.cellColumns.get(index);
       if (isFull ? !column.isEmpty(slot) : column.hasChanges(slot)) {
         encoder.writeUnsigned(index + 1L + columns.rowColumns.size());
         column.writeUpdate(slot, isFull, encoder);

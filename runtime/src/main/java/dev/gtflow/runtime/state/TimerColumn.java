@@ -2,94 +2,107 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import dev.gtflow.api.operator.Timer;
 
 /** At most one deadline for each key, ordered across keys. */
-public final class TimerColumn extends CellColumn<TimerColumn.Timer> {
-  private static final int TIMER_BYTES = 64;
-
-  record Timer(long deadline, int slot) {}
-
-  private final TreeSet<Timer> queue =
-      new TreeSet<>(Comparator.comparingLong(Timer::deadline).thenComparingInt(Timer::slot));
+public final class TimerColumn extends UpdatedColumn implements Timer, TimerQueue {
+  private final DeadlineQueue queue;
+  private long maxDeadline;
 
   TimerColumn(KeyedStore store) {
     super(store);
+    queue = new DeadlineQueue(store.account);
   }
 
-  /** Sets the current key's deadline. */
-  public void set(long deadline) {
-    update(new Timer(deadline, store.currentSlot));
+  @Override
+  public void set(long timeMillis) {
+    if (!isSet() || getTimeMillis() != timeMillis) {
+      beginChange();
+      putDeadline(store.currentSlot, timeMillis);
+    }
   }
 
   /** Gives the current key a deadline after all others, so that keys are served in turn. */
   public void setLast() {
-    set(queue.isEmpty() ? 0 : queue.last().deadline() + 1);
+    set(maxDeadline + 1);
   }
 
+  @Override
   public boolean isSet() {
-    return findCurrentCell() != null;
+    return queue.contains(store.currentSlot);
   }
 
+  @Override
+  public long getTimeMillis() {
+    if (!isSet()) {
+      throw new IllegalStateException("getTimeMillis was called on a timer that is not set");
+    }
+    return queue.getDeadline(store.currentSlot);
+  }
+
+  @Override
   public void cancel() {
-    update(null);
+    if (isSet()) {
+      beginChange();
+      queue.remove(store.currentSlot);
+    }
   }
 
-  /** Returns the earliest deadline of any key, or {@link Long#MAX_VALUE}. */
+  @Override
   public long getNextDeadline() {
-    return queue.isEmpty() ? Long.MAX_VALUE : queue.first().deadline();
+    return queue.getFirstDeadline();
   }
 
-  /** Selects the key with the earliest deadline, and cancels that deadline. */
-  public void selectNextKey() {
-    store.selectSlot(queue.first().slot());
+  @Override
+  public boolean trySelectDueKey(long timeMillis) {
+    if (queue.getFirstDeadline() > timeMillis) {
+      return false;
+    }
+    store.selectSlot(queue.getFirstSlot());
     cancel();
+    return true;
+  }
+
+  @Override
+  public boolean isEmpty(int slot) {
+    return !queue.contains(slot);
   }
 
   @Override
   void writeCell(int slot, boolean isFull, Encoder encoder) {
-    Timer timer = cells.get(slot);
-    encoder.writeBoolean(timer != null);
-    if (timer != null) {
-      encoder.writeLong(timer.deadline());
+    encoder.writeBoolean(queue.contains(slot));
+    if (queue.contains(slot)) {
+      encoder.writeLong(queue.getDeadline(slot));
     }
   }
 
   @Override
   public void readUpdate(int slot, Decoder decoder) {
-    replace(slot, decoder.readBoolean() ? new Timer(decoder.readLong(), slot) : null);
+    if (decoder.readBoolean()) {
+      putDeadline(slot, decoder.readLong());
+    } else {
+      queue.remove(slot);
+    }
   }
 
   @Override
   public void discard(int slot) {
-    replace(slot, null);
+    queue.remove(slot);
   }
 
-  private void update(@Nullable Timer timer) {
+  private void putDeadline(int slot, long deadline) {
+    queue.put(slot, deadline);
+    maxDeadline = Math.max(maxDeadline, deadline);
+  }
+
+  private void beginChange() {
     int slot = store.currentSlot;
-    Timer previous = cells.get(slot);
-    if (!Objects.equals(previous, timer)) {
-      if (store.isInTransaction()) {
-        store.addUndoAction(() -> replace(slot, previous));
-      }
-      replace(slot, timer);
-      markChanged(slot);
+    markChanged(slot);
+    if (store.isInTransaction() && isSet()) {
+      long previousDeadline = queue.getDeadline(slot);
+      store.addUndoAction(() -> queue.put(slot, previousDeadline));
+    } else if (store.isInTransaction()) {
+      store.addUndoAction(() -> queue.remove(slot));
     }
-  }
-
-  private void replace(int slot, @Nullable Timer timer) {
-    Timer previous = cells.get(slot);
-    if (previous != null) {
-      queue.remove(previous);
-      store.account.addBytes(-TIMER_BYTES);
-    }
-    if (timer != null) {
-      queue.add(timer);
-      store.account.addBytes(TIMER_BYTES);
-    }
-    cells.set(slot, timer);
   }
 }

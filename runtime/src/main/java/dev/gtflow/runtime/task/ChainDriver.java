@@ -3,9 +3,9 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.env.Cancellable;
-import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
@@ -35,7 +35,12 @@ final class ChainDriver implements TaskComponent {
 
   private static final long STATE_MEMORY_POLL_MILLIS = 100;
 
-  /** The wall clock may jump, so a distant timer is looked at again after this long. */
+  /** Due timers go before input, but for no longer than this, since a timer can set another. */
+  private static final long MAX_INPUT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final int MAX_ROUNDS_WITHOUT_INPUT = 1024;
+
+  /** The cluster's time may step, so a distant timer is looked at again after this long. */
   private static final long MAX_SLEEP_MILLIS = 10_000;
 
   private static final long NO_TIMER = Long.MAX_VALUE;
@@ -43,7 +48,7 @@ final class ChainDriver implements TaskComponent {
   private record Input(BatchQueue queue, ChainInput port) {}
 
   private final EventLoop loop;
-  private final ClusterClock clock;
+  private final ChainPorts ports;
   private final StateMemory memory;
   private final KeyedStore store;
   private final OperatorChain chain;
@@ -53,6 +58,8 @@ final class ChainDriver implements TaskComponent {
 
   private @Nullable CompletableFuture<Void> deferredWorkDone;
   private boolean isContinuationScheduled;
+  private long lastInputTurnNanos;
+  private int roundsWithoutInput;
   private long wakeUpMillis = NO_TIMER;
   private Cancellable wakeUp = Cancellable.NONE;
 
@@ -66,7 +73,7 @@ final class ChainDriver implements TaskComponent {
       NodeServices services) {
     this.loop = loop;
     this.memory = memory;
-    clock = services.clock();
+    this.ports = ports;
 
     int snapshotSliceBytes = spec.settings().checkpointLimits().maxEntryBytes() / 4;
     store =
@@ -86,7 +93,9 @@ final class ChainDriver implements TaskComponent {
                 "gtflow_task_records_total", "Input records processed.", spec.getMetricLabels());
     for (Stage source : spec.plan().getChain(spec.group().id()).getSources()) {
       inputs.add(
-          new Input(ports.getSourceQueue(source.name()), chain.getSourceInput(source.name())));
+          new Input(
+              ports.getSourceQueue(source.name()).getBatches(),
+              chain.getSourceInput(source.name())));
     }
     for (ChannelPlan channel : spec.getInboundChannels()) {
       inputs.add(new Input(ports.getChannelQueue(channel), chain.getChannelInput(channel.id())));
@@ -99,6 +108,15 @@ final class ChainDriver implements TaskComponent {
 
   long getProcessedRecordCount() {
     return chain.getProcessedRecordCount();
+  }
+
+  /** Any thread may call this. */
+  List<RecordCount> getRecordCounts() {
+    return chain.getRecordCounts();
+  }
+
+  boolean hasDeferredWork() {
+    return chain.hasResumptions();
   }
 
   /** Works until nothing is ready or the time slice ends, and arranges to be called again. */
@@ -149,7 +167,15 @@ final class ChainDriver implements TaskComponent {
       deferredWorkDone = null;
       done.complete(null);
     }
-    hasProgress |= areTimersEnabled && chain.runTimers();
+    if (areTimersEnabled && chain.runTimers()) {
+      hasProgress = true;
+      if (++roundsWithoutInput < MAX_ROUNDS_WITHOUT_INPUT
+          && loop.nowNanos() - lastInputTurnNanos < MAX_INPUT_DELAY_NANOS) {
+        return true;
+      }
+    }
+    roundsWithoutInput = 0;
+    lastInputTurnNanos = loop.nowNanos();
     for (int remaining = inputs.size(), index = 0; remaining > 0; remaining--) {
       if (processBatch(inputs.get(index))) {
         // Inputs that share a full output must take turns at the capacity that returns.
@@ -194,10 +220,12 @@ final class ChainDriver implements TaskComponent {
     }
   }
 
-  /** Any action on the loop is followed by {@link #processInput}, so the wake-up does nothing. */
+  /**
+   * Any action on the loop is followed by {@link #processInput}, so the wake-up need not call it.
+   */
   private void scheduleWakeUp() {
-    long nowMillis = clock.getTimeMillis();
-    long timerMillis = areTimersEnabled ? chain.getNextTimerMillis() : NO_TIMER;
+    long nowMillis = ports.getCurrentTimeMillis();
+    long timerMillis = areTimersEnabled ? getNextTimerMillis(nowMillis) : NO_TIMER;
     // Other tasks free state memory without notifying this one.
     long targetMillis =
         isBlockedByState()
@@ -208,8 +236,23 @@ final class ChainDriver implements TaskComponent {
       long delayMillis =
           Math.min(MAX_SLEEP_MILLIS, Math.max(targetMillis, nowMillis + 1) - nowMillis);
       wakeUp.cancel();
+      long delayNanos = TimeUnit.MILLISECONDS.toNanos(delayMillis);
+      long dueNanos = loop.nowNanos() + delayNanos;
       wakeUp =
-          loop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), () -> wakeUpMillis = NO_TIMER);
+          loop.schedule(
+              delayNanos,
+              () -> {
+                wakeUpMillis = NO_TIMER;
+                ports.getWatermark().checkDelay(dueNanos);
+              });
     }
+  }
+
+  /** Idle timers are looked at once in a poll interval: most are postponed, or wait for a poll. */
+  private long getNextTimerMillis(long nowMillis) {
+    long pollMillis =
+        nowMillis + TimeUnit.NANOSECONDS.toMillis(ports.getWatermark().getPollIntervalNanos());
+    return Math.min(
+        chain.getNextTimerMillis(), Math.max(chain.getNextIdleTimerMillis(), pollMillis));
   }
 }

@@ -9,6 +9,8 @@ import dev.gtflow.runtime.channel.OutboundChannel;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 
 /** The queues that feed a task's operator chain, and the channels and sinks that it writes to. */
 final class ChainPorts implements ChainEnvironment {
@@ -17,8 +19,12 @@ final class ChainPorts implements ChainEnvironment {
   private final NodeServices services;
   private final String jobName;
   private final TaskChannels channels;
+  private final InputWatermark watermark;
+  private final Map<String, SourceQueue> sourceQueues = new HashMap<>();
 
-  ChainPorts(TaskSpec spec, NodeServices services, ChannelContext context) {
+  ChainPorts(
+      TaskSpec spec, NodeServices services, ChannelContext context, InputWatermark watermark) {
+    this.watermark = watermark;
     this.services = services;
     jobName = spec.job().name();
     channels = new TaskChannels(spec, services, context, this::getChannelQueue);
@@ -28,8 +34,15 @@ final class ChainPorts implements ChainEnvironment {
     return channels;
   }
 
-  BatchQueue getSourceQueue(String sourceName) {
-    return queues.computeIfAbsent("source/" + sourceName, name -> new BatchQueue());
+  InputWatermark getWatermark() {
+    return watermark;
+  }
+
+  SourceQueue getSourceQueue(String sourceName) {
+    SourceQueue queue =
+        sourceQueues.computeIfAbsent(sourceName, name -> watermark.createSourceQueue());
+    queues.putIfAbsent("source/" + sourceName, queue.getBatches());
+    return queue;
   }
 
   BatchQueue getChannelQueue(ChannelPlan channel) {
@@ -78,6 +91,19 @@ final class ChainPorts implements ChainEnvironment {
   @Override
   public long getCurrentTimeMillis() {
     return services.clock().getTimeMillis();
+  }
+
+  @Override
+  public long nowNanos() {
+    return services.getMainLoop().nowNanos();
+  }
+
+  @Override
+  public long requestIdleLimitMillis(long timeoutMillis) {
+    OptionalLong ageNanos = watermark.requestIdleLimitAgeNanos(timeoutMillis);
+    return ageNanos.isEmpty()
+        ? 0
+        : getCurrentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(ageNanos.getAsLong());
   }
 
   @Override

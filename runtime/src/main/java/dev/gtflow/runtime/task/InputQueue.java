@@ -24,6 +24,9 @@ public interface InputQueue {
   /** Appends a well-formed, non-empty batch of (unsigned varint length, encoded record) pairs. */
   void submit(Bytes batch, ProgressListener listener);
 
+  /** Notes that a producer has records that have already waited for {@code backlogNanos}. */
+  default void reportBacklog(long backlogNanos) {}
+
   /** Returns the number of submitted bytes that are not yet processed. */
   long getQueuedBytes();
 }

@@ -1,13 +1,10 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.api.codec.Partitioner;
-import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.graph.StageKind;
-import dev.gtflow.api.graph.StateSpec;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.protocol.cluster.TaskId;
-import dev.gtflow.runtime.chain.StateNames;
 import dev.gtflow.runtime.checkpoint.CheckpointDecoder;
 import dev.gtflow.runtime.checkpoint.PageLoop;
 import dev.gtflow.runtime.state.KeyedStore;
@@ -40,7 +37,7 @@ final class StateImport {
     ExecutionPlan oldPlan = JobDefinitions.decodeDefinition(spec.job()).plan();
     CompletableFuture<Void> imported = CompletableFuture.completedFuture(null);
     for (ChainPlan oldChain : listStateSources(oldPlan, newChain)) {
-      skipOtherStages(oldChain, newChain);
+
       int oldCount = oldChain.partitionCount();
       int firstPartition = spec.id().partition() * oldCount / newChain.partitionCount();
       int lastPartition = ((spec.id().partition() + 1) * oldCount - 1) / newChain.partitionCount();
@@ -60,19 +57,6 @@ final class StateImport {
         .filter(ChainPlan::checkpointed)
         .distinct()
         .toList();
-  }
-
-  /** New counts can fuse one stage with its sender, and thereby separate it from another stage. */
-  private void skipOtherStages(ChainPlan oldChain, ChainPlan newChain) {
-    for (Stage stage : oldChain.stages()) {
-      if (!newChain.stages().contains(stage)) {
-        store.skipImportedTimers(StateNames.ofTimers(stage));
-        store.skipImportedTimers(StateNames.ofResumptions(stage));
-        for (StateSpec state : stage.states()) {
-          store.skipImportedState(StateNames.ofState(stage, state.name()), state);
-        }
-      }
-    }
   }
 
   private CompletableFuture<Void> importPartition(TaskId source, int oldCount) {

@@ -68,13 +68,14 @@ final class Task implements TaskContext, ChannelContext {
         new SpillFile(
             services.environment().getDisk(), spec.getSpillPath(handle.getSerialNumber()));
     monitor = new TaskMonitor(spec, spillFile, loop.nowNanos());
-    ports = new ChainPorts(spec, services, this);
+    ports = new ChainPorts(spec, services, this, new InputWatermark(this, handle));
     channels = ports.getChannels();
   }
 
   /** Starts the restore. The log is recovered while {@code code}, if the task runs any, loads. */
   void start(List<TaskPlugin> plugins, Optional<CompletableFuture<LoadedJob>> code) {
     channels.addParticipants(this, spec.plan().graph());
+    addComponent(ports.getWatermark());
     if (!spec.isImporting()) {
       plugins.forEach(plugin -> plugin.install(this));
     }
@@ -274,7 +275,9 @@ final class Task implements TaskContext, ChannelContext {
           addComponent(driver);
           addParticipant(ChainDriver.SECTION_NAME, driver.getStore());
           chain = driver;
+          monitor.setRecordCounts(driver::getRecordCounts);
           executeOnMainLoop(() -> handle.getGauges().addListGauges(driver.getStore()));
+          executeOnMainLoop(() -> handle.getGauges().addRecordCountGauges(driver::getRecordCounts));
         });
     created.complete(null);
   }
@@ -308,6 +311,7 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   private void startCommitting(Committer committer) {
+    ports.getWatermark().recordInterruption();
     Runnable requestTick = () -> executeOnMainLoop(() -> handle.getMailbox().scheduleTick());
     commits = new CommitScheduler(committer, loop, requestTick, services.environment()::halt);
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNanos() - monitor.getStartNanos());
@@ -332,6 +336,9 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   private void processAndCommit(CommitScheduler scheduler) {
+    if (scheduler.getOldestChangeNanos() != CommitScheduler.NO_CHANGE) {
+      ports.getWatermark().checkDelay(scheduler.getOldestChangeNanos());
+    }
     if (chain != null) {
       chain.processInput();
     }

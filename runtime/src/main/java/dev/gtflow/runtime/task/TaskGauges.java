@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.runtime.state.KeyedStore;
@@ -42,20 +43,35 @@ final class TaskGauges {
   /** Exports the size of each list state, such as the events that wait in a join. */
   void addListGauges(KeyedStore store) {
     for (String stateName : store.getListSizes().keySet()) {
-      String[] labels =
-          Stream.concat(Stream.of(taskLabels), Stream.of("state", stateName))
-              .toArray(String[]::new);
+
       registrations.add(
           metrics.gauge(
               "gtflow_list_state_elements",
               "Elements of a list state, over all keys.",
               () -> store.getListSizes().getOrDefault(stateName, 0L),
-              labels));
+              appendLabels("state", stateName)));
+    }
+  }
+
+  void addRecordCountGauges(Supplier<List<RecordCount>> counts) {
+    List<RecordCount> initialCounts = counts.get();
+    for (RecordCount count : initialCounts) {
+      int index = initialCounts.indexOf(count);
+      registrations.add(
+          metrics.gauge(
+              "gtflow_stage_records",
+              "Records that a stage has dropped, found late, or holds.",
+              () -> counts.get().get(index).count(),
+              appendLabels("stage", count.stage(), "kind", count.kind())));
     }
   }
 
   void removeGauges() {
     registrations.forEach(Cancellable::cancel);
+  }
+
+  private String[] appendLabels(String... labels) {
+    return Stream.concat(Stream.of(taskLabels), Stream.of(labels)).toArray(String[]::new);
   }
 
   private void addTaskGauge(String name, String help, DoubleSupplier source) {

@@ -71,6 +71,7 @@ public final class TaskHost {
     deleteSpillFiles();
     frameDispatcher.start();
     flusher.start();
+    WatermarkService.serveRequests(services, tasks);
     StateTransfer.serveReads(services, tasks);
     services
         .messenger()

@@ -1,10 +1,12 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.api.plan.ChainPlan;
+import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.runtime.state.SpillFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,7 @@ final class TaskMonitor {
   private final long startNanos;
   private volatile Progress progress =
       new Progress(TaskState.RESTORING, Optional.empty(), 0, 0, 0, 0, CommitScheduler.NO_CHANGE);
+  private volatile Supplier<List<RecordCount>> recordCounts = List::of;
   private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
 
   TaskMonitor(TaskSpec spec, SpillFile spillFile, long startNanos) {
@@ -46,6 +49,10 @@ final class TaskMonitor {
 
   void publish(Progress newProgress) {
     progress = newProgress;
+  }
+
+  void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
+    recordCounts = threadSafeSource;
   }
 
   void enterUserCode(long nowNanos) {
@@ -86,6 +93,7 @@ final class TaskMonitor {
         current.queuedInputBytes(),
         current.retainedOutputBytes(),
         current.checkpointCount(),
+        recordCounts.get(),
         hasChanges
             ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNanos - current.oldestChangeNanos()))
             : 0);

@@ -1,6 +1,8 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.cluster.TaskId;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -22,4 +24,5 @@ public record TaskStatus(
     long queuedInputBytes,
     long retainedOutputBytes,
     long checkpointCount,
+    List<RecordCount> recordCounts,
     long lagMillis) {}

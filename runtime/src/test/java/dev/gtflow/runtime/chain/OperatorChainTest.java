@@ -43,9 +43,11 @@ import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -97,6 +99,23 @@ class OperatorChainTest {
 
     String error = "java.lang.IllegalArgumentException: count 1";
     assertThat(sink.records).containsExactly("a=1", error, "a=2", error);
+  }
+
+  @Test
+  void slowCodeReturnsAfterAFewRecords() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("first")
+                .filter("wait", line -> (sink.timeMillis += 2) > 0)
+                .writeTo("lines", ANY_ORDER);
+    ChainInput input = createChain(job, createStore()).getSourceInput("first");
+
+    for (int call = 0; call < 20; call++) {
+      long startMillis = sink.timeMillis;
+      sendLines(input, Collections.nCopies(2000, "line"));
+      assertThat(sink.timeMillis - startMillis).isBetween(2L, 30L);
+    }
   }
 
   @Test
@@ -431,6 +450,16 @@ class OperatorChainTest {
 
     @Override
     public long getCurrentTimeMillis() {
+      return timeMillis;
+    }
+
+    @Override
+    public long nowNanos() {
+      return TimeUnit.MILLISECONDS.toNanos(timeMillis);
+    }
+
+    @Override
+    public long requestIdleLimitMillis(long timeoutMillis) {
       return timeMillis;
     }
 

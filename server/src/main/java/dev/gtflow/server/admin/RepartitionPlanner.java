@@ -24,7 +24,8 @@ final class RepartitionPlanner {
     ExecutionPlan oldPlan = definition.plan();
     ExecutionPlan plan;
     try {
-      plan = Planner.createPlan(oldPlan.graph(), createOptions(definition, request));
+      plan =
+          Planner.createPlan(oldPlan.graph(), createOptions(definition, request), oldPlan.graph());
     } catch (IllegalArgumentException e) {
       throw createRefusal(String.valueOf(e.getMessage()));
     }

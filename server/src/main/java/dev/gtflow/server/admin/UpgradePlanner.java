@@ -37,7 +37,8 @@ final class UpgradePlanner {
                 options.defaultPartitionCount(),
                 stageCounts,
                 options.fusion(),
-                definition.computeNextGroupId()));
+                definition.computeNextGroupId()),
+            oldPlan.graph());
     UpgradeChecker.checkUpgrade(oldPlan, graph);
 
     ExecutionPlan plan = reuseGroupIds(newPlan, oldPlan);

@@ -10,6 +10,7 @@ import dev.gtflow.runtime.task.TaskState;
 import dev.gtflow.runtime.task.TaskStatus;
 import dev.gtflow.storage.Log;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -80,6 +81,7 @@ final class ArtifactLog {
         0,
         0,
         0,
+        List.of(),
         0);
   }
 

@@ -68,7 +68,7 @@ public final class JobCodeCache implements JobCodeLoader {
 
   /** Only the graph that was type-checked may run. */
   private static LoadedJob requireSameGraph(LoadedJob loaded, JobDefinition definition) {
-    if (!loaded.graph().equals(definition.plan().graph())) {
+    if (!loaded.graph().implementsGraph(definition.plan().graph())) {
       throw new IllegalArgumentException(
           "the job defines another graph on this node than at its deploy; its graph must depend on its parameters only");
     }

@@ -3,6 +3,7 @@ package dev.gtflow.server.status;
 import dev.gtflow.api.graph.Channel;
 import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.graph.StageKind;
+import dev.gtflow.api.graph.TypeChecker;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
@@ -10,6 +11,7 @@ import dev.gtflow.api.plan.PlanReport;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.JobSummary.ChannelSummary;
 import dev.gtflow.protocol.admin.JobSummary.StageSummary;
+import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Combines a job's plan, assignments and task statuses, and finds the root cause of a stall. */
@@ -62,6 +65,15 @@ final class JobSummarizer {
         job.name(),
         StatusService.formatConstant(job.state()),
         findRootCause(tasks).or(() -> findRootCause(systemTasks)).orElse(null),
+        TypeChecker.findViolations(plan.graph()).stream()
+            .map("this release would reject the job, because its results may be wrong: "::concat)
+            .toList(),
+        RecordCount.sumCounts(
+            job.listTasks().stream()
+                .filter(task -> plan.findChain(task.groupId()).isPresent())
+                .map(statuses::get)
+                .filter(Objects::nonNull)
+                .flatMap(status -> status.recordCounts().stream())),
         plan.chains().stream()
             .flatMap(chain -> chain.stages().stream().map(stage -> summarizeStage(chain, stage)))
             .toList(),

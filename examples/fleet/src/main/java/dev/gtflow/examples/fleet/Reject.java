@@ -1,5 +1,7 @@
 package dev.gtflow.examples.fleet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.Output;
 
@@ -10,6 +12,7 @@ record Reject(String source, String line) {
   private static final int MAX_LINE_BYTES = 131_072;
 
   static Reject of(String source, Text line) {
-    return new Reject(source, line.slice(0, Math.min(line.getLength(), MAX_LINE_BYTES)).toString());
+    int length = Math.min(line.getLength(), MAX_LINE_BYTES);
+    return new Reject(source, new String(line.getArray(), line.getOffset(), length, UTF_8));
   }
 }

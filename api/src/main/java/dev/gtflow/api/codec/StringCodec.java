@@ -1,0 +1,39 @@
+package dev.gtflow.api.codec;
+
+/** Strings, with the bytes of {@link Text}. */
+record StringCodec() implements Codec<String> {
+  @Override
+  public Schema getSchema() {
+    return Codecs.TEXT.getSchema();
+  }
+
+  @Override
+  public void write(Encoder encoder, String value) {
+    Codecs.TEXT.write(encoder, Text.of(value));
+  }
+
+  @Override
+  public String read(Decoder decoder) {
+    return Codecs.TEXT.read(decoder).toString();
+  }
+
+  @Override
+  public void writeRecord(Encoder encoder, String value) {
+    Codecs.TEXT.writeRecord(encoder, Text.of(value));
+  }
+
+  @Override
+  public String readRecord(Decoder decoder) {
+    return Codecs.TEXT.readRecord(decoder).toString();
+  }
+
+  @Override
+  public String copy(String value) {
+    return value;
+  }
+
+  @Override
+  public boolean hasImmutableValues() {
+    return true;
+  }
+}

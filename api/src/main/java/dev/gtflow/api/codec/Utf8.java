@@ -1,0 +1,73 @@
+package dev.gtflow.api.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+
+/**
+ * Converts between bytes and strings so that different inputs stay different. Each byte of a
+ * malformed sequence becomes one of the unpaired surrogates U+DC80 to U+DCFF, as in Python's {@code
+ * surrogateescape}. The JDK alone would replace them all by U+FFFD.
+ */
+public final class Utf8 {
+  private static final int ESCAPE_BASE = 0xDC00;
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+  private Utf8() {}
+
+  /** Returns the index of the first unpaired surrogate from {@code fromIndex} on, or -1. */
+  public static int findUnpairedSurrogate(String value, int fromIndex) {
+    for (int index = fromIndex; index < value.length(); index++) {
+      if (Character.isSurrogate(value.charAt(index))
+          && Character.isBmpCodePoint(value.codePointAt(index))
+          && Character.isBmpCodePoint(value.codePointBefore(index + 1))) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  static String decode(byte[] array, int offset, int length) {
+    String value = new String(array, offset, length, UTF_8);
+    return value.indexOf(REPLACEMENT_CHARACTER) < 0
+        ? value
+        : decodeWithEscapes(array, offset, length);
+  }
+
+  static byte[] encode(String value) {
+    return findUnpairedSurrogate(value, 0) < 0 ? value.getBytes(UTF_8) : encodeWithEscapes(value);
+  }
+
+  private static String decodeWithEscapes(byte[] array, int offset, int length) {
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    ByteBuffer bytes = ByteBuffer.wrap(array, offset, length);
+    CharBuffer characters = CharBuffer.allocate(length);
+    while (decoder.decode(bytes, characters, /* endOfInput= */ true).isError()) {
+      characters.put((char) (ESCAPE_BASE + Byte.toUnsignedInt(bytes.get())));
+    }
+    return characters.flip().toString();
+  }
+
+  private static byte[] encodeWithEscapes(String value) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    int start = 0;
+    for (int index = findUnpairedSurrogate(value, 0);
+        index >= 0;
+        index = findUnpairedSurrogate(value, start)) {
+      int escapedByte = value.charAt(index) - ESCAPE_BASE;
+      if (escapedByte < 0x80 || escapedByte > 0xFF) {
+        throw new CodecException(
+            "cannot encode the unpaired surrogate U+%04X at index %d of a string; was it cut within a character?"
+                .formatted((int) value.charAt(index), index));
+      }
+      bytes.writeBytes(value.substring(start, index).getBytes(UTF_8));
+      bytes.write(escapedByte);
+      start = index + 1;
+    }
+    bytes.writeBytes(value.substring(start).getBytes(UTF_8));
+    return bytes.toByteArray();
+  }
+}

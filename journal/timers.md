@@ -1,0 +1,36 @@
+# Timers
+
+Each key had one wall-clock timer in each stage, which expiry, windows and the operator shared. That had caused five bugs, and
+one more remained: a key that sent steadily through a 6 s stop of its job looked idle afterwards. Its window split, and its
+state expired with a count of 1,455 instead of 2,000. Timers also starved, because a round ran 64 of them and then a whole input
+batch: under a backlog, 100 ms timers fired 35 s late.
+
+## When is a key idle?
+
+These options were compared by counterexamples.
+
+| Option | Result |
+|---|---|
+| Do not fire while the task has queued input | After a stop the queue is empty, and the records wait in the producer. Behind a channel they wait in the sender. Under a lasting backlog no state expires |
+| A checkpointed clock that runs only while the task is current | The same gap behind a channel, and stored deadlines would need a migration |
+| Marks on every channel | Idle tasks would have to tick, and every job would pay |
+| **Poll a watermark while an idle timer is due** | Chosen. Jobs without idle timers pay nothing, and neither do keys that stay active |
+
+A source's watermark is the arrival of its oldest queued batch, less the backlog that producers report. A sender passes its
+watermark on once its receivers have acknowledged the output before it. Records in a blocked pipe in front of a producer have
+no time at all, so a watermark also carries the last interruption, and producers get one timeout after it to send again. Data that
+is replayed at least as fast as it arose brings an active key's next record within that time.
+
+The price is that one suspended task delays all idle timers behind it and behind its senders' channels. Any key could be waiting there.
+
+## Cost for each record
+
+An idle deadline is a field of the key's row, so postponing it is one store and a one-byte difference in the checkpoint. The queue
+is not checkpointed. It keeps the old deadline, and reads the true one when that has passed.
+
+## Slow code
+
+A task checked the time only between batches, which took 70 s at 2 ms a record. Reading the clock for each record would cost a tenth
+of the fleet job's time. Instead each input adapts its slice, from one record up to 64 KiB, to take about 10 ms. Code that turns
+slow suddenly still runs one slice of at most 1,024 records. Due timers run before input for up to 200 ms at a time, so expensive
+timers throttle the records that set them.

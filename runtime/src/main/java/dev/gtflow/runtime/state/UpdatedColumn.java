@@ -1,0 +1,30 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.api.codec.Encoder;
+
+/** A column outside the key's row. It tracks its changed slots, and writes an update for each. */
+abstract class UpdatedColumn implements Column {
+  final KeyedStore store;
+  private final SlotSet changedSlots = new SlotSet();
+
+  UpdatedColumn(KeyedStore store) {
+    this.store = store;
+  }
+
+  abstract void writeCell(int slot, boolean isFull, Encoder encoder);
+
+  final void markChanged(int slot) {
+    changedSlots.add(slot);
+    store.markCellChanged(slot);
+  }
+
+  final boolean hasChanges(int slot) {
+    return changedSlots.contains(slot);
+  }
+
+  @Override
+  public final void writeUpdate(int slot, boolean isFull, Encoder encoder) {
+    changedSlots.remove(slot);
+    writeCell(slot, isFull, encoder);
+  }
+}

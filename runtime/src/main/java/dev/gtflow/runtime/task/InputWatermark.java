@@ -1,0 +1,186 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.runtime.channel.OutboundChannel;
+import dev.gtflow.runtime.task.WatermarkService.WatermarkAges;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a time before which all input sent to the job has reached this task's stages, so that idle
+ * timers can tell a silent key from one whose records wait. It polls the task's senders, and they
+ * theirs, but only while an idle timer is due. See journal/timers.md.
+ */
+final class InputWatermark implements TaskComponent {
+  private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Bounds the requests of a task with hundreds of senders. */
+  private static final long POLL_INTERVAL_PER_SENDER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A delay that exceeds the checkpoint interval by this much may have blocked producers. */
+  private static final long STALL_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** After an interruption, producers get the timeout to send again, within these bounds. */
+  private static final long MIN_GRACE_MILLIS = 2_000;
+
+  private static final long MAX_GRACE_MILLIS = 30_000;
+
+  /**
+   * @param watermarkNanos the input that producers could send before this time has been processed
+   * @param interruptionNanos the last time at which producers may have been unable to send
+   */
+  private record Watermark(long watermarkNanos, long interruptionNanos) {
+    Watermark merge(long otherWatermarkNanos, long otherInterruptionNanos) {
+      return new Watermark(
+          Math.min(watermarkNanos, otherWatermarkNanos),
+          Math.max(interruptionNanos, otherInterruptionNanos));
+    }
+  }
+
+  private final Task task;
+  private final TaskHandle handle;
+  private final List<WatermarkService.GetWatermark> requests;
+  private final List<SourceQueue> sourceQueues = new ArrayList<>();
+
+  /** For each outbound channel, the latest watermark whose output the receivers have processed. */
+  private final Map<Integer, Watermark> deliveredByChannel = new HashMap<>();
+
+  private final Set<Integer> awaitedChannelIds = new HashSet<>();
+  private @Nullable Watermark confirmed;
+  private CompletableFuture<Void> poll = CompletableFuture.completedFuture(null);
+  private long interruptionNanos;
+  private long nextPollNanos = Long.MIN_VALUE;
+
+  InputWatermark(Task task, TaskHandle handle) {
+    this.task = task;
+    this.handle = handle;
+    requests = WatermarkService.listRequests(handle.getSpec());
+  }
+
+  SourceQueue createSourceQueue() {
+    SourceQueue queue = new SourceQueue(this::nowNanos, this::getStallThresholdNanos);
+    sourceQueues.add(queue);
+    return queue;
+  }
+
+  long getPollIntervalNanos() {
+    return Math.max(MIN_POLL_INTERVAL_NANOS, requests.size() * POLL_INTERVAL_PER_SENDER_NANOS);
+  }
+
+  /** Called when the task starts to accept input. */
+  void recordInterruption() {
+    interruptionNanos = nowNanos();
+  }
+
+  /** Records an interruption if something that was due at {@code dueNanos} is long overdue. */
+  void checkDelay(long dueNanos) {
+    if (nowNanos() - dueNanos > getStallThresholdNanos()) {
+      recordInterruption();
+    }
+  }
+
+  /** Returns the age of the latest deadline that may fire with this timeout, if any, and polls. */
+  OptionalLong requestIdleLimitAgeNanos(long timeoutMillis) {
+    pollIfDue();
+    long graceMillis = Math.min(Math.max(timeoutMillis, MIN_GRACE_MILLIS), MAX_GRACE_MILLIS);
+    return confirmed == null
+            || confirmed.watermarkNanos() - confirmed.interruptionNanos()
+                < TimeUnit.MILLISECONDS.toNanos(graceMillis)
+        ? OptionalLong.empty()
+        : OptionalLong.of(nowNanos() - confirmed.watermarkNanos());
+  }
+
+  /** Waits for a poll, but not for the delivery of its output, which a backlog may delay. */
+  CompletableFuture<WatermarkAges> answerReceiver(int channelId) {
+    pollIfDue();
+    return poll.thenApply(ignored -> getDeliveredAges(channelId));
+  }
+
+  private WatermarkAges getDeliveredAges(int channelId) {
+    Watermark delivered =
+        channelId == WatermarkService.RELAY_CHANNEL_ID
+            ? confirmed
+            : deliveredByChannel.get(channelId);
+    // An interruption that lasts until now permits no deadline.
+    return delivered == null || !task.isProcessing()
+        ? new WatermarkAges(0, 0)
+        : new WatermarkAges(
+            nowNanos() - delivered.watermarkNanos(), nowNanos() - delivered.interruptionNanos());
+  }
+
+  private void pollIfDue() {
+    long startNanos = nowNanos();
+    if (startNanos < nextPollNanos || !poll.isDone() || !task.isProcessing()) {
+      return;
+    }
+    nextPollNanos = startNanos + getPollIntervalNanos();
+    // A task that is cut off or superseded gets no input, although its keys may be active.
+    poll =
+        task.confirmOwnership()
+            .thenCompose(ignored -> task.getLoop().callMainLoop(this::askSenders))
+            .thenAccept(answers -> finishPoll(startNanos, answers));
+  }
+
+  /** Runs on the main loop. The empty call passes on the input that the mailbox holds. */
+  private CompletableFuture<List<WatermarkAges>> askSenders() {
+    return handle
+        .call(target -> CompletableFuture.completedFuture(true))
+        .handle((ignored, failure) -> failure == null)
+        .thenCompose(
+            isDelivered ->
+                isDelivered
+                    ? WatermarkService.askSenders(handle.getServices(), requests)
+                    : CompletableFuture.completedFuture(List.of(new WatermarkAges(0, 0))));
+  }
+
+  private void finishPoll(long startNanos, List<WatermarkAges> answers) {
+
+    checkDelay(startNanos);
+    if (answers.size() < requests.size()) {
+      recordInterruption();
+    }
+    Watermark watermark = new Watermark(startNanos, interruptionNanos);
+    for (WatermarkAges ages : answers) {
+      watermark =
+          watermark.merge(
+              startNanos - ages.watermarkAgeNanos(), nowNanos() - ages.interruptionAgeNanos());
+    }
+    for (SourceQueue queue : sourceQueues) {
+      watermark = watermark.merge(queue.getWatermarkNanos(), queue.getLastStallEndNanos());
+    }
+    confirmed = watermark;
+    if (task.findComponent(ChainDriver.class).filter(ChainDriver::hasDeferredWork).isEmpty()) {
+      for (OutboundChannel channel : task.getChannels().getOutboundChannels()) {
+        awaitDelivery(channel, watermark);
+      }
+    }
+  }
+
+  private void awaitDelivery(OutboundChannel channel, Watermark watermark) {
+    int channelId = channel.getDescriptor().id();
+    if (awaitedChannelIds.add(channelId)) {
+      channel
+          .awaitAcknowledgment()
+          .thenRun(
+              () -> {
+                awaitedChannelIds.remove(channelId);
+                deliveredByChannel.put(channelId, watermark);
+              });
+    }
+  }
+
+  private long getStallThresholdNanos() {
+    return task.getCheckpointIntervalNanos() + STALL_MARGIN_NANOS;
+  }
+
+  private long nowNanos() {
+    return task.getLoop().nowNanos();
+  }
+}

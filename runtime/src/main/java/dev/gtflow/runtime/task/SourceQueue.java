@@ -1,0 +1,97 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/** Tracks how long a source's input waits, at its producers and in its queue. */
+final class SourceQueue implements InputQueue {
+  /** A producer with a backlog sends at least this often, unless the queue is stalled. */
+  private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private record Report(long waitStartNanos, long expiryNanos) {}
+
+  private final BatchQueue batches = new BatchQueue();
+  private final LongSupplier clock;
+
+  /** For each queued batch, when the oldest input known at its arrival began to wait. */
+  private final Deque<Long> waitStartNanos = new ArrayDeque<>();
+
+  /** The unexpired reports that no later one supersedes, so their wait starts increase. */
+  private final Deque<Report> reports = new ArrayDeque<>();
+
+  private long lastProgressNanos;
+  private long lastStallEndNanos = Long.MIN_VALUE;
+  private final LongSupplier stallThresholdNanos;
+
+  SourceQueue(LongSupplier clock, LongSupplier stallThresholdNanos) {
+    this.clock = clock;
+    this.stallThresholdNanos = stallThresholdNanos;
+  }
+
+  BatchQueue getBatches() {
+    return batches;
+  }
+
+  @Override
+  public void submit(Bytes batch, ProgressListener listener) {
+    long nowNanos = clock.getAsLong();
+    if (batches.isEmpty()) {
+      lastProgressNanos = nowNanos;
+    }
+    batches.submit(
+        batch,
+        (records, recordCount, isBatchComplete) -> {
+          lastStallEndNanos = getLastStallEndNanos();
+          lastProgressNanos = clock.getAsLong();
+          if (isBatchComplete) {
+            waitStartNanos.removeFirst();
+          }
+          listener.onProcessed(records, recordCount, isBatchComplete);
+        });
+    waitStartNanos.add(getProducerWaitStartNanos(nowNanos));
+  }
+
+  @Override
+  public void reportBacklog(long backlogNanos) {
+    if (backlogNanos > 0) {
+      long nowNanos = clock.getAsLong();
+      while (!reports.isEmpty() && reports.getLast().waitStartNanos() >= nowNanos - backlogNanos) {
+        reports.removeLast();
+      }
+      removeExpiredReports(nowNanos);
+      reports.add(new Report(nowNanos - backlogNanos, nowNanos + REPORT_LIFETIME_NANOS));
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return batches.getQueuedBytes();
+  }
+
+  /** Returns a time before which all input that producers had is processed. */
+  long getWatermarkNanos() {
+    return waitStartNanos.stream().reduce(getProducerWaitStartNanos(clock.getAsLong()), Math::min);
+  }
+
+  /** Returns when queued input last waited for long without any progress, which may be now. */
+  long getLastStallEndNanos() {
+    long nowNanos = clock.getAsLong();
+    boolean isStalled =
+        !waitStartNanos.isEmpty() && nowNanos - lastProgressNanos > stallThresholdNanos.getAsLong();
+    return isStalled ? nowNanos : lastStallEndNanos;
+  }
+
+  private long getProducerWaitStartNanos(long nowNanos) {
+    removeExpiredReports(nowNanos);
+    return reports.isEmpty() ? nowNanos : reports.getFirst().waitStartNanos();
+  }
+
+  private void removeExpiredReports(long nowNanos) {
+    while (!reports.isEmpty() && reports.getFirst().expiryNanos() <= nowNanos) {
+      reports.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.gtflow.simulation;
+
+import static dev.gtflow.api.Guarantee.unordered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.api.Job;
+import dev.gtflow.api.JobParameters;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.api.library.Windows;
+import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Keys that send steadily while their records cannot reach a window stage. */
+class IdleTimeoutTest {
+  private enum Interruption {
+    JOB_STOP,
+    POWER_LOSS,
+    SUSPENDED_SENDER
+  }
+
+  private static final Key<Text> KEY = Key.ofText("key");
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+  private static final List<Bytes> LINES = Stream.of("a", "b", "c").map(Bytes::encodeUtf8).toList();
+
+  private final Simulator simulator = new Simulator(1);
+  private boolean isFailing;
+
+  @ParameterizedTest
+  @CsvSource({"JOB_STOP,true", "JOB_STOP,false", "POWER_LOSS,true", "SUSPENDED_SENDER,false"})
+  void aWindowStaysOpenWhileItsInputWaits(Interruption interruption, boolean isFused) {
+    DeployedJob job = deployJob(this::defineWindows, isFused);
+    AsyncProducer producer = job.openProducer("in");
+
+    sendSteadily(producer, 8);
+    switch (interruption) {
+      case JOB_STOP -> simulator.await(job.startChange(ChangeJob.Action.STOP), DeployedJob.TIMEOUT);
+      case POWER_LOSS -> job.getCluster().getNodes().forEach(node -> node.getProcess().losePower());
+      case SUSPENDED_SENDER -> isFailing = true;
+    }
+    sendSteadily(producer, 12);
+    isFailing = false;
+    job.getCluster().getNodes().forEach(SimulatedNode::ensureRunning);
+    CompletableFuture<Void> resumed = job.startChange(ChangeJob.Action.RESUME);
+    sendSteadily(producer, 20);
+    simulator.await(resumed, DeployedJob.TIMEOUT);
+
+    assertThat(job.readSink("out", Codecs.LONG)).isEmpty();
+    simulator.runFor(IDLE_TIMEOUT.plusSeconds(1));
+    assertThat(job.readSink("out", Codecs.LONG)).containsExactly(40L, 40L, 40L);
+  }
+
+  @Test
+  void droppedAndHeldRecordsAreCountedAcrossARepartitioning() {
+    DeployedJob job =
+        deployJob(
+            (pipeline, parameters) ->
+                pipeline
+                    .readLines("in", KEY, ',', 0)
+                    .keyBy(KEY, line -> line)
+                    .deduplicate("unique", Text::getLength)
+                    .reorder("sort", Text::getLength, 0, 10)
+                    .writeTo("out", unordered().exactlyOnce()),
+            /* isFused= */ true);
+    sendSteadily(job.openProducer("in"), 3);
+    simulator.await(job.startRepartition(Optional.of(3), Map.of()), DeployedJob.TIMEOUT);
+
+    assertThat(job.getSummary().recordCounts())
+        .containsExactlyInAnyOrder(
+            new RecordCount("unique", "dropped", 6), new RecordCount("sort", "held", 3));
+  }
+
+  private void defineWindows(Pipeline pipeline, JobParameters unused) {
+    pipeline
+        .readLines("in", KEY, ',', 0)
+        .filter("first", line -> true)
+        .filter("second", line -> passOrFail())
+        .keyBy(KEY, line -> line)
+        .aggregateWindows(
+            "count",
+            Windows.ofTumbling(line -> 0, Duration.ofDays(1), IDLE_TIMEOUT),
+            WindowAggregate.ofCount(Codecs.LONG, (key, window, count) -> count))
+        .writeTo("out", unordered().exactlyOnce());
+  }
+
+  private boolean passOrFail() {
+    if (isFailing) {
+      throw new IllegalStateException("the job is set to fail");
+    }
+    return true;
+  }
+
+  private DeployedJob deployJob(Job job, boolean isFused) {
+    return new DeployedJob(
+        simulator, job, new DeployOptions(Map.of(), Optional.of(2), Map.of(), isFused, Map.of()));
+  }
+
+  private void sendSteadily(AsyncProducer producer, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      producer.append(LINES);
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+  }
+}
