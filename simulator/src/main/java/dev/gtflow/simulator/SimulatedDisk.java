@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** A disk in memory that outlives its processes, and that can be slow, full, failing or corrupt. */
 public final class SimulatedDisk implements Disk {
@@ -65,16 +66,21 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public boolean exists(String path) {
-    return files.containsKey(path) || !list(path).isEmpty();
+    return files.containsKey(path) || streamPathsIn(path).findAny().isPresent();
   }
 
   @Override
   public List<String> list(String directory) {
-    String prefix = directory.isEmpty() ? "" : directory + "/";
-    return files.keySet().stream()
-        .filter(path -> path.startsWith(prefix))
-        .map(path -> path.substring(prefix.length()))
-        .filter(name -> !name.contains("/"))
+    return streamPathsIn(directory).filter(name -> !name.contains("/")).toList();
+  }
+
+  @Override
+  public List<String> listDirectories(String directory) {
+    return streamPathsIn(directory)
+        .filter(path -> path.contains("/"))
+        .map(path -> path.substring(0, path.indexOf('/')))
+        .distinct()
+        .sorted()
         .toList();
   }
 
@@ -100,6 +106,11 @@ public final class SimulatedDisk implements Disk {
   @Override
   public long getFreeBytes() {
     return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  @Override
+  public long getTotalBytes() {
+    return capacityBytes;
   }
 
   public long getUsedBytes() {
@@ -225,6 +236,12 @@ public final class SimulatedDisk implements Disk {
   void setPowerSwitch(Runnable powerSwitch) {
     this.powerSwitch = powerSwitch;
     cancelSyncFaults();
+  }
+
+  private Stream<String> streamPathsIn(String directory) {
+    String prefix = directory.isEmpty() ? "" : directory + "/";
+    return files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+        .map(path -> path.substring(prefix.length()));
   }
 
   private FileContent getContent(String path) {

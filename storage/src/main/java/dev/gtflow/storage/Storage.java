@@ -23,6 +23,7 @@ import java.util.function.Predicate;
  * only.
  */
 public final class Storage {
+  private final ClusterView view;
   private final LogCatalog catalog;
   private final StorageSettings settings;
   private final PositionWitness witness;
@@ -39,6 +40,7 @@ public final class Storage {
       LogCatalog catalog,
       FailureReporter failures,
       StorageSettings settings) {
+    this.view = view;
     this.catalog = catalog;
     this.settings = settings;
     identity = new Member(view.getLocalNodeId(), 0);
@@ -71,12 +73,18 @@ public final class Storage {
             unused ->
                 startupCheck.decideIncarnation(
                     shardServer.getJournalPositions(), raftPosition, shardServer.findDamage()))
-        .thenApply(
+        .thenCompose(
             server -> {
               identity = server;
-              shardServer.startServing(server);
-              return server.incarnation();
+              return shardServer
+                  .startServing(server, view.getClusterId())
+                  .thenApply(unused -> server.incarnation());
             });
+  }
+
+  /** Returns why this server stores no shards: a full disk or a failed write. */
+  public Optional<String> findDiskFault() {
+    return shardServer.findWriteFailure();
   }
 
   public LogService getLogService() {

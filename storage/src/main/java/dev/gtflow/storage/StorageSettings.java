@@ -1,5 +1,6 @@
 package dev.gtflow.storage;
 
+import dev.gtflow.protocol.cluster.LogId;
 import java.time.Duration;
 
 /**
@@ -7,16 +8,16 @@ import java.time.Duration;
  *
  * @param journalFileBytes size at which a journal starts its next file
  * @param reservedDiskBytes free space below which shards are refused, so that metadata still fits
- * @param maxShardCount shards that one journal indexes in memory before it refuses more
- * @param repairDelay how long a member may be down before its shards are rebuilt elsewhere
- * @param repairBytesPerSecond entry bytes that one node re-encodes per second
+ * @param maxShardCount shards that one journal indexes in memory before appends must wait
+ * @param indexedShardCount output shards that stay indexed in memory; older ones move into extents
+ * @param repairDelay how long a segment may be degraded before it is moved to other servers
  */
 public record StorageSettings(
     int journalFileBytes,
     long reservedDiskBytes,
     long maxShardCount,
-    Duration repairDelay,
-    long repairBytesPerSecond) {
+    long indexedShardCount,
+    Duration repairDelay) {
 
   // An index entry takes about 400 bytes, so a full index takes about a quarter of the heap.
   private static final int HEAP_BYTES_PER_SHARD = 1536;
@@ -26,17 +27,33 @@ public record StorageSettings(
           32 << 20,
           32 << 20,
           Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SHARD,
-          Duration.ofSeconds(15),
-          32 << 20);
+          1 << 16,
+          Duration.ofSeconds(15));
+
+  /** Checkpoints are soon trimmed, so they move into extents only as the last resort. */
+  public long getIndexedShardCount(LogId.Kind kind) {
+    return kind == LogId.Kind.OUTPUT
+        ? Math.min(indexedShardCount, maxShardCount / 8)
+        : Math.min(16 * indexedShardCount, maxShardCount / 2);
+  }
+
+  /** Returns the free space that repair leaves for live input on a disk of {@code totalBytes}. */
+  public long getRepairReserveBytes(long totalBytes) {
+    return reservedDiskBytes + Math.min(totalBytes / 10, 16 * reservedDiskBytes);
+  }
 
   /** Returns settings with another file size, and a disk reserve of one such file. */
   public StorageSettings withJournalFileBytes(int fileBytes) {
+    return new StorageSettings(fileBytes, fileBytes, maxShardCount, indexedShardCount, repairDelay);
+  }
+
+  public StorageSettings withIndexedShardCount(long count) {
     return new StorageSettings(
-        fileBytes, fileBytes, maxShardCount, repairDelay, repairBytesPerSecond);
+        journalFileBytes, reservedDiskBytes, maxShardCount, count, repairDelay);
   }
 
   public StorageSettings withRepairDelay(Duration delay) {
     return new StorageSettings(
-        journalFileBytes, reservedDiskBytes, maxShardCount, delay, repairBytesPerSecond);
+        journalFileBytes, reservedDiskBytes, maxShardCount, indexedShardCount, delay);
   }
 }

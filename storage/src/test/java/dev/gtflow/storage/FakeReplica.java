@@ -109,7 +109,7 @@ final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
 
   @Override
   public long getLocalStartId() {
-    return 1;
+    return controller.getNode(nodeId).startId();
   }
 
   @Override

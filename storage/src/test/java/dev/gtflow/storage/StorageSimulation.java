@@ -55,6 +55,7 @@ public final class StorageSimulation {
     StorageSettings settings =
         StorageSettings.DEFAULT
             .withJournalFileBytes(256 << random.nextInt(7))
+            .withIndexedShardCount(random.nextBoolean() ? random.nextInt(3) : 1000)
             .withRepairDelay(Duration.ofMillis(random.nextInt(2000)));
     cluster =
         TestCluster.startCluster(
@@ -120,7 +121,9 @@ public final class StorageSimulation {
             new Action(drawWeight(4), this::pauseServer),
             new Action(drawWeight(4), this::impairDisk),
             new Action(drawWeight(8), this::wipeDisk),
-            new Action(drawWeight(3), this::damageDisk));
+            new Action(drawWeight(3), this::damageDisk),
+            new Action(drawWeight(6), this::corruptMetadata),
+            new Action(drawWeight(4), this::corruptLastWrite));
     List<Action> weightedActions =
         actions.stream()
             .flatMap(action -> Collections.nCopies(action.weight(), action).stream())
@@ -286,7 +289,9 @@ public final class StorageSimulation {
 
   private void impairDisk(TestServer server) {
     SimulatedDisk disk = server.getDisk();
-    if (random.nextBoolean()) {
+    if (random.nextInt(3) == 0) {
+      disk.failReadsIf(path -> path.endsWith(".journal") || path.endsWith(".extent"));
+    } else if (random.nextBoolean()) {
       disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(1000));
     } else {
       disk.setMaxSyncLatency(Duration.ofMillis(random.nextInt(20, 1000)));
@@ -296,6 +301,7 @@ public final class StorageSimulation {
 
   private static void restoreDisk(SimulatedDisk disk) {
     disk.setCapacityBytes(1L << 40);
+    disk.failReadsIf(path -> false);
     disk.setMaxSyncLatency(Duration.ofMillis(2));
   }
 
@@ -325,6 +331,33 @@ public final class StorageSimulation {
     }
     cluster.startServers(servers);
     enableFaults();
+  }
+
+  /** Corrupts one copy of a header, which any number of servers must survive. */
+  private void corruptMetadata(TestServer server) {
+    List<SimulatedDisk.Write> writes =
+        listJournalWrites(server).stream()
+            .filter(write -> write.position() == 0 && write.length() >= 1024)
+            .toList();
+    if (server.isServing() && !writes.isEmpty()) {
+      server.getDisk().flipBit(drawElement(writes).path(), random.nextInt(64));
+    }
+  }
+
+  /** Unlike a lost write, this must be detected without any witness. */
+  private void corruptLastWrite(TestServer server) {
+    List<SimulatedDisk.Write> writes = listJournalWrites(server);
+    if (!writes.isEmpty() && admitDamage(server)) {
+      SimulatedDisk.Write last = writes.get(writes.size() - 1);
+      server.getDisk().flipBit(last.path(), last.position() + random.nextInt(last.length()));
+      restartAllServers();
+    }
+  }
+
+  private static List<SimulatedDisk.Write> listJournalWrites(TestServer server) {
+    return server.getDisk().listWrites().stream()
+        .filter(write -> write.path().endsWith(".journal") && write.length() > 0)
+        .toList();
   }
 
   private void awaitIdleDisk(SimulatedDisk disk) {

@@ -34,4 +34,14 @@ final class FullDisk implements Disk {
   public long getFreeBytes() {
     return 0;
   }
+
+  @Override
+  public long getTotalBytes() {
+    return 0;
+  }
+
+  @Override
+  public List<String> listDirectories(String directory) {
+    return List.of();
+  }
 }

@@ -4,11 +4,11 @@ import dev.gtflow.cli.setup.ClusterFiles;
 import dev.gtflow.client.config.ConfigFile;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.system.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +45,7 @@ public final class LocalCluster implements AutoCloseable {
       Path directory, ClusterLayout layout, String jvmOverrides, String workerJvmOverrides)
       throws IOException {
     this.directory = directory.toRealPath();
-    this.runDirectory = Files.createDirectories(this.directory.resolve("run"));
+    this.runDirectory = PrivateFiles.createDirectories(this.directory.resolve("run"));
     this.layout = layout;
     this.jvmOverrides = jvmOverrides;
     this.workerJvmOverrides = workerJvmOverrides;
@@ -70,7 +70,7 @@ public final class LocalCluster implements AutoCloseable {
     if (usedPort.isPresent()) {
       throw new IOException("port " + usedPort.getAsInt() + " is in use; choose another base port");
     }
-    Files.createDirectories(directory);
+    PrivateFiles.createDirectories(directory);
     LocalCluster cluster =
         new LocalCluster(
             directory,
@@ -228,9 +228,7 @@ public final class LocalCluster implements AutoCloseable {
   private synchronized Map<LocalNode, Process> launchMissingNodes(List<LocalNode> selection)
       throws IOException {
     Map<LocalNode, Process> processes = new LinkedHashMap<>();
-    try (FileChannel lockFile =
-        FileChannel.open(
-            runDirectory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    try (FileChannel lockFile = PrivateFiles.openFile(runDirectory.resolve("lock"))) {
       lockFile.lock();
       for (LocalNode node : selection) {
         if (findProcess(node).isEmpty()) {

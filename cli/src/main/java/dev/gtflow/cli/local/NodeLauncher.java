@@ -1,5 +1,6 @@
 package dev.gtflow.cli.local;
 
+import dev.gtflow.protocol.system.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -9,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -50,15 +52,15 @@ final class NodeLauncher {
             "http.port=" + node.httpPort(),
             "data.directory=" + node.dataDirectory()));
     Files.deleteIfExists(readyFile);
-    Files.createDirectories(node.logFile().getParent());
+    PrivateFiles.createDirectories(Objects.requireNonNull(node.logFile().getParent()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(node.logFile().toFile()));
+            .redirectOutput(Redirect.appendTo(PrivateFiles.createFile(node.logFile()).toFile()));
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     Process process = builder.start();
     process.getOutputStream().close();
-    Files.writeString(pidFile, Long.toString(process.pid()));
+    Files.writeString(PrivateFiles.createFile(pidFile), Long.toString(process.pid()));
     return process;
   }
 

@@ -1,10 +1,10 @@
 package dev.gtflow.cli.local;
 
+import dev.gtflow.protocol.system.PrivateFiles;
 import dev.gtflow.server.NodeConfig;
 import dev.gtflow.server.NodeProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +35,7 @@ public final class NodeMain {
 
   private static void createReadyFile() {
     try {
-      Files.write(Path.of(System.getProperty(READY_FILE_PROPERTY)), new byte[0]);
+      PrivateFiles.createFile(Path.of(System.getProperty(READY_FILE_PROPERTY)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

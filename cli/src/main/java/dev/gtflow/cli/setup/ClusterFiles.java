@@ -3,6 +3,7 @@ package dev.gtflow.cli.setup;
 import dev.gtflow.client.config.ConfigFile;
 import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.system.PrivateFiles;
 import dev.gtflow.server.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,7 +52,7 @@ public final class ClusterFiles {
     firstServer.putAll(entries);
     NodeConfig config = NodeConfig.parse(ConfigFile.of(nodeFile, firstServer));
 
-    Files.createDirectories(directory);
+    PrivateFiles.createDirectories(directory);
     if (config.tls().isPresent()) {
       ClusterCertificate.generate(
           config.tls().get().certificate(),

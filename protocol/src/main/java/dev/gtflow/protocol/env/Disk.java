@@ -2,7 +2,7 @@ package dev.gtflow.protocol.env;
 
 import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,10 +14,21 @@ public interface Disk {
   /** Opens a file, creating it and its parent directories if they are missing. */
   DiskFile open(String path) throws IOException;
 
+  /** Opens a file for reading, or throws {@link NoSuchFileException} instead of creating it. */
+  default DiskFile openExisting(String path) throws IOException {
+    if (!exists(path)) {
+      throw new NoSuchFileException(path);
+    }
+    return open(path);
+  }
+
   boolean exists(String path) throws IOException;
 
   /** Returns the sorted names of the files in {@code directory}; none if it is missing. */
   List<String> list(String directory) throws IOException;
+
+  /** Returns the sorted names of the directories in {@code directory}; none if it is missing. */
+  List<String> listDirectories(String directory) throws IOException;
 
   /**
    * Atomically replaces {@code targetPath}, which must be in the same directory.
@@ -27,10 +38,13 @@ public interface Disk {
    */
   void rename(String sourcePath, String targetPath) throws IOException;
 
-  /** Deletes the file if it exists. */
+  /** Deletes the file or empty directory if it exists. */
   void delete(String path) throws IOException;
 
   long getFreeBytes() throws IOException;
+
+  /** Returns the capacity of the file system. */
+  long getTotalBytes() throws IOException;
 
   /** Returns the content of a small file, or empty if it is missing. */
   default Optional<Bytes> readFile(String path) throws IOException {
@@ -38,9 +52,7 @@ public interface Disk {
       return Optional.empty();
     }
     try (DiskFile file = open(path)) {
-      byte[] content = new byte[Math.toIntExact(file.getSize())];
-      file.read(0, ByteBuffer.wrap(content));
-      return Optional.of(Bytes.wrap(content));
+      return Optional.of(file.readBytes(0, Math.toIntExact(file.getSize())));
     }
   }
 

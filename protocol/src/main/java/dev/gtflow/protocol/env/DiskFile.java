@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.env;
 
+import dev.gtflow.protocol.wire.Bytes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +14,13 @@ public interface DiskFile extends Closeable {
 
   /** Fills {@code target}, or throws {@link java.io.EOFException}. */
   void read(long position, ByteBuffer target) throws IOException;
+
+  /** Reads {@code length} bytes into a new array. */
+  default Bytes readBytes(long position, int length) throws IOException {
+    Bytes content = Bytes.wrap(new byte[length]);
+    read(position, content.asByteBuffer());
+    return content;
+  }
 
   /** Writes all of {@code source}. After an exception, such as a full disk, part may be written. */
   void write(long position, ByteBuffer source) throws IOException;

@@ -1,33 +1,30 @@
 package dev.gtflow.protocol.system;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.DiskFile;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** A {@link Disk} on a directory, locked against other processes until it is closed. */
-public final class FileDisk implements Disk, AutoCloseable {
-  // The JDK copies a heap buffer through a cached direct buffer of the same size.
-  private static final int MAX_HEAP_TRANSFER_BYTES = 512 << 10;
+/**
+ * A {@link Disk} on a directory, locked against other processes until it is closed. Only the owner
+ * can access what it creates.
+ */
+public final class FileDisk extends DirectoryDisk implements AutoCloseable {
+  /** Deeper directories grow in number with the history, and no file in them is renamed. */
+  private static final int SYNCED_DEPTH = 2;
 
   /** The fsync of an open directory, which tests observe and fail. */
   interface DirectorySyncer {
     void syncDirectory(Path directory, FileChannel channel) throws IOException;
   }
 
-  private final Path root;
   private final DirectorySyncer syncer;
   private final FileChannel lockFile;
 
@@ -36,27 +33,34 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   FileDisk(Path directory, DirectorySyncer syncer) throws IOException {
+    super(directory);
     this.syncer = syncer;
-    root = directory.toAbsolutePath();
     createDirectories(root);
-    lockFile =
-        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lockFile = PrivateFiles.openFile(root.resolve("lock"));
     if (lockFile.tryLock() == null) {
       lockFile.close();
       throw new IOException("data directory " + root + " is in use by another process");
     }
     // A killed predecessor may have left a rename or deletion that is visible but not yet durable.
-    syncDirectoryTree(root);
+    syncDirectoryTree(root, SYNCED_DEPTH);
   }
 
   @Override
   public DiskFile open(String path) throws IOException {
     Path file = root.resolve(path);
-    createDirectories(getParent(file));
     boolean isNew = !Files.exists(file) || Files.size(file) == 0;
-    FileChannel channel =
-        FileChannel.open(
-            file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    if (isNew) {
+      // New files in a deleted or emptied data directory would hide the loss of the others.
+      if (!exists("lock")) {
+        throw new IOException("data directory " + root + " was deleted or unmounted");
+      }
+      createDirectories(getParent(file));
+      if (!getParent(file).equals(root)) {
+        // An earlier release may have created it.
+        PrivateFiles.restrictToOwner(getParent(file));
+      }
+    }
+    FileChannel channel = PrivateFiles.openFile(file);
     if (isNew) {
       try {
         syncParent(file);
@@ -66,25 +70,6 @@ public final class FileDisk implements Disk, AutoCloseable {
       }
     }
     return new OpenFile(file, channel);
-  }
-
-  @Override
-  public boolean exists(String path) {
-    return Files.exists(root.resolve(path));
-  }
-
-  @Override
-  public List<String> list(String directory) throws IOException {
-    if (!exists(directory)) {
-      return List.of();
-    }
-    try (Stream<Path> files = Files.list(root.resolve(directory))) {
-      return files
-          .filter(Files::isRegularFile)
-          .map(file -> file.getFileName().toString())
-          .sorted()
-          .toList();
-    }
   }
 
   @Override
@@ -109,11 +94,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public long getFreeBytes() {
-    return root.toFile().getUsableSpace();
-  }
-
-  @Override
   public void close() {
     try {
       lockFile.close();
@@ -125,7 +105,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       createDirectories(getParent(directory));
-      Files.createDirectories(directory);
+      PrivateFiles.createDirectories(directory);
       try {
         syncParent(directory);
       } catch (IOException e) {
@@ -148,98 +128,19 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   // Unreadable directories, such as a mount point's lost+found, are not the node's.
-  private void syncDirectoryTree(Path directory) throws IOException {
+  private void syncDirectoryTree(Path directory, int depth) throws IOException {
     syncDirectory(directory);
+    if (depth == 0) {
+      return;
+    }
     try (Stream<Path> children = Files.list(directory)) {
       for (Path child : children.filter(Files::isDirectory).filter(Files::isReadable).toList()) {
-        syncDirectoryTree(child);
+        syncDirectoryTree(child, depth - 1);
       }
     }
   }
 
   private static Path getParent(Path path) {
     return Objects.requireNonNull(path.getParent());
-  }
-
-  private static final class OpenFile implements DiskFile {
-    private final Path path;
-    private final FileChannel channel;
-    private @Nullable FileChannel uncachedChannel;
-
-    OpenFile(Path path, FileChannel channel) {
-      this.path = path;
-      this.channel = channel;
-    }
-
-    @Override
-    public long getSize() throws IOException {
-      return channel.size();
-    }
-
-    @Override
-    public void read(long position, ByteBuffer target) throws IOException {
-      long origin = position - target.position();
-      while (target.hasRemaining()) {
-        int byteCount = channel.read(sliceTransfer(target), origin + target.position());
-        if (byteCount < 0) {
-          throw new EOFException(path + " ends before position " + (origin + target.limit()));
-        }
-        target.position(target.position() + byteCount);
-      }
-    }
-
-    @Override
-    public void write(long position, ByteBuffer source) throws IOException {
-      long origin = position - source.position();
-      while (source.hasRemaining()) {
-        int byteCount = channel.write(sliceTransfer(source), origin + source.position());
-        source.position(source.position() + byteCount);
-      }
-    }
-
-    @Override
-    public void writeUncached(long position, ByteBuffer source) throws IOException {
-      if (uncachedChannel == null) {
-        uncachedChannel = openUncachedChannel();
-      }
-      int byteCount = uncachedChannel.write(source, position);
-      // The remainder of a short write may not be aligned.
-      write(position + byteCount, source);
-    }
-
-    @Override
-    public void truncate(long size) throws IOException {
-      channel.truncate(size);
-    }
-
-    @Override
-    public void sync() throws IOException {
-      channel.force(false);
-    }
-
-    @Override
-    public void close() throws IOException {
-      try (channel) {
-        if (uncachedChannel != null) {
-          uncachedChannel.close();
-        }
-      }
-    }
-
-    /** Returns the ordinary channel if the file system has no O_DIRECT for pages. */
-    private FileChannel openUncachedChannel() {
-      try {
-        return PAGE_BYTES % Files.getFileStore(path).getBlockSize() == 0
-            ? FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)
-            : channel;
-      } catch (IOException | UnsupportedOperationException e) {
-        return channel;
-      }
-    }
-
-    private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
-      int limit = buffer.isDirect() ? Integer.MAX_VALUE : MAX_HEAP_TRANSFER_BYTES;
-      return buffer.slice(buffer.position(), Math.min(buffer.remaining(), limit));
-    }
   }
 }

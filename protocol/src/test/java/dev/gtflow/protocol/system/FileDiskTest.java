@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -82,6 +85,41 @@ class FileDiskTest {
 
     assertThat(listDurableEntries("")).contains("a");
     assertThat(listDurableEntries("a/b")).containsExactly("file");
+  }
+
+  @Test
+  void givesOnlyTheOwnerAccess() throws IOException {
+    Path directory = root.resolve("data");
+    try (FileDisk disk = new FileDisk(directory)) {
+      Files.setPosixFilePermissions(
+          Files.createDirectory(directory.resolve("old")),
+          PosixFilePermissions.fromString("rwxr-xr-x"));
+      disk.open("old/file").close();
+      disk.replaceFile("a/b/file", Bytes.EMPTY);
+    }
+
+    try (Stream<Path> paths = Files.walk(directory)) {
+      assertThat(paths)
+          .hasSize(7)
+          .allSatisfy(
+              path ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                      .endsWith("------"));
+    }
+  }
+
+  @Test
+  void doesNotRecreateADeletedDataDirectory() throws IOException {
+    Path directory = root.resolve("data");
+    try (FileDisk disk = new FileDisk(directory)) {
+      Files.delete(directory.resolve("lock"));
+      Files.delete(directory);
+
+      assertThatIOException()
+          .isThrownBy(() -> disk.open("a/file"))
+          .withMessageContaining("was deleted");
+      assertThat(directory).doesNotExist();
+    }
   }
 
   private List<String> listDurableEntries(String directory) {

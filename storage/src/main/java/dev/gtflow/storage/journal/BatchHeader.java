@@ -1,21 +1,31 @@
 package dev.gtflow.storage.journal;
 
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.FormatVersions;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The start of a journal batch. The metadata, the shards' data and padding follow it.
+ * The start and the end of a journal batch, whose content is: header, metadata, the shards' data,
+ * padding, metadata, header. The two copies share no sector.
  *
  * @param fileId tells the batch from the leftovers in a recycled file
  * @param position counts the journal's batches
- * @param batchLength the distance to the next batch, a multiple of {@link #BYTES}
+ * @param batchLength the distance to the next batch in the file
+ * @param clusterId 0 in version 1
  */
 record BatchHeader(
-    long fileId, long position, int batchLength, int metadataLength, int metadataChecksum) {
+    long fileId,
+    FileFormat format,
+    long position,
+    int batchLength,
+    int metadataLength,
+    int metadataChecksum,
+    long clusterId) {
   static final int BYTES = 64;
-  private static final int FORMAT_VERSION = 1;
+
+  /** Where the second copy starts within the batch's last sector. */
+  static final int SECOND_COPY_OFFSET = Sectors.PAYLOAD_BYTES - BYTES;
+
   private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
 
   /** Returns the header in {@code source}, or null if there is no valid one for {@code fileId}. */
@@ -26,18 +36,27 @@ record BatchHeader(
             != source.slice(0, CHECKED_BYTES).computeChecksum()) {
       return null;
     }
-    int version = buffer.getInt();
-    FormatVersions.requireVersion("the journal", version, FORMAT_VERSION);
     return new BatchHeader(
-        fileId, buffer.getLong(), buffer.getInt(), buffer.getInt(), buffer.getInt());
+        fileId,
+        FileFormat.ofVersion(buffer.getInt()),
+        buffer.getLong(),
+        buffer.getInt(),
+        buffer.getInt(),
+        buffer.getInt(),
+        buffer.getLong());
   }
 
   Bytes encode() {
     ByteBuffer buffer = ByteBuffer.allocate(BYTES);
-    buffer.putLong(fileId).putInt(FORMAT_VERSION).putLong(position);
-    buffer.putInt(batchLength).putInt(metadataLength).putInt(metadataChecksum);
+    buffer.putLong(fileId).putInt(format.version).putLong(position);
+    buffer.putInt(batchLength).putInt(metadataLength).putInt(metadataChecksum).putLong(clusterId);
     Bytes encoded = Bytes.wrap(buffer.array());
     buffer.putInt(CHECKED_BYTES, encoded.slice(0, CHECKED_BYTES).computeChecksum());
     return encoded;
+  }
+
+  /** Returns the length of the content that precedes the second copy of the metadata. */
+  int getSecondCopyStart() {
+    return batchLength / Sectors.BYTES * Sectors.PAYLOAD_BYTES - BYTES - metadataLength;
   }
 }

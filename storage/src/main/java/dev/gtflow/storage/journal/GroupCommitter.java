@@ -40,6 +40,7 @@ final class GroupCommitter {
     long byteCount;
     long firstShardNanos;
     boolean hasNewShards;
+    boolean isRequired;
   }
 
   private final Environment environment;
@@ -56,6 +57,7 @@ final class GroupCommitter {
   private @Nullable PendingBatch writing;
   private boolean isScheduled;
   private boolean isProbeScheduled;
+  private long clusterId;
   private long fileId;
   private Optional<String> writeFailure = Optional.empty();
   private long writeStartNanos;
@@ -83,6 +85,10 @@ final class GroupCommitter {
     byteCounter =
         metrics.counter(
             "gtflow_journal_written_bytes_total", "Shard bytes written, compaction included.");
+  }
+
+  void setClusterId(long clusterId) {
+    this.clusterId = clusterId;
   }
 
   /** Returns the log's marks, including those that are not durable yet. */
@@ -142,6 +148,12 @@ final class GroupCommitter {
     scheduleWrite();
   }
 
+  /** Writes the next batch even if it is empty, and then runs {@code callback}. */
+  void forceCommit(Runnable callback) {
+    collecting.isRequired = true;
+    awaitCommit(callback);
+  }
+
   int getCallbackCount() {
     return collecting.callbacks.size();
   }
@@ -174,13 +186,20 @@ final class GroupCommitter {
     PendingBatch batch = collecting;
     collecting = new PendingBatch();
     List<Long> unusedFileIds = index.listUnusedFileIds();
-    if (batch.marks.isEmpty() && batch.shards.isEmpty() && unusedFileIds.isEmpty()) {
+    boolean isLastFileCorrupt = index.isFileCorrupt(index.getLastFileId());
+    if (!batch.isRequired
+        && !isLastFileCorrupt
+        && batch.marks.isEmpty()
+        && batch.shards.isEmpty()
+        && unusedFileIds.isEmpty()) {
       batch.callbacks.forEach(Runnable::run);
       return;
     }
     writing = batch;
     writeStartNanos = mainLoop.nowNanos();
-    if (fileId == 0 || (index.getFileLength(fileId) >= fileBytes && !batch.shards.isEmpty())) {
+    if (fileId == 0
+        || index.isFileCorrupt(fileId)
+        || (index.getFileLength(fileId) >= fileBytes && !batch.shards.isEmpty())) {
       // Unpredictable identifiers keep user data in a recycled file from passing as a batch.
       fileId = index.getLastFileId() + random.nextLong(1, 1L << 32);
     }
@@ -192,7 +211,8 @@ final class GroupCommitter {
         () -> {
           try {
             StoredBatch stored =
-                writer.writeBatch(targetId, position, metadata, data, !batch.hasNewShards);
+                writer.writeBatch(
+                    clusterId, targetId, position, metadata, data, !batch.hasNewShards);
             mainLoop.execute(() -> completeWrite(batch, stored));
           } catch (IOException e) {
             mainLoop.execute(() -> failWrite(batch, e));
@@ -204,12 +224,25 @@ final class GroupCommitter {
 
   private BatchMetadata describeBatch(PendingBatch batch, List<Long> unusedFileIds) {
     List<ShardHeader> headers = List.copyOf(batch.shards.keySet());
+    UnreadableShards unreadable = index.getUnreadableShards();
     if (index.hasFile(fileId)) {
-      return new BatchMetadata(Optional.empty(), unusedFileIds, batch.marks, headers);
+      return new BatchMetadata(
+          Optional.empty(),
+          unusedFileIds,
+          batch.marks,
+          headers,
+          Map.of(),
+          unusedFileIds.isEmpty() ? Map.of() : unreadable.toBounds());
     }
     Map<LogId, LogMarks> allMarks = new LinkedHashMap<>(index.getAllMarks());
     allMarks.putAll(batch.marks);
-    return new BatchMetadata(Optional.of(index.summarizeFiles()), unusedFileIds, allMarks, headers);
+    return new BatchMetadata(
+        Optional.of(index.summarizeFiles()),
+        unusedFileIds,
+        allMarks,
+        headers,
+        index.summarizeShards(),
+        unreadable.toBounds());
   }
 
   private void completeWrite(PendingBatch batch, StoredBatch stored) {
@@ -239,6 +272,7 @@ final class GroupCommitter {
         batch.shards.isEmpty() ? RETRY_NANOS : 0,
         () -> {
           batch.marks.forEach(collecting.marks::putIfAbsent);
+          collecting.isRequired |= batch.isRequired;
           collecting.callbacks.addAll(0, batch.callbacks);
           writing = null;
           scheduleWrite();

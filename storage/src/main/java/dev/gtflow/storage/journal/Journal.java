@@ -1,97 +1,190 @@
 package dev.gtflow.storage.journal;
 
-import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.LogId;
-import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.env.Environment;
-import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.StorageSettings;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Stores the shards and marks of many logs in one sequence of files, with one sync per batch. Main
- * loop only; the disk is accessed on a loop of the journal's own.
+ * Stores the shards and marks of many logs in one sequence of files, with one sync per batch, and
+ * moves old shards into extents. Main loop only. The disk is accessed on two loops of the journal's
+ * own, so that history and repair never queue ahead of a batch.
  */
 public final class Journal {
+  private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
   private static final long MAX_QUEUED_BYTES = 64 << 20;
+  private static final long START_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_CALLBACK_COUNT = 1 << 16;
-  private static final int COMPACTION_STEP_BYTES = 2 << 20;
-  private static final long ALLOWED_GARBAGE_FILE_COUNT = 8;
 
+  private record Content(JournalScanner.Result files, List<ExtentGroup> extentGroups) {}
+
+  private final JournalDirectory directory;
+  private final JournalScanner.Result scan;
   private final ShardIndex index;
-  private final Optional<String> damage;
   private final StorageSettings settings;
+  private final Runnable onCorruption;
+  private final DiskLoop batchLoop;
+  private final DiskLoop historyLoop;
   private final GroupCommitter committer;
-  private final ShardReader reader;
-  private boolean isCompacting;
+  private final ExtentStore extents;
+  private final ShardReader batchReader;
+  private final ShardReader historyReader;
+  private final Compactor compactor;
+  private final Scrubber scrubber;
+  private Optional<String> startFailure = Optional.empty();
+  private Function<SegmentId, IndexRange> publishedRanges = segment -> IndexRange.ALL;
 
   private Journal(
       Environment environment,
-      EventLoop diskLoop,
+      DiskLoop batchLoop,
       JournalDirectory directory,
-      JournalScanner.Result content,
+      LogId.Kind kind,
+      Content content,
       StorageSettings settings,
       Metrics metrics,
       Runnable onCorruption) {
+    this.batchLoop = batchLoop;
+    this.directory = directory;
     this.settings = settings;
-    index = content.index();
-    damage = content.damage();
-    reader = new ShardReader(environment.getMainLoop(), diskLoop, directory, index, onCorruption);
+    this.onCorruption = onCorruption;
+    scan = content.files();
+    index = scan.index();
+    historyLoop = createDiskLoop(environment, directory.getExtents().path());
+    extents =
+        new ExtentStore(
+            historyLoop, directory.getExtents(), content.extentGroups(), this::getNeededRange);
+    // Files are recycled on the batch loop, so a read there finds every shard that was live.
+    batchReader =
+        new ShardReader(batchLoop, directory, index, this::getNeededRange, this::handleCorruption);
+    historyReader =
+        new ShardReader(
+            historyLoop, directory, index, this::getNeededRange, this::handleCorruption);
     committer =
         new GroupCommitter(
-            environment, diskLoop, directory, index, settings, metrics, this::compactFiles);
+            environment,
+            batchLoop.loop(),
+            directory,
+            index,
+            settings,
+            metrics,
+            this::startMaintenance);
+    compactor =
+        new Compactor(
+            environment.getMainLoop(),
+            index,
+            historyReader,
+            committer,
+            extents,
+            settings,
+            settings.getIndexedShardCount(kind));
+    scrubber =
+        new Scrubber(
+            historyLoop,
+            directory,
+            index,
+            extents,
+            historyReader,
+            environment.createRandom(),
+            this::handleCorruption);
     metrics.gauge(
         "gtflow_journal_live_bytes",
-        "Stored bytes that are still needed.",
-        () -> (double) index.sumLiveBytes(),
+        "Stored bytes that are still needed, extents included.",
+        () -> (double) sumLiveBytes(),
         "journal",
         directory.path());
-    reader.startScrub();
+    metrics.gauge(
+        "gtflow_journal_indexed_shards",
+        "Shards whose location is held in memory.",
+        () -> (double) index.getShardCount(),
+        "journal",
+        directory.path());
+    scan.damage().ifPresent(damage -> LOG.warn("the journal is damaged: {}", damage));
+    for (SegmentId segment : listCorruptSegments()) {
+      LOG.warn("{} has lost shards of log {}", directory.path(), segment.log());
+    }
   }
 
-  /** Loads the journal in the directory {@code path}. The future completes on the main loop. */
+  /**
+   * Loads the journal for logs of {@code kind}, and changes no file until {@link #startWriting}.
+   * The future completes on the main loop.
+   */
   public static CompletableFuture<Journal> open(
       Environment environment,
-      String path,
+      LogId.Kind kind,
       StorageSettings settings,
       Metrics metrics,
       Runnable onCorruption) {
     CompletableFuture<Journal> result = new CompletableFuture<>();
-    EventLoop diskLoop = environment.createLoop(path.replace('/', '-'));
-    JournalDirectory directory = new JournalDirectory(environment.getDisk(), path);
-    diskLoop.execute(
+    JournalDirectory directory = JournalDirectory.ofKind(environment.getDisk(), kind);
+    DiskLoop batchLoop = createDiskLoop(environment, directory.path());
+    batchLoop.submit(
         () -> {
-          JournalScanner.Result content;
-          try {
-            content = JournalScanner.scanJournal(directory);
-          } catch (IOException e) {
-            environment.halt(new UncheckedIOException("cannot read the journal in " + path, e));
-            return;
+          JournalScanner.Result scan = JournalScanner.scanJournal(directory, false);
+          // Peers must never see a position that a power loss can still undo.
+          if (scan.lastBatch().isPresent()) {
+            directory.syncFile(scan.index().getLastFileId());
           }
-          EventLoop mainLoop = environment.getMainLoop();
-          mainLoop.execute(
-              () ->
-                  result.complete(
-                      new Journal(
-                          environment,
-                          diskLoop,
-                          directory,
-                          content,
-                          settings,
-                          metrics,
-                          onCorruption)));
-        });
+          return new Content(scan, directory.getExtents().listGroups());
+        },
+        content ->
+            result.complete(
+                new Journal(
+                    environment,
+                    batchLoop,
+                    directory,
+                    kind,
+                    content,
+                    settings,
+                    metrics,
+                    onCorruption)),
+        failure ->
+            environment.halt(
+                new UncheckedIOException(
+                    "cannot read the journal in " + directory.path(), failure)));
+    return result;
+  }
+
+  /**
+   * Deletes unused files and starts the scrub. The journal may be used once the future completes; a
+   * later start then no longer reports the present damage.
+   *
+   * @param publishedRanges returns the entries of a segment that the metadata does not exclude for
+   *     good
+   */
+  public CompletableFuture<Void> startWriting(
+      long clusterId, Function<SegmentId, IndexRange> publishedRanges) {
+    this.publishedRanges = publishedRanges;
+    committer.setClusterId(clusterId);
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    Runnable onReady =
+        () -> {
+          scrubber.startPass();
+          result.complete(null);
+        };
+    Set<Long> usedFileIds =
+        index.summarizeFiles().stream()
+            .map(BatchMetadata.FileSummary::id)
+            .collect(Collectors.toSet());
+    prepareFiles(usedFileIds, onReady);
     return result;
   }
 
@@ -100,25 +193,44 @@ public final class Journal {
     return index.getPosition();
   }
 
-  /** Returns the loss of durable batches that was found at start-up, if any. */
+  /** Returns the cluster that wrote the last batch, or 0 if it is unknown or nothing is stored. */
+  public long getClusterId() {
+    return index.getAllMarks().isEmpty()
+        ? 0
+        : scan.lastBatch().map(batch -> batch.header().clusterId()).orElse(0L);
+  }
+
+  /** Returns the loss of a batch with unknown content that was found at start-up, if any. */
   public Optional<String> findDamage() {
-    return damage;
+    return scan.damage();
+  }
+
+  public long sumLiveBytes() {
+    return index.sumLiveBytes() + extents.sumBytes();
   }
 
   /** Returns why no more shards can be stored, if that is the case. */
   public Optional<String> findRefusalCause() {
-    if (index.getShardCount() >= settings.maxShardCount()) {
-      return Optional.of(
-          "journal index is full at "
-              + settings.maxShardCount()
-              + " shards; enlarge the heap or trim sinks");
-    }
-    return committer.findWriteFailure();
+    return startFailure.or(committer::findWriteFailure);
   }
 
-  /** Returns a description of a full or slow disk. */
+  /** Returns a description of a full, slow or corrupt disk. */
   public Optional<String> findProblem() {
-    return findRefusalCause().or(committer::findSlowWrite);
+    return findRefusalCause()
+        .or(committer::findSlowWrite)
+        .or(extents::findWriteFailure)
+        .or(
+            () ->
+                index
+                    .findCorruptFileId()
+                    .map(
+                        id ->
+                            "disk is corrupt: " + directory.getFilePath(id) + " is being replaced"))
+        .or(
+            () ->
+                Optional.of(
+                        "journal index is full: shards are not being moved into extents fast enough")
+                    .filter(unused -> isIndexFull()));
   }
 
   /** Returns whether the write queue is at its bound, so that requests must be dropped. */
@@ -127,8 +239,13 @@ public final class Journal {
         || committer.getCallbackCount() >= MAX_CALLBACK_COUNT;
   }
 
+  /** Returns whether new shards must wait for old ones to be moved into extents. */
+  public boolean isIndexFull() {
+    return index.getShardCount() >= settings.maxShardCount();
+  }
+
   public List<SegmentId> listCorruptSegments() {
-    return reader.listCorruptSegments();
+    return index.getUnreadableShards().listSegments();
   }
 
   /** Returns the log's marks, including those that are not durable yet. */
@@ -169,48 +286,159 @@ public final class Journal {
     committer.awaitCommit(() -> callback.accept(isStoredOrDeleted(segment, entryIndex)));
   }
 
-  /** Returns the ascending indexes of the segment's durable shards, intact or not. */
-  public long[] listIndexes(SegmentId segment, long fromIndex) {
-    return index.listIndexes(segment, fromIndex);
+  /**
+   * Returns the entries that one call of {@link #restoreShards} can store together with {@code
+   * index}.
+   */
+  public static IndexRange getExtentRange(long index) {
+    return ExtentFile.getRange(index);
   }
 
-  /** Reads consecutive shards, up to the first that is missing or corrupt. */
+  /**
+   * Writes repaired shards directly into one extent, and reports whether they became durable. The
+   * entries must be below {@code marks.durableIndex()}.
+   */
+  public void restoreShards(
+      SegmentId segment,
+      NavigableMap<Long, Shard> shards,
+      LogMarks marks,
+      Consumer<Boolean> callback) {
+    Consumer<Boolean> onWritten =
+        isDurable -> {
+          if (isDurable) {
+            shards
+                .keySet()
+                .forEach(entryIndex -> index.deleteShards(segment, entryIndex, entryIndex + 1));
+            // The batch raises the position, which exposes a copy of the disk from before this
+            // write.
+            committer.forceCommit(() -> callback.accept(true));
+          } else {
+            callback.accept(false);
+          }
+        };
+    writeMarks(
+        segment.log(),
+        marks,
+        () -> extents.writeShards(segment, shards, settings::getRepairReserveBytes, onWritten));
+  }
+
+  /**
+   * Returns the ascending indexes, from the log's durable index on, of the shards that were stored,
+   * readable or not.
+   */
+  public long[] listTailIndexes(SegmentId segment) {
+    long fromIndex = getMarks(segment.log()).durableIndex();
+    return LongStream.concat(
+            index
+                .streamShards(segment, IndexRange.ALL.sliceFrom(fromIndex))
+                .mapToLong(shard -> shard.header().index()),
+            index.getUnreadableShards().getIndexes(segment).streamFrom(fromIndex))
+        .sorted()
+        .distinct()
+        .toArray();
+  }
+
+  /**
+   * Passes on the entries within {@code range} whose shard {@code shardIndex} is stored and not
+   * known to be unreadable.
+   */
+  public void listShards(
+      SegmentId segment, int shardIndex, IndexRange range, Consumer<IndexRanges> callback) {
+    // Listed first, because shards move from the index into extents.
+    IndexRanges indexes = new IndexRanges();
+    IndexRanges otherShards = new IndexRanges();
+    index
+        .streamShards(segment, range)
+        .map(StoredShard::header)
+        .forEach(
+            header ->
+                (header.shardIndex() == shardIndex ? indexes : otherShards)
+                    .addIndex(header.index()));
+    historyLoop.submit(
+        () -> directory.getExtents().listIndexes(segment, range, stored -> stored == shardIndex),
+        extentIndexes -> {
+          indexes.addBounds(extentIndexes.toBounds());
+          indexes.removeAll(index.getUnreadableShards().getIndexes(segment));
+          // A read prefers them to an extent.
+          indexes.removeAll(otherShards);
+          callback.accept(indexes);
+        });
+  }
+
+  /** Reads consecutive shards, at most up to the first that is missing or corrupt. */
   public CompletableFuture<List<Shard>> readShards(
       SegmentId segment, long fromIndex, long endIndex, int maxBytes) {
-    Iterator<StoredShard> consecutive =
-        LongStream.range(fromIndex, endIndex)
-            .mapToObj(entryIndex -> index.findShard(segment, entryIndex))
-            .takeWhile(Objects::nonNull)
-            .iterator();
     CompletableFuture<List<Shard>> result = new CompletableFuture<>();
-    reader.readVerified(ShardIndex.takeShards(consecutive, maxBytes), result::complete);
+    Consumer<Stream<Optional<Shard>>> onRead =
+        shards ->
+            result.complete(
+                shards.takeWhile(Optional::isPresent).map(Optional::orElseThrow).toList());
+    if (index.findShard(segment, fromIndex) == null && extents.mayHaveShard(segment, fromIndex)) {
+      historyReader.readExtent(
+          segment,
+          new IndexRange(fromIndex, endIndex),
+          maxBytes,
+          shards ->
+              onRead.accept(
+                  LongStream.range(fromIndex, endIndex)
+                      .mapToObj(entryIndex -> shards.getOrDefault(entryIndex, Optional.empty()))));
+    } else {
+      Iterator<StoredShard> consecutive =
+          LongStream.range(fromIndex, endIndex)
+              .mapToObj(entryIndex -> index.findShard(segment, entryIndex))
+              .takeWhile(Objects::nonNull)
+              .iterator();
+      batchReader.readShards(
+          ShardIndex.takeShards(consecutive, maxBytes), shards -> onRead.accept(shards.stream()));
+    }
     return result;
   }
 
   /**
-   * Deletes what committed metadata excludes for good. Nothing records that, so shards may return
-   * at a restart, until the next call.
+   * Deletes the shards that are no longer needed. Nothing records that, so shards may return at a
+   * restart, until the next call.
    */
-  public void collectGarbage(LogCatalog catalog) {
-    for (SegmentId segment : List.copyOf(index.getSegmentIds())) {
-      index.deleteShards(segment, findFirstNeededIndex(catalog, segment));
+  public void collectGarbage(Predicate<LogId> isDeleted) {
+    for (SegmentId segment : index.listSegmentIds()) {
+      IndexRange needed = getNeededRange(segment);
+      index.deleteShards(segment, 0, needed.start());
+      index.deleteShards(segment, needed.end(), Long.MAX_VALUE);
     }
-    index.deleteMarks(catalog::isDeleted);
+    index.deleteMarks(isDeleted);
     committer.scheduleWrite();
-    compactFiles();
+    startMaintenance();
   }
 
-  // Segments are published in the order of their identifiers, so one that is not in the segment
-  // list may still be published unless the segment list has a higher one.
-  private static long findFirstNeededIndex(LogCatalog catalog, SegmentId id) {
-    boolean isExcluded = catalog.isDeleted(id.log());
-    for (Segment segment : catalog.getSegmentList(id.log()).segments()) {
-      if (segment.id().equals(id)) {
-        return segment.firstIndex();
-      }
-      isExcluded |= segment.id().compareTo(id) > 0;
-    }
-    return isExcluded ? Long.MAX_VALUE : 0;
+  private static DiskLoop createDiskLoop(Environment environment, String path) {
+    return new DiskLoop(environment.createLoop(path.replace('/', '-')), environment.getMainLoop());
+  }
+
+  private void prepareFiles(Set<Long> usedFileIds, Runnable onReady) {
+    batchLoop.submit(
+        () -> {
+          if (scan.lastBatch().isPresent()) {
+            directory.rewriteBatch(scan.lastBatch().get());
+          }
+          directory.deleteFilesExcept(usedFileIds);
+          return scan.damage();
+        },
+        damage -> {
+          startFailure = Optional.empty();
+          damage.ifPresentOrElse(unused -> committer.forceCommit(onReady), onReady);
+        },
+        failure -> {
+          if (startFailure.isEmpty()) {
+            LOG.warn("cannot write the journal: {}", failure.getMessage());
+          }
+          startFailure = Optional.of("cannot write the journal: " + failure.getMessage());
+          batchLoop
+              .mainLoop()
+              .schedule(START_RETRY_NANOS, () -> prepareFiles(usedFileIds, onReady));
+        });
+  }
+
+  private IndexRange getNeededRange(SegmentId segment) {
+    return publishedRanges.apply(segment).sliceFrom(index.getMarks(segment.log()).deleteIndex());
   }
 
   private boolean isStoredOrDeleted(SegmentId segment, long entryIndex) {
@@ -218,39 +446,14 @@ public final class Journal {
         || entryIndex < index.getMarks(segment.log()).deleteIndex();
   }
 
-  private void compactFiles() {
-    if (isCompacting) {
-      return;
-    }
-    long garbageFileCount =
-        committer.findWriteFailure().isPresent() ? 1 : ALLOWED_GARBAGE_FILE_COUNT;
-    List<StoredShard> shards =
-        index.selectShardsToMove(
-            garbageFileCount * settings.journalFileBytes(), COMPACTION_STEP_BYTES);
-    if (shards.isEmpty()) {
-      return;
-    }
-    isCompacting = true;
-    reader.readUnverified(
-        shards,
-        data -> {
-          for (int i = 0; i < shards.size(); i++) {
-            moveShard(shards.get(i), data.get(i));
-          }
-          committer.awaitCommit(() -> isCompacting = false);
-        });
+  private void startMaintenance() {
+    compactor.moveShards();
+    extents.scheduleCollection();
   }
 
-  // A corrupt shard becomes a tombstone: dropped it would look absent, and copied, like a torn
-  // write. An unreadable shard may be intact, so it stays until it is read or repaired.
-  private void moveShard(StoredShard shard, Optional<Bytes> data) {
-    if (data.isEmpty()) {
-      reader.recordCorruption(shard);
-    } else if (index.isLive(shard)) {
-      ShardHeader header = shard.header();
-      boolean isIntact = header.matchesData(data.get());
-      committer.addShard(
-          isIntact ? header : header.toTombstone(), isIntact ? data.get() : Bytes.EMPTY, false);
-    }
+  private void handleCorruption() {
+    committer.scheduleWrite();
+    compactor.moveShards();
+    onCorruption.run();
   }
 }

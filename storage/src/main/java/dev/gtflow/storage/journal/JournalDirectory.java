@@ -1,5 +1,6 @@
 package dev.gtflow.storage.journal;
 
+import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.DiskFile;
 import dev.gtflow.protocol.wire.Bytes;
@@ -7,7 +8,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,8 +18,20 @@ import org.slf4j.LoggerFactory;
 record JournalDirectory(Disk disk, String path) {
   private static final Logger LOG = LoggerFactory.getLogger(JournalDirectory.class);
 
+  static JournalDirectory ofKind(Disk disk, LogId.Kind kind) {
+    return new JournalDirectory(disk, "journal/" + kind.name().toLowerCase(Locale.ROOT));
+  }
+
   String getFilePath(long fileId) {
     return path + "/" + HexFormat.of().toHexDigits(fileId) + ".journal";
+  }
+
+  DiskFile openFile(long fileId) throws IOException {
+    return disk.openExisting(getFilePath(fileId));
+  }
+
+  ExtentDirectory getExtents() {
+    return new ExtentDirectory(disk, path + "-extents");
   }
 
   /** Returns the identifiers in ascending order. */
@@ -35,18 +50,45 @@ record JournalDirectory(Disk disk, String path) {
     List<Optional<Bytes>> result = new ArrayList<>();
     while (result.size() < shards.size()) {
       long fileId = shards.get(result.size()).fileId();
-      try (DiskFile file = disk.open(getFilePath(fileId))) {
+      try (DiskFile file = openFile(fileId)) {
         while (result.size() < shards.size() && shards.get(result.size()).fileId() == fileId) {
-          StoredShard shard = shards.get(result.size());
-          Bytes data = Bytes.wrap(new byte[shard.header().length()]);
-          file.read(shard.offset(), data.asByteBuffer());
-          result.add(Optional.of(data));
+          result.add(Optional.of(shards.get(result.size()).readData(file::readBytes)));
         }
       } catch (IOException e) {
-        LOG.warn("cannot read {}: {}", getFilePath(fileId), e.toString());
+        LOG.debug("cannot read {}: {}", getFilePath(fileId), e.toString());
         result.add(Optional.empty());
       }
     }
     return result.subList(0, shards.size());
+  }
+
+  /** Syncs a file that a killed process may have left in the page cache only. */
+  void syncFile(long fileId) throws IOException {
+    try (DiskFile file = openFile(fileId)) {
+      file.sync();
+    }
+  }
+
+  /** After a failed sync Linux marks the pages clean, so another sync alone would write nothing. */
+  void rewriteBatch(StoredBatch batch) throws IOException {
+    try (DiskFile file = disk.open(getFilePath(batch.header().fileId()))) {
+      Bytes content;
+      try {
+        content = file.readBytes(batch.offset(), batch.header().batchLength());
+      } catch (IOException e) {
+        LOG.debug("the last batch is unreadable, and so not in the page cache", e);
+        return;
+      }
+      file.write(batch.offset(), content.asByteBuffer());
+      file.sync();
+    }
+  }
+
+  void deleteFilesExcept(Set<Long> usedFileIds) throws IOException {
+    for (long fileId : listFileIds()) {
+      if (!usedFileIds.contains(fileId)) {
+        disk.delete(getFilePath(fileId));
+      }
+    }
   }
 }

@@ -12,17 +12,24 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes and syncs batches, and recycles released files. Runs on the journal's own loop. */
 final class JournalWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(JournalWriter.class);
   private static final int TRANSFER_BYTES = 256 << 10;
   private static final int MIN_UNCACHED_BYTES = 512 << 10;
   private static final int UNCACHED_TRANSFER_BYTES = 4 << 20;
   private static final int MAX_SPARE_FILE_COUNT = 3;
-  private static final Bytes PADDING = Bytes.wrap(new byte[PAGE_BYTES]);
+  private static final Bytes PADDING = Bytes.wrap(new byte[PAGE_BYTES + 2 * Sectors.BYTES]);
 
   private final JournalDirectory directory;
   private final Disk disk;
@@ -30,11 +37,19 @@ final class JournalWriter {
   private final int alignment;
   private final ByteBuffer transferBuffer;
   private final Deque<Long> spareFileIds = new ArrayDeque<>();
+  private final CRC32C sectorChecksum = new CRC32C();
+
+  /**
+   * Only files of this run are recycled, because a torn write must leave intact {@link Sectors}.
+   */
+  private final Set<Long> writtenFileIds = new HashSet<>();
+
   private @Nullable ByteBuffer uncachedBuffer;
   private @Nullable DiskFile openFile;
   private long openFileId;
   private long allocatedLength;
   private long length;
+  private boolean hasPartialWrite;
 
   JournalWriter(JournalDirectory directory, StorageSettings settings) {
     this.directory = directory;
@@ -43,7 +58,7 @@ final class JournalWriter {
     // Whole pages spare the kernel from reading a recycled file's old content, and from rewriting
     // synced data. Files too small for that exist only in simulations.
     boolean isSmall = settings.journalFileBytes() <= TRANSFER_BYTES;
-    alignment = isSmall ? BatchHeader.BYTES : PAGE_BYTES;
+    alignment = isSmall ? Sectors.BYTES : PAGE_BYTES;
     transferBuffer =
         isSmall ? ByteBuffer.allocate(PAGE_BYTES) : ByteBuffer.allocateDirect(TRANSFER_BYTES);
   }
@@ -56,6 +71,7 @@ final class JournalWriter {
    *     so the process must not continue
    */
   StoredBatch writeBatch(
+      long clusterId,
       long fileId,
       long position,
       BatchMetadata metadata,
@@ -63,35 +79,47 @@ final class JournalWriter {
       boolean mayUseReserve)
       throws IOException {
     Bytes encoded = WireFormat.of(BatchMetadata.class).encode(metadata);
-    int contentLength =
-        Math.toIntExact(BatchHeader.BYTES + metadata.sumShardLengths() + encoded.length());
-    int batchLength = (contentLength + alignment - 1) / alignment * alignment;
+    long copyBytes = (long) BatchHeader.BYTES + encoded.length();
+    long leadingBytes = copyBytes + metadata.sumShardLengths();
+    long sectorCount =
+        divideRoundingUp(leadingBytes, Sectors.PAYLOAD_BYTES)
+            + divideRoundingUp(copyBytes, Sectors.PAYLOAD_BYTES);
+    int batchLength =
+        Math.toIntExact(divideRoundingUp(sectorCount * Sectors.BYTES, alignment) * alignment);
     DiskFile file = selectFile(fileId);
     long growth = length + batchLength - allocatedLength;
     if (growth > 0 && !mayUseReserve) {
       requireFreeBytes(growth);
     }
-    List<Bytes> parts = new ArrayList<>(shardData.size() + 3);
-    parts.add(
-        new BatchHeader(fileId, position, batchLength, encoded.length(), encoded.computeChecksum())
-            .encode());
-    parts.add(encoded);
+    BatchHeader header =
+        new BatchHeader(
+            fileId,
+            FileFormat.V2,
+            position,
+            batchLength,
+            encoded.length(),
+            encoded.computeChecksum(),
+            clusterId);
+    Bytes encodedHeader = header.encode();
+    List<Bytes> parts = new ArrayList<>(shardData.size() + 5);
+    Collections.addAll(parts, encodedHeader, encoded);
     parts.addAll(shardData);
-    parts.add(PADDING.slice(0, batchLength - contentLength));
+    Collections.addAll(
+        parts,
+        PADDING.slice(0, (int) (header.getSecondCopyStart() - leadingBytes)),
+        encoded,
+        encodedHeader);
+    hasPartialWrite = true;
     // Allocating new cache pages costs more than the write. Checkpoints, which a restore reads,
     // mostly overwrite recycled files and so stay cached.
-    writeParts(file, parts, alignment == PAGE_BYTES && growth >= MIN_UNCACHED_BYTES);
-    try {
-      file.sync();
-      spareFileIds.addAll(metadata.releasedFileIds());
-      deleteSpareFiles(MAX_SPARE_FILE_COUNT);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot sync " + directory.getFilePath(fileId), e);
-    }
-    long dataOffset = length + BatchHeader.BYTES + encoded.length();
+    writeParts(file, parts, batchLength, alignment == PAGE_BYTES && growth >= MIN_UNCACHED_BYTES);
+    hasPartialWrite = false;
+    syncFile(file);
+    StoredBatch batch = new StoredBatch(header, length, metadata);
     length += batchLength;
     allocatedLength = Math.max(allocatedLength, length);
-    return new StoredBatch(fileId, position, dataOffset, length, metadata);
+    metadata.releasedFileIds().forEach(this::releaseFile);
+    return batch;
   }
 
   /** Throws unless {@code byteCount} bytes are free in addition to the reserve. */
@@ -109,6 +137,13 @@ final class JournalWriter {
   }
 
   private DiskFile selectFile(long fileId) throws IOException {
+    if (openFile != null && hasPartialWrite) {
+      // The failed write's sectors have the stamp of the next batch, and would hide its tearing.
+      openFile.truncate(length);
+      syncFile(openFile);
+      allocatedLength = length;
+      hasPartialWrite = false;
+    }
     if (openFile != null && openFileId == fileId) {
       return openFile;
     }
@@ -124,20 +159,48 @@ final class JournalWriter {
     DiskFile file = disk.open(directory.getFilePath(fileId));
     openFile = file;
     openFileId = fileId;
+    writtenFileIds.add(fileId);
     length = 0;
     allocatedLength = file.getSize();
     return file;
   }
 
-  private void writeParts(DiskFile file, List<Bytes> parts, boolean isUncached) throws IOException {
+  private void syncFile(DiskFile file) {
+    try {
+      file.sync();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot sync " + directory.getFilePath(openFileId), e);
+    }
+  }
+
+  private void releaseFile(long fileId) {
+    if (writtenFileIds.remove(fileId) && spareFileIds.size() < MAX_SPARE_FILE_COUNT) {
+      spareFileIds.add(fileId);
+      return;
+    }
+    try {
+      disk.delete(directory.getFilePath(fileId));
+    } catch (IOException e) {
+      LOG.warn(
+          "cannot delete {} until the next start: {}", directory.getFilePath(fileId), e.toString());
+    }
+  }
+
+  private void writeParts(DiskFile file, List<Bytes> parts, int batchLength, boolean isUncached)
+      throws IOException {
     ByteBuffer buffer = (isUncached ? getUncachedBuffer() : transferBuffer).clear();
+    int stamp = Sectors.computeStamp(openFileId, length);
     long offset = length;
-    long endOffset = offset + Bytes.sumLengths(parts);
+    long endOffset = offset + batchLength;
     for (Bytes part : parts) {
       for (int start = part.offset(); start < part.end(); ) {
-        int byteCount = Math.min(part.end() - start, buffer.remaining());
+        int freeBytes = Sectors.PAYLOAD_BYTES - buffer.position() % Sectors.BYTES;
+        int byteCount = Math.min(part.end() - start, freeBytes);
         buffer.put(part.array(), start, byteCount);
         start += byteCount;
+        if (byteCount == freeBytes) {
+          Sectors.appendTrailer(buffer, stamp, sectorChecksum);
+        }
         if (!buffer.hasRemaining() || offset + buffer.position() == endOffset) {
           if (isUncached) {
             file.writeUncached(offset, buffer.flip());
@@ -163,5 +226,9 @@ final class JournalWriter {
     while (spareFileIds.size() > retainedCount) {
       disk.delete(directory.getFilePath(spareFileIds.remove()));
     }
+  }
+
+  private static long divideRoundingUp(long dividend, int divisor) {
+    return (dividend + divisor - 1) / divisor;
   }
 }

@@ -6,14 +6,18 @@ import dev.gtflow.storage.journal.BatchMetadata.FileSummary;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The durable content of a journal: marks, live shards, and how much of each file is live. */
@@ -23,10 +27,17 @@ final class ShardIndex {
     final NavigableMap<Long, StoredShard> liveShards = new TreeMap<>();
     long length;
     int batchCount;
+    long manifestBytes;
     long liveBytes;
+    boolean isCorrupt;
 
     FileUsage(long id) {
       this.id = id;
+    }
+
+    // Every file needs a manifest, so compaction cannot reclaim it.
+    long getGarbageBytes() {
+      return length - manifestBytes - liveBytes;
     }
   }
 
@@ -36,6 +47,7 @@ final class ShardIndex {
   private final Map<LogId, LogMarks> marksByLog = new LinkedHashMap<>();
   private final NavigableMap<SegmentId, NavigableMap<Long, Entry>> segments = new TreeMap<>();
   private final NavigableMap<Long, FileUsage> files = new TreeMap<>();
+  private final UnreadableShards unreadableShards = new UnreadableShards();
   private long position;
   private long shardCount;
   private long nextSerialNumber;
@@ -56,8 +68,14 @@ final class ShardIndex {
     return Collections.unmodifiableMap(marksByLog);
   }
 
-  Set<SegmentId> getSegmentIds() {
-    return Collections.unmodifiableSet(segments.keySet());
+  UnreadableShards getUnreadableShards() {
+    return unreadableShards;
+  }
+
+  Set<SegmentId> listSegmentIds() {
+    Set<SegmentId> ids = new TreeSet<>(segments.keySet());
+    ids.addAll(unreadableShards.listSegments());
+    return ids;
   }
 
   @Nullable StoredShard findShard(SegmentId segment, long index) {
@@ -69,38 +87,61 @@ final class ShardIndex {
     return shard.equals(findShard(shard.header().segment(), shard.header().index()));
   }
 
-  long[] listIndexes(SegmentId segment, long fromIndex) {
-    return getEntries(segment).tailMap(fromIndex).keySet().stream()
-        .mapToLong(Long::longValue)
-        .toArray();
+  /** Returns the segment's live shards within {@code range}, in index order. */
+  Stream<StoredShard> streamShards(SegmentId segment, IndexRange range) {
+    return getEntries(segment).subMap(range.start(), range.end()).values().stream()
+        .map(Entry::shard);
+  }
+
+  /** Returns the {@link IndexRanges} of each segment's live shards. */
+  Map<SegmentId, long[]> summarizeShards() {
+    Map<SegmentId, long[]> bounds = new LinkedHashMap<>();
+    segments.forEach(
+        (segment, entries) -> {
+          IndexRanges indexes = new IndexRanges();
+          if (entries.lastKey() - entries.firstKey() < entries.size()) {
+            indexes.addRange(entries.firstKey(), entries.lastKey() + 1);
+          } else {
+            entries.keySet().forEach(indexes::addIndex);
+          }
+          bounds.put(segment, indexes.toBounds());
+        });
+    return bounds;
   }
 
   void applyBatch(StoredBatch batch) {
-    position = batch.position();
-    FileUsage file = files.computeIfAbsent(batch.fileId(), FileUsage::new);
+    position = batch.header().position();
+    FileUsage file = files.computeIfAbsent(batch.header().fileId(), FileUsage::new);
     if (file.batchCount == 0) {
-      // Every file needs a manifest, so compaction cannot reclaim it.
-      file.liveBytes += batch.dataOffset();
+      file.manifestBytes = 2L * (Sectors.BYTES + batch.header().metadataLength());
     }
-    file.length = batch.endOffset();
+    file.length = batch.getEndOffset();
     file.batchCount++;
     batch.metadata().marks().forEach(this::applyMarks);
     for (StoredShard shard : batch.listShards()) {
       ShardHeader header = shard.header();
-      if (header.index() >= getMarks(header.segment().log()).deleteIndex()) {
+      if (header.index() < getMarks(header.segment().log()).deleteIndex()) {
+        continue;
+      }
+      if (header.isTombstone()) {
+        unreadableShards.addShard(header.segment(), header.index());
+      } else {
         addEntry(new Entry(shard, file, nextSerialNumber++));
       }
     }
   }
 
-  /** Forgets the segment's shards below {@code endIndex}. */
-  void deleteShards(SegmentId segment, long endIndex) {
-    NavigableMap<Long, Entry> entries = getEntries(segment);
-    while (!entries.isEmpty() && entries.firstKey() < endIndex) {
-      releaseEntry(entries.pollFirstEntry().getValue());
-    }
-    if (entries.isEmpty()) {
-      segments.remove(segment);
+  /** Forgets the segment's shards from {@code startIndex} up to {@code endIndex}. */
+  void deleteShards(SegmentId segment, long startIndex, long endIndex) {
+    unreadableShards.removeShards(segment, startIndex, endIndex);
+    NavigableMap<Long, Entry> entries = segments.get(segment);
+    if (entries != null) {
+      Collection<Entry> deleted = entries.subMap(startIndex, endIndex).values();
+      deleted.forEach(this::releaseEntry);
+      deleted.clear();
+      if (entries.isEmpty()) {
+        segments.remove(segment);
+      }
     }
   }
 
@@ -142,39 +183,66 @@ final class ShardIndex {
     files.remove(fileId);
   }
 
+  /** Makes compaction replace the file, if it is still in use. */
+  void markFileCorrupt(long fileId) {
+    FileUsage file = files.get(fileId);
+    if (file != null) {
+      file.isCorrupt = true;
+    }
+  }
+
+  boolean isFileCorrupt(long fileId) {
+    FileUsage file = files.get(fileId);
+    return file != null && file.isCorrupt;
+  }
+
+  Optional<Long> findCorruptFileId() {
+    return files.keySet().stream().filter(this::isFileCorrupt).findFirst();
+  }
+
   long sumLiveBytes() {
     return files.values().stream().mapToLong(file -> file.liveBytes).sum();
   }
 
   /**
-   * Returns up to {@code maxBytes} of shards from the file with the smallest live fraction, if the
-   * complete files' garbage exceeds both their live bytes and {@code allowedGarbageBytes}.
+   * Returns up to {@code maxBytes} of shards from a corrupt file. Without one, it takes them from
+   * the files with the smallest live fraction, if the complete files' garbage exceeds both their
+   * live bytes and {@code allowedGarbageBytes}.
    */
   List<StoredShard> selectShardsToMove(long allowedGarbageBytes, int maxBytes) {
     long garbageBytes = 0;
     long liveBytes = 0;
-    FileUsage sparsest = null;
     for (FileUsage file : getCompleteFiles()) {
-      garbageBytes += file.length - file.liveBytes;
-      liveBytes += file.liveBytes;
-      if (sparsest == null || file.liveBytes * sparsest.length < sparsest.liveBytes * file.length) {
-        sparsest = file;
+      if (file.isCorrupt && !file.liveShards.isEmpty()) {
+        return takeShards(file.liveShards.values().iterator(), maxBytes);
       }
+      garbageBytes += file.getGarbageBytes();
+      liveBytes += file.liveBytes;
     }
-    if (sparsest == null || garbageBytes <= Math.max(liveBytes, allowedGarbageBytes)) {
+    if (garbageBytes <= Math.max(liveBytes, allowedGarbageBytes)) {
       return List.of();
     }
-    return takeShards(sparsest.liveShards.values().iterator(), maxBytes);
+    return takeShards(
+        getCompleteFiles().stream()
+            .filter(file -> file.liveBytes < file.getGarbageBytes())
+            .sorted(Comparator.comparingDouble(file -> (double) file.liveBytes / file.length))
+            .flatMap(file -> file.liveShards.values().stream())
+            .iterator(),
+        maxBytes);
   }
 
-  /** Returns the live shards of the first file above {@code fileId} that has any. */
-  List<StoredShard> listShardsOfNextFile(long fileId) {
-    for (FileUsage file : files.tailMap(fileId, false).values()) {
-      if (!file.liveShards.isEmpty()) {
-        return List.copyOf(file.liveShards.values());
-      }
-    }
-    return List.of();
+  /** Returns the file's live shards; none if it was released. */
+  List<StoredShard> listShardsOfFile(long fileId) {
+    FileUsage file = files.get(fileId);
+    return file == null ? List.of() : List.copyOf(file.liveShards.values());
+  }
+
+  Optional<ShardHeader> findOldestShard(Predicate<ShardHeader> filter) {
+    return files.values().stream()
+        .flatMap(file -> file.liveShards.values().stream())
+        .map(StoredShard::header)
+        .filter(filter)
+        .findFirst();
   }
 
   /** Takes shards until their size reaches {@code maxBytes}. */
@@ -191,7 +259,7 @@ final class ShardIndex {
 
   // Overestimating the metadata ensures that a compacted file of tiny shards counts as live.
   static int estimateStoredBytes(ShardHeader header) {
-    return header.length() + 64 + header.segment().log().name().length();
+    return header.length() + 96 + 2 * header.segment().log().name().length();
   }
 
   private Collection<FileUsage> getCompleteFiles() {
@@ -208,8 +276,9 @@ final class ShardIndex {
     if (marks.deleteIndex() > previous.deleteIndex()) {
       SegmentId segment = segments.ceilingKey(new SegmentId(log, 0, 0));
       for (; segment != null && segment.log().equals(log); segment = segments.higherKey(segment)) {
-        deleteShards(segment, marks.deleteIndex());
+        deleteShards(segment, 0, marks.deleteIndex());
       }
+      unreadableShards.trimLog(log, marks.deleteIndex());
     }
   }
 
@@ -218,6 +287,7 @@ final class ShardIndex {
     entry.file().liveShards.put(entry.serialNumber(), entry.shard());
     entry.file().liveBytes += estimateStoredBytes(header);
     shardCount++;
+    unreadableShards.removeShards(header.segment(), header.index(), header.index() + 1);
     Entry previous =
         segments
             .computeIfAbsent(header.segment(), id -> new TreeMap<>())

@@ -3,15 +3,20 @@ package dev.gtflow.storage.journal;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A batch in a journal file. Its shards' data starts at {@code dataOffset}. */
-record StoredBatch(
-    long fileId, long position, long dataOffset, long endOffset, BatchMetadata metadata) {
+/** A batch that starts at {@code offset} in a journal file. */
+record StoredBatch(BatchHeader header, long offset, BatchMetadata metadata) {
+  long getEndOffset() {
+    return offset + header.batchLength();
+  }
+
   List<StoredShard> listShards() {
     List<StoredShard> shards = new ArrayList<>(metadata.shards().size());
-    long offset = dataOffset;
-    for (ShardHeader header : metadata.shards()) {
-      shards.add(new StoredShard(header, fileId, offset));
-      offset += header.length();
+    FileFormat format = header.format();
+    long dataOffset =
+        format.skipContent(offset, (long) BatchHeader.BYTES + header.metadataLength());
+    for (ShardHeader shard : metadata.shards()) {
+      shards.add(new StoredShard(shard, header.fileId(), format, dataOffset));
+      dataOffset = format.skipContent(dataOffset, shard.length());
     }
     return shards;
   }

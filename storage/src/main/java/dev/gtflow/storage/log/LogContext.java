@@ -28,7 +28,7 @@ record LogContext(
     FailureReporter failures,
     PositionWitness witness,
     MemberSelector selector,
-    RepairThrottle throttle,
+    RepairScheduler repairs,
     StorageSettings settings) {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 

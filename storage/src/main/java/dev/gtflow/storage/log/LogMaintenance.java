@@ -1,28 +1,32 @@
 package dev.gtflow.storage.log;
 
-import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
-import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
-import dev.gtflow.storage.shard.ShardMessages.AppendResult;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.storage.journal.IndexRange;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a log's segment list to the shape that the policy prescribes, one step at a time: drops
- * trimmed segments, renews the open one, and repairs or merges closed ones. It has no timer while
- * there is nothing to do.
+ * Brings a log's segments to the shape that {@link RepairPolicy} prescribes, one step at a time:
+ * drops trimmed segments, renews the open one, replaces members, rebuilds missing shards and, as
+ * the last resort, copies or merges closed segments.
  */
 final class LogMaintenance {
   private static final long REVIEW_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long AUDIT_INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final int MAX_SEGMENT_COUNT = 32;
   private static final int MERGED_SEGMENT_COUNT = 8;
 
@@ -30,11 +34,15 @@ final class LogMaintenance {
   private final MemberSelector selector;
   private final StripedLog log;
   private final OwnedSegments segmentList;
-  private final Set<SegmentId> corruptSegments = new HashSet<>();
-  private final Map<SegmentId, Long> degradedSinceNanos = new HashMap<>();
-  private final Map<SegmentId, Long> auditedRunDigests = new HashMap<>();
-  private @Nullable SegmentRepair repair;
-  private boolean isAuditing;
+  private final Map<SegmentId, SegmentHealth> healthById = new HashMap<>();
+
+  /** The running audit or copy. */
+  private @Nullable Cancellable repair;
+
+  /** Runs at each review during a repair. */
+  private Consumer<RepairPolicy> repairCheck = policy -> {};
+
+  private @Nullable Cancellable auditTimer;
   private boolean isReviewScheduled;
   private boolean isWideningPossible;
   private long reviewedEndIndex;
@@ -49,164 +57,208 @@ final class LogMaintenance {
   void scheduleReview() {
     if (!isReviewScheduled) {
       isReviewScheduled = true;
-      context.loop().schedule(REVIEW_DELAY_NANOS, this::reviewSegments);
+      context
+          .loop()
+          .schedule(
+              REVIEW_DELAY_NANOS,
+              () -> {
+                isReviewScheduled = false;
+                reviewSegments();
+              });
     }
   }
 
   void recordCorruption(SegmentId segment) {
-    corruptSegments.add(segment);
+    Optional.ofNullable(healthById.get(segment)).ifPresent(SegmentHealth::invalidateAudit);
     scheduleReview();
   }
 
-  void handleResult(Member sender, AppendResult result) {
-    if (repair != null) {
-      repair.handleResult(sender, result);
-    }
+  void handleAppendResult() {
     if (isWideningPossible) {
       scheduleReview();
     }
   }
 
+  /** Stops all work, because the open segment ends. */
   void cancelRepair() {
-    if (repair != null) {
-      repair.cancel();
-      repair = null;
-    }
+    Stream.of(repair, auditTimer).filter(Objects::nonNull).forEach(Cancellable::cancel);
+    repair = null;
+    auditTimer = null;
+    // Its audit did not cover the entries that were appended since.
+    healthById.keySet().removeIf(segmentList::endsWith);
   }
 
-  // Every publication and the end of every repair schedule the next review.
+  // Every publication and the end of every repair lead to the next review.
   private void reviewSegments() {
-    isReviewScheduled = false;
-    if (log.findPublishedSegment().isEmpty() || segmentList.isPublishing() || repair != null) {
+    Segment open = log.findPublishedSegment().orElse(null);
+    if (open == null || segmentList.isPublishing()) {
       return;
     }
+    RepairPolicy policy = new RepairPolicy(context);
     List<Segment> segments = segmentList.getSegments();
     List<Member> members = selector.selectMembers();
-    trackDegradedSegments(segments, members);
-    auditNextSegment(segments);
-    Segment open = segments.get(segments.size() - 1);
+    List<Segment> revised = reviseSegments(policy, segments, members);
     isWideningPossible = members.size() > open.members().size();
     // A publication wakes every node, and an idle log gains nothing from more members.
     boolean isWideningDue = isWideningPossible && log.getEndIndex() > reviewedEndIndex;
     reviewedEndIndex = log.getEndIndex();
     if (segments.size() > 1 && segments.get(1).firstIndex() <= log.getFirstIndex()) {
-      segmentList.publishTrim(log.getFirstIndex());
-    } else if (!members.isEmpty() && (isRepairDue(open) || isWideningDue)) {
+      segmentList.publishSegments(segments, log.getFirstIndex());
+    } else if (isWideningDue || policy.isRenewalDue(open, members, getHealth(open).isOverdue())) {
       log.startSegment(members);
-    } else if (!members.isEmpty()) {
-      repairClosedSegments(segments, members);
+    } else if (repair != null) {
+      repairCheck.accept(policy);
+    } else if (!revised.equals(segments)) {
+      segmentList.publishSegments(revised, log.getFirstIndex());
+    } else if (!startAudit(segments) && !startCopy(policy, segments) && !members.isEmpty()) {
+      startMerge(segments, members);
     }
-    if (!degradedSinceNanos.isEmpty() || selector.hasExclusions()) {
+    if (selector.hasExclusions()
+        || !healthById.values().stream().allMatch(SegmentHealth::isHealthy)) {
       scheduleReview();
     }
+    if (auditTimer == null) {
+      auditTimer = context.loop().schedule(AUDIT_INTERVAL_NANOS, this::invalidateAudits);
+    }
   }
 
-  private void trackDegradedSegments(List<Segment> segments, List<Member> members) {
-    List<SegmentId> ids = segments.stream().map(Segment::id).toList();
-    corruptSegments.retainAll(ids);
-    auditedRunDigests.keySet().retainAll(ids);
-    degradedSinceNanos.keySet().retainAll(ids);
+  /** Updates the health of all segments, and returns them with the changes that need no copy. */
+  private List<Segment> reviseSegments(
+      RepairPolicy policy, List<Segment> segments, List<Member> members) {
+    healthById.keySet().retainAll(segments.stream().map(Segment::id).toList());
+    List<Segment> revised = new ArrayList<>();
     for (Segment segment : segments) {
-      boolean isOutsideGroup =
-          segmentList.endsWith(segment.id())
-              && members.size() == segment.members().size()
-              && !members.equals(segment.members());
-      // The next snapshot frees a checkpoint segment's space without any copying.
-      boolean isWasteful =
-          !members.isEmpty()
-              && segment.id().log().kind() == LogId.Kind.OUTPUT
-              && segment.dataShardCount()
-                  < StripeShape.of(members.size(), selector.getTolerance()).dataShardCount();
-      if (isOutsideGroup
-          || isWasteful
-          || selector.computePresentTolerance(segment) < selector.getTolerance()) {
-        degradedSinceNanos.putIfAbsent(segment.id(), context.loop().nowNanos());
-      } else {
-        degradedSinceNanos.remove(segment.id());
-      }
+      boolean isOpen = segmentList.endsWith(segment.id());
+      List<Member> candidates = isOpen ? members : selector.selectMembers(segment);
+      SegmentHealth health = getHealth(segment);
+      health.updateMembers(
+          segment,
+          policy.isDegraded(segment, candidates)
+              || (isOpen && policy.isRenewalDue(segment, candidates, true)));
+      revised.add(isOpen ? segment : policy.reviseSegment(segment, candidates, health));
     }
+    return revised;
   }
 
-  /** Audits a segment, if there is one of which a member has restarted since its last audit. */
-  private void auditNextSegment(List<Segment> segments) {
-    for (int index = 0; index < segments.size() && !isAuditing; index++) {
+  private boolean startAudit(List<Segment> segments) {
+    // The newest segments are the likeliest to lack shards.
+    for (int index = segments.size() - 1; index >= 0; index--) {
       Segment segment = segments.get(index);
-      long endIndex =
-          index + 1 < segments.size()
-              ? segments.get(index + 1).firstIndex()
-              : log.getMarks().durableIndex();
-      Long digest =
-          segment.members().stream()
-              .flatMap(member -> context.view().findNode(member.nodeId()).stream())
-              .mapToLong(NodeInfo::startId)
-              .sum();
-      if (!digest.equals(auditedRunDigests.put(segment.id(), digest))
-          && segment.firstIndex() < endIndex) {
-        isAuditing = true;
-        SegmentAudit.startAudit(context, segment, audit -> endAudit(audit, segment, endIndex));
+      SegmentHealth health = getHealth(segment);
+      if (health.isAuditDue()) {
+        long endIndex =
+            index + 1 < segments.size()
+                ? segments.get(index + 1).firstIndex()
+                : log.getDurableIndex();
+        health.recordAuditStart();
+        repairCheck = policy -> {};
+        repair =
+            new SegmentAudit(
+                context,
+                log,
+                segmentList,
+                segment,
+                new IndexRange(segment.firstIndex(), endIndex),
+                result -> {
+                  health.recordAuditEnd(result);
+                  endRepair();
+                });
+        return true;
       }
     }
+    return false;
   }
 
-  private void endAudit(SegmentAudit audit, Segment segment, long endIndex) {
-    isAuditing = false;
-    boolean isUnchanged = segmentList.getSegments().contains(segment);
-    if (isUnchanged
-        && audit.hasLostShards(Math.max(segment.firstIndex(), log.getFirstIndex()), endIndex)) {
-      corruptSegments.add(segment.id());
-    } else if (!isUnchanged || audit.hasFailedRequest()) {
-      auditedRunDigests.remove(segment.id());
+  private boolean startCopy(RepairPolicy policy, List<Segment> segments) {
+    IntPredicate isDue =
+        index ->
+            index < segments.size() - 1
+                && getHealth(segments.get(index)).isCopyAllowed()
+                && isCopyDue(policy, segments.get(index));
+    int start = IntStream.range(0, segments.size()).filter(isDue).findFirst().orElse(-1);
+    if (start < 0) {
+      return false;
+    }
+    int end = IntStream.range(start, segments.size()).dropWhile(isDue).findFirst().orElseThrow();
+    SegmentCopy copy =
+        copySegments(segments, start, end, selector.selectMembers(segments.get(start)));
+    Segment last = segments.get(end - 1);
+    repairCheck =
+        current -> {
+          if (!isCopyDue(current, last)) {
+            copy.stop();
+          }
+        };
+    return true;
+  }
+
+  private boolean isCopyDue(RepairPolicy policy, Segment segment) {
+    return policy.isCopyDue(
+        segment, selector.selectMembers(segment), getHealth(segment).isOverdue());
+  }
+
+  private void startMerge(List<Segment> segments, List<Member> members) {
+    if (segments.size() <= MAX_SEGMENT_COUNT) {
+      return;
+    }
+    int start =
+        IntStream.range(0, segments.size() - MERGED_SEGMENT_COUNT)
+            .boxed()
+            .min(
+                Comparator.comparingLong(
+                    index ->
+                        segments.get(index + MERGED_SEGMENT_COUNT).firstIndex()
+                            - segments.get(index).firstIndex()))
+            .orElseThrow();
+    if (segments.subList(start, start + MERGED_SEGMENT_COUNT).stream()
+        .allMatch(this::isMergeAllowed)) {
+      copySegments(segments, start, start + MERGED_SEGMENT_COUNT, members);
     }
     scheduleReview();
   }
 
-  private boolean isRepairDue(Segment segment) {
-    Long sinceNanos = degradedSinceNanos.get(segment.id());
-    return corruptSegments.contains(segment.id())
-        || segment.members().stream().anyMatch(selector::isLost)
-        || segment.writeQuorum() - segment.dataShardCount() < selector.getTolerance()
-        || (sinceNanos != null
-            && context.loop().nowNanos() - sinceNanos
-                >= context.settings().repairDelay().toNanos());
+  // A merge that stops at an unreadable entry would copy the same prefix at every retry.
+  private boolean isMergeAllowed(Segment segment) {
+    SegmentHealth health = getHealth(segment);
+    return health.isCopyAllowed() && health.getHolderCount() >= segment.dataShardCount();
   }
 
-  private void repairClosedSegments(List<Segment> segments, List<Member> members) {
-    int closedCount = segments.size() - 1;
-    int start = 0;
-    while (start < closedCount && !isRepairDue(segments.get(start))) {
-      start++;
-    }
-    int end = start;
-    while (end < closedCount && isRepairDue(segments.get(end))) {
-      end++;
-    }
-    if (start == end && segments.size() > MAX_SEGMENT_COUNT) {
-      start = findShortestRun(segments);
-      end = start + MERGED_SEGMENT_COUNT;
-    }
-    if (start < end) {
-      Segment target =
-          segmentList.createSegment(
-              Math.max(log.getFirstIndex(), segments.get(start).firstIndex()), members);
-      repair =
-          new SegmentRepair(
-              context, log, segmentList, target, segments.get(end).firstIndex(), this::endRepair);
-    }
-  }
-
-  private static int findShortestRun(List<Segment> segments) {
-    return IntStream.range(0, segments.size() - MERGED_SEGMENT_COUNT)
-        .boxed()
-        .min(
-            Comparator.comparingLong(
-                start ->
-                    segments.get(start + MERGED_SEGMENT_COUNT).firstIndex()
-                        - segments.get(start).firstIndex()))
-        .orElseThrow();
+  private SegmentCopy copySegments(
+      List<Segment> segments, int start, int end, List<Member> members) {
+    Segment target =
+        segmentList.createSegment(
+            Math.max(log.getFirstIndex(), segments.get(start).firstIndex()), members);
+    List<SegmentHealth> sources =
+        segments.subList(start, end).stream().map(this::getHealth).toList();
+    SegmentCopy copy =
+        new SegmentCopy(
+            context,
+            log,
+            segmentList,
+            target,
+            segments.get(end).firstIndex(),
+            isComplete -> {
+              sources.forEach(health -> health.recordCopyEnd(isComplete));
+              endRepair();
+            });
+    repair = copy;
+    repairCheck = policy -> {};
+    return copy;
   }
 
   private void endRepair() {
     repair = null;
+    reviewSegments();
+  }
+
+  /** Finds the shards that slow members never got, and extents that were deleted. */
+  private void invalidateAudits() {
+    auditTimer = null;
+    healthById.values().forEach(SegmentHealth::invalidateAudit);
     scheduleReview();
+  }
+
+  private SegmentHealth getHealth(Segment segment) {
+    return healthById.computeIfAbsent(segment.id(), id -> new SegmentHealth(context));
   }
 }

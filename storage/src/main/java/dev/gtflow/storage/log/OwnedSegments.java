@@ -6,7 +6,10 @@ import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.storage.shard.ShardMessages.DiscardSegments;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,12 @@ final class OwnedSegments {
   private final Runnable onPublished;
   private final Runnable onFenced;
   private SegmentList segmentList;
+  private final Deque<Runnable> waitingActions = new ArrayDeque<>();
+
+  /** The segment created last, until its publication is requested. */
+  private @Nullable Segment unpublishedSegment;
+
+  private int lastPublishedAttempt;
   private int attemptCount;
   private boolean isPublishing;
 
@@ -40,6 +49,16 @@ final class OwnedSegments {
     return segmentList.segments();
   }
 
+  long getVersion() {
+    return segmentList.version();
+  }
+
+  /** Runs {@code action} once no publication is in progress. */
+  void awaitPublication(Runnable action) {
+    waitingActions.add(action);
+    runWaitingActions();
+  }
+
   boolean isPublishing() {
     return isPublishing;
   }
@@ -48,11 +67,17 @@ final class OwnedSegments {
     return !getSegments().isEmpty() && getSegments().get(getSegments().size() - 1).id().equals(id);
   }
 
+  /** Creates the next segment, and abandons the previous one unless it is being published. */
   Segment createSegment(long firstIndex, List<Member> members) {
+    if (unpublishedSegment != null) {
+      discardSegment(unpublishedSegment);
+    }
     attemptCount++;
-    return context
-        .selector()
-        .createSegment(new SegmentId(log, epoch, attemptCount), firstIndex, members);
+    unpublishedSegment =
+        context
+            .selector()
+            .createSegment(new SegmentId(log, epoch, attemptCount), firstIndex, members);
+    return unpublishedSegment;
   }
 
   /** Makes one attempt to read durable entries from the segment that has {@code fromIndex}. */
@@ -64,19 +89,36 @@ final class OwnedSegments {
 
   /** Publishes {@code segment} as the last one. */
   void publishOpenSegment(Segment segment, long trimIndex) {
+    recordPublication(segment);
     publishSegments(replaceSuffix(segment), trimIndex);
   }
 
   /** Publishes {@code segment} as the holder of the entries up to {@code endIndex}. */
   void publishRepairedSegment(Segment segment, long endIndex, long trimIndex) {
+    recordPublication(segment);
     List<Segment> segments = replaceSuffix(segment);
     segments.addAll(sliceFrom(getSegments(), endIndex));
     publishSegments(segments, trimIndex);
   }
 
-  /** Drops the segments that are wholly below {@code trimIndex}. */
-  void publishTrim(long trimIndex) {
-    publishSegments(getSegments(), trimIndex);
+  private void recordPublication(Segment segment) {
+    unpublishedSegment = null;
+    lastPublishedAttempt = segment.id().attempt();
+  }
+
+  // The message covers all earlier failed attempts too, so the loss of one leaks no space.
+  private void discardSegment(Segment segment) {
+    DiscardSegments discard =
+        new DiscardSegments(new SegmentId(log, epoch, lastPublishedAttempt + 1), segment.id());
+    for (Member member : segment.members()) {
+      context.findAddress(member).ifPresent(address -> context.messenger().send(address, discard));
+    }
+  }
+
+  private void runWaitingActions() {
+    while (!isPublishing && !waitingActions.isEmpty()) {
+      waitingActions.remove().run();
+    }
   }
 
   private List<Segment> replaceSuffix(Segment last) {
@@ -88,7 +130,7 @@ final class OwnedSegments {
 
   // The segment list starts at the trim index, which a new segment's members would otherwise not
   // know.
-  private void publishSegments(List<Segment> segments, long trimIndex) {
+  void publishSegments(List<Segment> segments, long trimIndex) {
     if (isPublishing) {
       throw new IllegalStateException("log " + log + " is already publishing a segment list");
     }
@@ -107,6 +149,7 @@ final class OwnedSegments {
     } else {
       segmentList = published;
       onPublished.run();
+      runWaitingActions();
     }
   }
 

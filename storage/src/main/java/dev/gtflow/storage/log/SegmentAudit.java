@@ -1,78 +1,131 @@
 package dev.gtflow.storage.log;
 
-import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.storage.journal.IndexRange;
+import dev.gtflow.storage.journal.IndexRanges;
 import dev.gtflow.storage.shard.ShardMessages.ListShards;
 import dev.gtflow.storage.shard.ShardMessages.ShardRanges;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
- * Verifies that each entry of a segment is still on a write quorum. A member that lost only its
- * latest writes may have restarted without any witness of them.
+ * Asks the available members of a segment which shards they hold, one page of entries at a time,
+ * and rebuilds the missing ones in place.
  */
-final class SegmentAudit {
-  private final NavigableMap<Long, Integer> holderCountChanges = new TreeMap<>();
+final class SegmentAudit implements Cancellable {
+  private static final long PAGE_ENTRY_COUNT = 16 << 10;
+
+  /**
+   * The state after an audit.
+   *
+   * @param holderCount every entry is on at least this many of the members that were asked
+   * @param maxHolderCount some entry is on at most this many of all members
+   */
+  record Result(int holderCount, int maxHolderCount, int pageCount) {}
+
+  private final LogContext context;
+  private final StripedLog log;
   private final Segment segment;
-  private final Consumer<SegmentAudit> onComplete;
-  private int pendingCount;
-  private int unknownCount;
-  private boolean hasFailedRequest;
+  private final long listVersion;
+  private final Consumer<Result> onEnd;
+  private final Set<Integer> respondingMembers = new TreeSet<>();
+  private final Set<Integer> receivers = new TreeSet<>();
+  private final ShardTransfer transfer;
+  private IndexRange remainingRange;
+  private int holderCount;
+  private int maxHolderCount;
+  private int pageCount;
+  private boolean isCancelled;
 
-  private SegmentAudit(Segment segment, Consumer<SegmentAudit> onComplete) {
+  /** Starts the audit of the entries within {@code range}. */
+  SegmentAudit(
+      LogContext context,
+      StripedLog log,
+      OwnedSegments segmentList,
+      Segment segment,
+      IndexRange range,
+      Consumer<Result> onEnd) {
+    this.context = context;
+    this.log = log;
     this.segment = segment;
-    this.onComplete = onComplete;
+    this.onEnd = onEnd;
+    listVersion = segmentList.getVersion();
+    remainingRange = range;
+    IntStream.range(0, segment.members().size())
+        .filter(index -> context.selector().isAvailable(segment.members().get(index)))
+        .forEach(respondingMembers::add);
+    receivers.addAll(respondingMembers);
+    transfer = new ShardTransfer(context, log, segmentList, segment, receivers, 1);
+    holderCount = respondingMembers.size();
+    maxHolderCount = segment.members().size();
+    context.repairs().submitStep(this::listNextPage);
   }
 
-  /** Asks the available members which entries they hold. */
-  static void startAudit(LogContext context, Segment segment, Consumer<SegmentAudit> onComplete) {
-    SegmentAudit audit = new SegmentAudit(segment, onComplete);
-    List<Member> available =
-        segment.members().stream().filter(context.selector()::isAvailable).toList();
-    audit.pendingCount = available.size();
-    audit.unknownCount = segment.members().size() - available.size();
-    for (Member member : available) {
+  @Override
+  public void cancel() {
+    isCancelled = true;
+    transfer.stop();
+  }
+
+  private void listNextPage(Runnable onDone) {
+    remainingRange = remainingRange.sliceFrom(log.getFirstIndex());
+    if (isCancelled || remainingRange.isEmpty() || respondingMembers.isEmpty()) {
+      onDone.run();
+      if (!isCancelled) {
+        onEnd.accept(
+            new Result(remainingRange.isEmpty() ? holderCount : 0, maxHolderCount, pageCount));
+      }
+      return;
+    }
+    IndexRange page =
+        remainingRange.intersectWith(new IndexRange(0, remainingRange.start() + PAGE_ENTRY_COUNT));
+    remainingRange = remainingRange.sliceFrom(page.end());
+    pageCount++;
+    ShardHolders holders = new ShardHolders();
+    Set<Integer> awaitedMembers = new HashSet<>(respondingMembers);
+    for (int member : respondingMembers) {
       context.callMember(
-          member, new ListShards(segment.id()), ShardRanges.class, audit::handleReply);
-    }
-    if (available.isEmpty()) {
-      onComplete.accept(audit);
+          segment.members().get(member),
+          new ListShards(segment.id(), listVersion, member, page),
+          ShardRanges.class,
+          reply -> {
+            reply.ifPresentOrElse(
+                ranges -> holders.putIndexes(member, IndexRanges.fromBounds(ranges.bounds())),
+                () -> respondingMembers.remove(member));
+            awaitedMembers.remove(member);
+            if (awaitedMembers.isEmpty()) {
+              onDone.run();
+              repairPage(page, holders);
+            }
+          });
     }
   }
 
-  boolean hasFailedRequest() {
-    return hasFailedRequest;
-  }
-
-  /** Returns whether an entry lacks a quorum even if every member that did not answer holds it. */
-  boolean hasLostShards(long fromIndex, long endIndex) {
-    holderCountChanges.putIfAbsent(fromIndex, 0);
-    int holderCount = unknownCount;
-    for (Map.Entry<Long, Integer> change : holderCountChanges.headMap(endIndex).entrySet()) {
-      holderCount += change.getValue();
-      if (change.getKey() >= fromIndex && holderCount < segment.writeQuorum()) {
-        return true;
+  private void repairPage(IndexRange page, ShardHolders holders) {
+    receivers.retainAll(respondingMembers);
+    IndexRanges repairableIndexes = new IndexRanges();
+    for (IndexRange run : holders.splitRange(page)) {
+      if (holders.countHolders(run.start()) >= segment.dataShardCount()
+          && receivers.stream()
+              .anyMatch(member -> !holders.getIndexes(member).contains(run.start()))) {
+        repairableIndexes.addRange(run.start(), run.end());
       }
     }
-    return false;
+    transfer.transferEntries(
+        repairableIndexes, Long.MAX_VALUE, holders, () -> endPage(page, holders));
   }
 
-  private void handleReply(Optional<ShardRanges> reply) {
-    if (reply.isEmpty()) {
-      unknownCount++;
-      hasFailedRequest = true;
-    } else {
-      long[] bounds = reply.get().bounds();
-      for (int index = 0; index < bounds.length; index++) {
-        holderCountChanges.merge(bounds[index], index % 2 == 0 ? 1 : -1, Integer::sum);
-      }
+  private void endPage(IndexRange page, ShardHolders holders) {
+    int unknownCount = segment.members().size() - respondingMembers.size();
+    for (IndexRange run : holders.splitRange(page.sliceFrom(log.getFirstIndex()))) {
+      int count = holders.countHolders(run.start());
+      holderCount = Math.min(holderCount, count);
+      maxHolderCount = Math.min(maxHolderCount, count + unknownCount);
     }
-    if (--pendingCount == 0) {
-      onComplete.accept(this);
-    }
+    context.repairs().submitStep(this::listNextPage);
   }
 }

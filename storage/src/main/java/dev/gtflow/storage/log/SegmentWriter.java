@@ -71,13 +71,24 @@ final class SegmentWriter {
   private final ReedSolomon code;
   private final Deque<Bytes> waitingEntries = new ArrayDeque<>();
   private final NavigableMap<Long, InFlightEntry> window = new TreeMap<>();
+  private int maxWindowEntries;
   private long windowBytes;
   private long quorumIndex;
   private long fullMask;
   private int silentTickCount;
   private @Nullable Cancellable timer;
 
-  SegmentWriter(LogContext context, Segment segment, Supplier<LogMarks> marks, Listener listener) {
+  /**
+   * With {@code isRetry}, only one entry is sent until it has a quorum, so that repeated failures
+   * write little on the healthy members.
+   */
+  SegmentWriter(
+      LogContext context,
+      Segment segment,
+      Supplier<LogMarks> marks,
+      Listener listener,
+      boolean isRetry) {
+    maxWindowEntries = isRetry ? 1 : MAX_WINDOW_ENTRIES;
     this.context = context;
     this.segment = segment;
     this.marks = marks;
@@ -149,7 +160,10 @@ final class SegmentWriter {
     long previousIndex = quorumIndex;
     InFlightEntry oldest = window.get(quorumIndex);
     while (oldest != null && Long.bitCount(oldest.confirmedMask) >= segment.writeQuorum()) {
-      context.selector().recordCommitLatency(context.loop().nowNanos() - oldest.startNanos);
+      long latencyNanos = context.loop().nowNanos() - oldest.startNanos;
+      context.selector().recordCommitLatency(latencyNanos);
+      context.repairs().recordAppendLatency(latencyNanos);
+      maxWindowEntries = MAX_WINDOW_ENTRIES;
       window.remove(quorumIndex++);
       windowBytes -= oldest.length;
       oldest = window.get(quorumIndex);
@@ -164,7 +178,7 @@ final class SegmentWriter {
   private void fillWindow() {
     while (!waitingEntries.isEmpty()
         && windowBytes < MAX_WINDOW_BYTES
-        && window.size() < MAX_WINDOW_ENTRIES) {
+        && window.size() < maxWindowEntries) {
       Bytes data = waitingEntries.remove();
       InFlightEntry entry =
           new InFlightEntry(

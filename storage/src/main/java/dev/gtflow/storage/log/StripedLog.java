@@ -236,7 +236,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
       fence();
     } else if (writer != null) {
       writer.handleResult(sender, result);
-      maintenance.handleResult(sender, result);
+      maintenance.handleAppendResult();
     }
   }
 
@@ -264,6 +264,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
 
   /** Continues the log in a new segment, from the first entry that has not been released. */
   void startSegment(List<Member> members) {
+    boolean isRetry = writer != null && findPublishedSegment().isEmpty();
     if (findPublishedSegment().isPresent()) {
       segmentStartNanos = context.loop().nowNanos();
     }
@@ -276,7 +277,11 @@ final class StripedLog implements Log, SegmentWriter.Listener {
         .increment();
     SegmentWriter next =
         new SegmentWriter(
-            context, segmentList.createSegment(durableIndex, members), this::getMarks, this);
+            context,
+            segmentList.createSegment(durableIndex, members),
+            this::getMarks,
+            this,
+            isRetry);
     // The probe opens the connection, for which each stalled stage would otherwise wait in turn.
     members.stream()
         .filter(member -> !context.isConnected(member))

@@ -40,10 +40,10 @@ public final class StripedLogService implements LogService {
       PositionWitness witness,
       StorageSettings settings) {
     MemberSelector selector = new MemberSelector(loop, view, failures);
-    RepairThrottle throttle = new RepairThrottle(loop, settings.repairBytesPerSecond());
+    RepairScheduler repairs = new RepairScheduler(loop);
     context =
         new LogContext(
-            loop, messenger, metrics, view, catalog, failures, witness, selector, throttle,
+            loop, messenger, metrics, view, catalog, failures, witness, selector, repairs,
             settings);
     messenger.subscribe(
         AppendResults.class, Permission.NODE, (peer, results) -> handleResults(results));

@@ -3,10 +3,13 @@ package dev.gtflow.storage.shard;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
+import dev.gtflow.storage.journal.IndexRange;
+import dev.gtflow.storage.journal.IndexRanges;
 import dev.gtflow.storage.journal.LogMarks;
 import dev.gtflow.storage.journal.Shard;
 import dev.gtflow.storage.witness.ServerPosition;
 import java.util.List;
+import java.util.Map;
 
 /** The messages between a log's owner and its members. All are idempotent. */
 public final class ShardMessages {
@@ -55,12 +58,34 @@ public final class ShardMessages {
   /** Shards from the requested index on, up to the first that is missing or corrupt. */
   public record ShardsReply(List<Shard> shards) {}
 
-  /** Asks which of a segment's entries a member holds. */
+  /**
+   * Asks for which entries within {@code range} a member holds the shard {@code shardIndex}.
+   *
+   * @param listVersion a member that knows only an older segment list refuses, since it may still
+   *     delete those shards
+   */
   @MessageType(id = 205)
-  public record ListShards(SegmentId segment) implements Message {}
+  public record ListShards(SegmentId segment, long listVersion, int shardIndex, IndexRange range)
+      implements Message {}
 
-  /** The start and the exclusive end of each run of consecutive indexes, alternating. */
+  /** The bounds of an {@link IndexRanges}. */
   public record ShardRanges(long[] bounds) {}
+
+  /** Stores repaired shards of durable entries, which share an extent, by their entry index. */
+  @MessageType(id = 206)
+  public record RestoreShards(
+      SegmentId segment, long incarnation, LogMarks marks, Map<Long, Shard> shards)
+      implements Message {}
+
+  /** The outcome of {@link RestoreShards}. */
+  public record RestoreReply(AppendStatus status) {}
+
+  /**
+   * States that the segments from {@code first} to {@code last}, inclusive, will never be
+   * published.
+   */
+  @MessageType(id = 207)
+  public record DiscardSegments(SegmentId first, SegmentId last) implements Message {}
 
   /** Asks the owner to repair a segment in which a member found a corrupt shard. */
   @MessageType(id = 204)

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
@@ -19,10 +20,13 @@ import dev.gtflow.storage.shard.ShardMessages.AppendResult;
 import dev.gtflow.storage.shard.ShardMessages.AppendResults;
 import dev.gtflow.storage.shard.ShardMessages.AppendShard;
 import dev.gtflow.storage.shard.ShardMessages.AppendStatus;
+import dev.gtflow.storage.shard.ShardMessages.DiscardSegments;
 import dev.gtflow.storage.shard.ShardMessages.ListShards;
 import dev.gtflow.storage.shard.ShardMessages.MarksReply;
 import dev.gtflow.storage.shard.ShardMessages.ReadShards;
 import dev.gtflow.storage.shard.ShardMessages.ReportCorruption;
+import dev.gtflow.storage.shard.ShardMessages.RestoreReply;
+import dev.gtflow.storage.shard.ShardMessages.RestoreShards;
 import dev.gtflow.storage.shard.ShardMessages.ShardRanges;
 import dev.gtflow.storage.shard.ShardMessages.ShardsReply;
 import dev.gtflow.storage.shard.ShardMessages.UpdateMarks;
@@ -32,13 +36,12 @@ import dev.gtflow.storage.witness.ServerPosition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +63,8 @@ public final class ShardServer {
   private final ClusterView view;
   private final LogCatalog catalog;
   private final PositionWitness witness;
+  private final ShardRetention retention;
+  private final MemoryBudget restoreBudget;
   private final List<Journal> journals = new ArrayList<>();
   private final Map<Peer, List<AppendResult>> unsentResults = new LinkedHashMap<>();
   private @Nullable Member identity;
@@ -81,29 +86,41 @@ public final class ShardServer {
     this.catalog = catalog;
     this.witness = witness;
     loop = environment.getMainLoop();
+    retention = new ShardRetention(view, catalog);
+    restoreBudget = environment.getMemoryBudget().createShare();
   }
 
-  /** Loads the journals, without serving them yet. */
+  /** Loads the journals, and changes no file. */
   public CompletableFuture<Void> openJournals(StorageSettings settings) {
     List<CompletableFuture<Journal>> futures = new ArrayList<>();
     for (LogId.Kind kind : LogId.Kind.values()) {
-      String path = "journal/" + kind.name().toLowerCase(Locale.ROOT);
       futures.add(
-          Journal.open(environment, path, settings, metrics, this::scheduleCorruptionReport));
+          Journal.open(environment, kind, settings, metrics, this::scheduleCorruptionReport));
     }
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenRun(() -> futures.forEach(future -> journals.add(future.join())));
   }
 
-  public void startServing(Member server) {
+  /**
+   * Makes the journals' first writes, and then serves shards. If {@link #findDamage} is present,
+   * {@code server} must be a new incarnation that is already durable.
+   */
+  public CompletableFuture<Void> startServing(Member server, long clusterId) {
     identity = server;
-    messenger.subscribe(AppendShard.class, Permission.NODE, this::handleAppend);
-    messenger.serve(UpdateMarks.class, Permission.NODE, (peer, request) -> updateMarks(request));
-    messenger.serve(ReadShards.class, Permission.NODE, (peer, request) -> readShards(request));
-    messenger.serve(
-        ListShards.class, Permission.NODE, (peer, request) -> listShards(request.segment()));
-    view.addListener(this::scheduleCollection);
-    scheduleCollection();
+    return CompletableFuture.allOf(
+            journals.stream()
+                .map(journal -> journal.startWriting(clusterId, retention::getNeededRange))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(this::registerHandlers);
+  }
+
+  /** Returns the cluster that wrote the journals, or 0 if they are empty or of version 1. */
+  public long getClusterId() {
+    return journals.stream()
+        .mapToLong(Journal::getClusterId)
+        .filter(id -> id != 0)
+        .findFirst()
+        .orElse(0);
   }
 
   public JournalPositions getJournalPositions() {
@@ -117,6 +134,11 @@ public final class ShardServer {
     return journals.stream().flatMap(journal -> journal.findDamage().stream()).findFirst();
   }
 
+  /** Returns why a journal stores no shards, if that is the case. */
+  public Optional<String> findWriteFailure() {
+    return journals.stream().flatMap(journal -> journal.findRefusalCause().stream()).findFirst();
+  }
+
   /** Returns a description of a full, slow or corrupt disk. */
   public Optional<String> findProblem() {
     int corruptCount = listCorruptSegments().size();
@@ -126,15 +148,32 @@ public final class ShardServer {
     return journals.stream().flatMap(journal -> journal.findProblem().stream()).findFirst();
   }
 
+  private void registerHandlers() {
+    messenger.subscribe(AppendShard.class, Permission.NODE, this::handleAppend);
+    messenger.serve(UpdateMarks.class, Permission.NODE, (peer, request) -> updateMarks(request));
+    messenger.serve(ReadShards.class, Permission.NODE, (peer, request) -> readShards(request));
+    messenger.serve(ListShards.class, Permission.NODE, (peer, request) -> listShards(request));
+    messenger.serve(
+        RestoreShards.class, Permission.NODE, (peer, request) -> restoreShards(request));
+    messenger.subscribe(
+        DiscardSegments.class,
+        Permission.NODE,
+        (peer, discard) -> {
+          retention.recordDiscard(discard);
+          scheduleCollection();
+        });
+    view.addListener(this::scheduleCollection);
+    journals.forEach(journal -> journal.collectGarbage(catalog::isDeleted));
+    scheduleCorruptionReport();
+  }
+
   private void handleAppend(Peer owner, AppendShard append) {
     Journal journal = getJournal(append.segment());
-    if (rejectStaleEpoch(append.segment(), append.marks())) {
-      sendResult(owner, append, AppendStatus.FENCED);
-    } else if (append.incarnation() != Objects.requireNonNull(identity).incarnation()) {
-      sendResult(owner, append, AppendStatus.WRONG_INCARNATION);
-    } else if (journal.findRefusalCause().isPresent()) {
-      sendResult(owner, append, AppendStatus.DISK_FULL);
-    } else if (!journal.isOverloaded()) {
+    Optional<AppendStatus> refusal =
+        findRefusal(append.segment(), append.incarnation(), append.marks());
+    if (refusal.isPresent()) {
+      sendResult(owner, append, refusal.get());
+    } else if (!journal.isOverloaded() && !journal.isIndexFull()) {
       journal.writeShard(
           append.segment(),
           append.index(),
@@ -153,8 +192,7 @@ public final class ShardServer {
         () -> {
           LogMarks marks = journal.getMarks(segment.log());
           result.complete(
-              new MarksReply(
-                  publishPosition(), marks, journal.listIndexes(segment, marks.durableIndex())));
+              new MarksReply(publishPosition(), marks, journal.listTailIndexes(segment)));
         };
     if (rejectStaleEpoch(segment, request.marks())) {
       reply.run();
@@ -167,10 +205,7 @@ public final class ShardServer {
   }
 
   private CompletableFuture<ShardsReply> readShards(ReadShards request) {
-    if (pendingReadCount >= MAX_PENDING_READ_COUNT) {
-      throw new RequestException(RequestException.UNAVAILABLE, "the journal's read queue is full");
-    }
-    pendingReadCount++;
+    admitRead();
     int maxBytes = Math.max(1, Math.min(request.maxBytes(), MAX_READ_BYTES));
     return getJournal(request.segment())
         .readShards(request.segment(), request.fromIndex(), request.endIndex(), maxBytes)
@@ -181,18 +216,68 @@ public final class ShardServer {
             });
   }
 
-  private CompletableFuture<ShardRanges> listShards(SegmentId segment) {
-    long[] indexes = getJournal(segment).listIndexes(segment, 0);
-    LongStream.Builder bounds = LongStream.builder();
-    for (int i = 0; i < indexes.length; i++) {
-      if (i == 0 || indexes[i - 1] + 1 != indexes[i]) {
-        bounds.add(indexes[i]);
-      }
-      if (i == indexes.length - 1 || indexes[i] + 1 != indexes[i + 1]) {
-        bounds.add(indexes[i] + 1);
-      }
+  private CompletableFuture<ShardRanges> listShards(ListShards request) {
+    SegmentId segment = request.segment();
+    if (catalog.getSegmentList(segment.log()).version() < request.listVersion()) {
+      throw new RequestException(
+          RequestException.UNAVAILABLE,
+          "version " + request.listVersion() + " of the segment list has not arrived yet");
     }
-    return CompletableFuture.completedFuture(new ShardRanges(bounds.build().toArray()));
+    admitRead();
+    CompletableFuture<ShardRanges> result = new CompletableFuture<>();
+    getJournal(segment)
+        .listShards(
+            segment,
+            request.shardIndex(),
+            request.range(),
+            indexes -> {
+              pendingReadCount--;
+              result.complete(new ShardRanges(indexes.toBounds()));
+            });
+    return result;
+  }
+
+  private void admitRead() {
+    if (pendingReadCount >= MAX_PENDING_READ_COUNT) {
+      throw new RequestException(RequestException.UNAVAILABLE, "the journal's read queue is full");
+    }
+    pendingReadCount++;
+  }
+
+  private CompletableFuture<RestoreReply> restoreShards(RestoreShards request) {
+    Optional<AppendStatus> refusal =
+        findRefusal(request.segment(), request.incarnation(), request.marks());
+    if (refusal.isPresent()) {
+      return CompletableFuture.completedFuture(new RestoreReply(refusal.get()));
+    }
+    Journal journal = getJournal(request.segment());
+    long byteCount =
+        request.shards().values().stream().mapToLong(shard -> shard.data().length()).sum();
+    if (journal.isOverloaded() || !restoreBudget.tryAcquireBytes(byteCount)) {
+      throw new RequestException(RequestException.UNAVAILABLE, "the repair queue is full");
+    }
+    CompletableFuture<RestoreReply> result = new CompletableFuture<>();
+    journal.restoreShards(
+        request.segment(),
+        new TreeMap<>(request.shards()),
+        request.marks(),
+        isDurable -> {
+          restoreBudget.releaseBytes(byteCount);
+          publishPosition();
+          result.complete(
+              new RestoreReply(isDurable ? AppendStatus.DURABLE : AppendStatus.DISK_FULL));
+        });
+    return result;
+  }
+
+  private Optional<AppendStatus> findRefusal(SegmentId segment, long incarnation, LogMarks marks) {
+    if (rejectStaleEpoch(segment, marks)) {
+      return Optional.of(AppendStatus.FENCED);
+    }
+    if (incarnation != Objects.requireNonNull(identity).incarnation()) {
+      return Optional.of(AppendStatus.WRONG_INCARNATION);
+    }
+    return getJournal(segment).findRefusalCause().map(cause -> AppendStatus.DISK_FULL);
   }
 
   private boolean rejectStaleEpoch(SegmentId segment, LogMarks marks) {
@@ -237,7 +322,7 @@ public final class ShardServer {
           COLLECTION_DELAY_NANOS,
           () -> {
             isCollectionScheduled = false;
-            journals.forEach(journal -> journal.collectGarbage(catalog));
+            journals.forEach(journal -> journal.collectGarbage(catalog::isDeleted));
           });
     }
   }

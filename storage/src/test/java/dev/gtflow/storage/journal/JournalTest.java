@@ -16,15 +16,20 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JournalTest {
   private static final int FILE_BYTES = 4096;
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final SegmentId KEPT = createSegmentId(0);
   private static final SegmentId TRIMMED = createSegmentId(1);
 
@@ -34,6 +39,7 @@ class JournalTest {
     final SimulatedDisk disk;
     SimulatedProcess process;
     Journal journal;
+    StorageSettings settings = StorageSettings.DEFAULT.withJournalFileBytes(FILE_BYTES);
 
     Machine(long seed) {
       simulator = new Simulator(seed);
@@ -41,13 +47,17 @@ class JournalTest {
       startProcess();
     }
 
-    private void startProcess() {
+    void openJournal() {
       process = simulator.startNode(new Peer("host", 1), disk);
-      StorageSettings settings = StorageSettings.DEFAULT.withJournalFileBytes(FILE_BYTES);
       journal =
           simulator.await(
-              Journal.open(process, "journal", settings, new Metrics(), () -> {}),
-              Duration.ofSeconds(1));
+              Journal.open(process, LogId.Kind.CHECKPOINT, settings, new Metrics(), () -> {}),
+              TIMEOUT);
+    }
+
+    private void startProcess() {
+      openJournal();
+      simulator.await(journal.startWriting(42, segment -> IndexRange.ALL), TIMEOUT);
     }
 
     void restartProcess() {
@@ -81,8 +91,38 @@ class JournalTest {
     }
 
     List<Shard> readKeptShards() {
-      return simulator.await(
-          journal.readShards(KEPT, 0, Long.MAX_VALUE, 1 << 20), Duration.ofSeconds(1));
+      List<Shard> shards = new ArrayList<>();
+      for (List<Shard> page = readPage(0); !page.isEmpty(); page = readPage(shards.size())) {
+        shards.addAll(page);
+      }
+      return shards;
+    }
+
+    List<Shard> readPage(long fromIndex) {
+      return simulator.await(journal.readShards(KEPT, fromIndex, Long.MAX_VALUE, 1 << 20), TIMEOUT);
+    }
+
+    long[] listKeptShards() {
+      CompletableFuture<IndexRanges> indexes = new CompletableFuture<>();
+      journal.listShards(KEPT, 0, new IndexRange(0, 10_000), indexes::complete);
+      return simulator.await(indexes, TIMEOUT).toBounds();
+    }
+
+    List<StoredBatch> listBatches() throws IOException {
+      JournalDirectory directory = JournalDirectory.ofKind(disk, LogId.Kind.CHECKPOINT);
+      List<StoredBatch> batches = new ArrayList<>();
+      for (long fileId : directory.listFileIds()) {
+        try (FileScanner file = new FileScanner(directory, fileId, Long.MAX_VALUE, false)) {
+          batches.addAll(file.scanBatches());
+        }
+      }
+      return batches;
+    }
+
+    void flipBit(StoredBatch batch, int contentOffset) {
+      disk.flipBit(
+          JournalDirectory.ofKind(disk, LogId.Kind.CHECKPOINT).getFilePath(batch.header().fileId()),
+          (int) FileFormat.V2.skipContent(batch.offset(), contentOffset));
     }
   }
 
@@ -121,14 +161,152 @@ class JournalTest {
 
       List<Shard> shards = machine.readKeptShards();
       assertThat(shards).isEqualTo(listShards(shards.size()));
-      boolean isDetected =
-          machine.journal.findDamage().isPresent()
-              || machine.journal.getPosition() < position
-              || !machine.journal.listCorruptSegments().isEmpty();
+      assertThat(machine.journal.findDamage()).isEmpty();
+      assertThat(machine.journal.getPosition()).isGreaterThanOrEqualTo(position);
+      assertThat(machine.journal.listTailIndexes(KEPT)).containsExactly(19);
+      boolean isDetected = !machine.journal.listCorruptSegments().isEmpty();
       assertThat(isDetected).as("seed %d", seed).isEqualTo(shards.size() < 20);
       detectedCount += isDetected ? 1 : 0;
     }
-    assertThat(detectedCount).isGreaterThan(400);
+    // Shard data takes 42% of the files; the rest is redundant metadata and padding.
+    assertThat(detectedCount).isBetween(170, 250);
+  }
+
+  @Test
+  void neverMistakesACorruptLastBatchForATornOne() throws IOException {
+    for (int offset = 0; offset < 3 * Sectors.BYTES; offset += 3) {
+      Machine machine = new Machine(offset);
+      int count = 1 + offset % 2;
+      machine.writeKeptShards(count);
+      machine.disk.flipBit(
+          machine.disk.listAllFiles().get(0),
+          (int) machine.listBatches().get(count - 1).offset() + offset);
+      for (int restart = 0; restart < 2; restart++) {
+        machine.restartProcess();
+        assertThat(machine.journal.findDamage()).isEmpty();
+        assertThat(machine.journal.listTailIndexes(KEPT))
+            .as("offset %d", offset)
+            .containsExactly(count - 1);
+        machine.simulator.runFor(TIMEOUT);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,true", "4,true", "5,true", "3,false", "4,false", "5,false"})
+  void reportsDamageOnceIfTheLastFileLosesBothCopiesOfMetadata(int batchIndex, boolean isInHeader)
+      throws IOException {
+    Machine machine = new Machine(1);
+    machine.writeKeptShards(6);
+    StoredBatch batch = machine.listBatches().get(batchIndex);
+    machine.flipBit(batch, isInHeader ? 0 : BatchHeader.BYTES);
+    machine.flipBit(
+        batch,
+        batch.header().getSecondCopyStart() + (isInHeader ? batch.header().metadataLength() : 0));
+
+    machine.restartProcess();
+    assertThat(machine.journal.findDamage().orElseThrow())
+        .endsWith("is corrupt at offset " + batch.offset());
+
+    machine.restartProcess();
+    assertThat(machine.journal.findDamage()).isEmpty();
+    for (int index = 0; index < 6; index++) {
+      assertThat(machine.readPage(index).stream().findFirst())
+          .isEqualTo(index == batchIndex ? Optional.empty() : Optional.of(createShard(index)));
+    }
+  }
+
+  @Test
+  void startsWithAnUnreadableSectorInEachFile() {
+    Machine machine = new Machine(1);
+    machine.writeKeptShards(7);
+    machine.disk.listAllFiles().forEach(path -> machine.disk.markSectorUnreadable(path, 0));
+
+    machine.restartProcess();
+
+    assertThat(machine.journal.findDamage()).isEmpty();
+    assertThat(machine.journal.listTailIndexes(KEPT)).containsExactly(6);
+    assertThat(machine.readPage(1)).startsWith(createShard(1));
+  }
+
+  @Test
+  void knowsWhichShardsALostOlderFileHeld() throws IOException {
+    Machine machine = new Machine(1);
+    machine.writeKeptShards(2);
+    LongStream.range(0, 10).forEach(index -> machine.writeShard(TRIMMED, index, 0));
+    machine.disk.delete(machine.disk.listAllFiles().get(0));
+
+    for (int restart = 0; restart < 2; restart++) {
+      machine.restartProcess();
+      assertThat(machine.journal.findDamage()).isEmpty();
+      assertThat(machine.journal.getMarks(KEPT.log()).epoch()).isEqualTo(7);
+      assertThat(machine.journal.listTailIndexes(KEPT)).containsExactly(1);
+      assertThat(machine.journal.listCorruptSegments()).contains(KEPT);
+      machine.writeShard(TRIMMED, 10 + restart, 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void replacesAFileWithOneCorruptCopyOfMetadata(int batchIndex) throws IOException {
+    Machine machine = new Machine(1);
+    machine.writeKeptShards(6);
+    StoredBatch batch = machine.listBatches().get(batchIndex);
+    machine.flipBit(batch, batch.header().getSecondCopyStart());
+
+    machine.simulator.runFor(Duration.ofHours(25));
+
+    assertThat(machine.journal.findProblem()).isEmpty();
+    machine.restartProcess();
+    assertThat(machine.listBatches())
+        .noneMatch(found -> found.header().fileId() == batch.header().fileId());
+    assertThat(machine.readKeptShards()).isEqualTo(listShards(6));
+  }
+
+  @Test
+  void changesNoFileUntilItStartsWriting() throws IOException {
+    Machine machine = new Machine(1);
+    LongStream.range(0, 20).forEach(index -> machine.writeShard(TRIMMED, index, index));
+    machine.writeKeptShards(4);
+    machine.listBatches().forEach(batch -> machine.flipBit(batch, 0));
+    machine.process.losePower();
+    SimulatedDisk original = machine.disk.copy();
+
+    machine.openJournal();
+    machine.simulator.runFor(Duration.ofDays(2));
+
+    assertThat(machine.journal.getClusterId()).isEqualTo(42);
+    assertThat(machine.disk.hasSameContent(original)).isTrue();
+  }
+
+  @Test
+  void movesOldShardsIntoExtentsDespitePowerLosses() {
+    Machine machine = new Machine(1);
+    machine.settings = machine.settings.withIndexedShardCount(1);
+    machine.restartProcess();
+    for (int index = 0; index < 600; index++) {
+      if (index % 7 == 0) {
+        machine.simulator.schedule(index * 10_000L, machine.disk::losePowerAtNextSync);
+      }
+      while (!machine.writeShard(KEPT, index, 0) || !machine.process.isAlive()) {
+        machine.restartProcess();
+      }
+    }
+    machine.restartProcess();
+
+    assertThat(machine.readKeptShards()).isEqualTo(listShards(600));
+    assertThat(machine.listKeptShards()).containsExactly(0, 600);
+    assertThat(machine.disk.listAllFiles())
+        .filteredOn(path -> path.endsWith(".journal"))
+        .hasSizeLessThan(12);
+
+    machine.writeShard(KEPT, 600, 512);
+    machine.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(machine.disk.listAllFiles())
+        .filteredOn(path -> path.endsWith(".extent"))
+        .singleElement()
+        .asString()
+        .endsWith("/512.extent");
   }
 
   @Test
@@ -157,7 +335,7 @@ class JournalTest {
     machine.restartProcess();
 
     assertThat(machine.disk.exists(path)).isFalse();
-    assertThat(machine.journal.listIndexes(KEPT, 0)).startsWith(0, 1);
+    assertThat(machine.listKeptShards()).startsWith(1);
     assertThat(machine.readKeptShards()).isEmpty();
     assertThat(machine.journal.listCorruptSegments()).containsExactly(KEPT);
   }
@@ -178,7 +356,7 @@ class JournalTest {
 
   @Test
   void keepsTheLastBatchWhenAnOpenFailsDuringTheScan() {
-    for (int successCount = 0; successCount < 3; successCount++) {
+    for (int successCount = 0; successCount < 2; successCount++) {
       Machine machine = new Machine(1);
       machine.writeKeptShards(1);
       machine.process.losePower();
@@ -186,7 +364,8 @@ class JournalTest {
       machine.disk.failOpenIf(path -> remainingCount.getAndDecrement() == 0);
       SimulatedProcess process = machine.simulator.startNode(new Peer("host", 1), machine.disk);
       process.setHaltHandler(cause -> {});
-      Journal.open(process, "journal", StorageSettings.DEFAULT, new Metrics(), () -> {});
+      Journal.open(
+          process, LogId.Kind.CHECKPOINT, StorageSettings.DEFAULT, new Metrics(), () -> {});
       machine.simulator.runFor(Duration.ofSeconds(1));
       assertThat(process.isAlive()).isFalse();
 

@@ -10,11 +10,11 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,23 +28,24 @@ class JournalWriterTest {
     try (FileDisk disk = new FileDisk(root)) {
       JournalDirectory directory = new JournalDirectory(disk, "journal");
       JournalWriter writer = new JournalWriter(directory, StorageSettings.DEFAULT);
-      Map<Integer, Bytes> shardsByOffset = new TreeMap<>();
+      List<StoredShard> stored = new ArrayList<>();
+      List<Optional<Bytes>> expected = new ArrayList<>();
 
       for (int length : new int[] {100, 600_001, 300_000, 8 << 20, 1}) {
         Bytes shard = Bytes.wrap(new byte[length]);
         new Random(length).nextBytes(shard.array());
-        int index = shardsByOffset.size();
+        int index = stored.size();
         ShardHeader header =
             new ShardHeader(SEGMENT, index, 0, length, length, shard.computeChecksum());
         BatchMetadata metadata =
-            new BatchMetadata(Optional.empty(), List.of(), Map.of(), List.of(header));
-        StoredBatch batch = writer.writeBatch(FILE_ID, index + 1, metadata, List.of(shard), false);
-        shardsByOffset.put((int) batch.dataOffset(), shard);
+            new BatchMetadata(
+                Optional.empty(), List.of(), Map.of(), List.of(header), Map.of(), Map.of());
+        StoredBatch batch =
+            writer.writeBatch(1, FILE_ID, index + 1, metadata, List.of(shard), false);
+        stored.addAll(batch.listShards());
+        expected.add(Optional.of(shard));
 
-        Bytes content = disk.readFile(directory.getFilePath(FILE_ID)).orElseThrow();
-        shardsByOffset.forEach(
-            (offset, expected) ->
-                assertThat(content.slice(offset, expected.length())).isEqualTo(expected));
+        assertThat(directory.readShards(stored)).isEqualTo(expected);
       }
     }
   }

@@ -1,0 +1,150 @@
+package dev.gtflow.storage.journal;
+
+import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.storage.StorageSettings;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Moves live shards, one step at a time: the oldest into extents when the index has too many, and
+ * those of sparse or corrupt files to the end of the journal. Main loop only.
+ */
+final class Compactor {
+  private static final int COMPACTION_STEP_BYTES = 2 << 20;
+  private static final int EVICTION_STEP_BYTES = 4 << 20;
+  private static final long ALLOWED_GARBAGE_FILE_COUNT = 8;
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final EventLoop mainLoop;
+  private final ShardIndex index;
+  private final ShardReader reader;
+  private final GroupCommitter committer;
+  private final ExtentStore extents;
+  private final StorageSettings settings;
+  private final long indexedShardCount;
+  private boolean isCompacting;
+  private boolean isEvicting;
+
+  /** Shards beyond {@code indexedShardCount} are moved into extents. */
+  Compactor(
+      EventLoop mainLoop,
+      ShardIndex index,
+      ShardReader reader,
+      GroupCommitter committer,
+      ExtentStore extents,
+      StorageSettings settings,
+      long indexedShardCount) {
+    this.mainLoop = mainLoop;
+    this.index = index;
+    this.reader = reader;
+    this.committer = committer;
+    this.extents = extents;
+    this.settings = settings;
+    this.indexedShardCount = indexedShardCount;
+  }
+
+  /** Starts the steps that are due. */
+  void moveShards() {
+    compactFiles();
+    evictShards();
+  }
+
+  private void compactFiles() {
+    if (isCompacting) {
+      return;
+    }
+    boolean isDiskFull = committer.findWriteFailure().isPresent();
+    long allowedGarbageBytes =
+        (isDiskFull ? 1 : ALLOWED_GARBAGE_FILE_COUNT) * settings.journalFileBytes();
+    List<StoredShard> stored = index.selectShardsToMove(allowedGarbageBytes, COMPACTION_STEP_BYTES);
+    if (stored.isEmpty()) {
+      return;
+    }
+    isCompacting = true;
+    reader.readShards(
+        stored,
+        shards -> {
+          for (int i = 0; i < stored.size(); i++) {
+            if (shards.get(i).isPresent() && index.isLive(stored.get(i))) {
+              committer.addShard(stored.get(i).header(), shards.get(i).orElseThrow().data(), false);
+            }
+          }
+          committer.awaitCommit(
+              () ->
+                  scheduleNextStep(
+                      stored,
+                      () -> {
+                        isCompacting = false;
+                        compactFiles();
+                      }));
+        });
+  }
+
+  private void evictShards() {
+    if (isEvicting || index.getShardCount() <= indexedShardCount) {
+      return;
+    }
+    ShardHeader oldest = index.findOldestShard(this::isEvictable).orElse(null);
+    if (oldest == null) {
+      return;
+    }
+    isEvicting = true;
+    List<StoredShard> stored =
+        ShardIndex.takeShards(
+            index
+                .streamShards(oldest.segment(), ExtentFile.getRange(oldest.index()))
+                .filter(shard -> isEvictable(shard.header()))
+                .iterator(),
+            EVICTION_STEP_BYTES);
+    reader.readShards(stored, shards -> writeExtent(oldest.segment(), stored, shards));
+  }
+
+  private void writeExtent(
+      SegmentId segment, List<StoredShard> stored, List<Optional<Shard>> shards) {
+    NavigableMap<Long, Shard> intactShards = new TreeMap<>();
+    for (int i = 0; i < stored.size(); i++) {
+      long entryIndex = stored.get(i).header().index();
+      shards.get(i).ifPresent(shard -> intactShards.put(entryIndex, shard));
+    }
+    if (intactShards.isEmpty()) {
+      endEviction(stored);
+      return;
+    }
+    extents.writeShards(
+        segment,
+        intactShards,
+        totalBytes -> settings.reservedDiskBytes(),
+        isDurable -> {
+          if (isDurable) {
+            intactShards
+                .keySet()
+                .forEach(entryIndex -> index.deleteShards(segment, entryIndex, entryIndex + 1));
+            committer.scheduleWrite();
+          }
+          endEviction(stored);
+        });
+  }
+
+  private void endEviction(List<StoredShard> stored) {
+    scheduleNextStep(
+        stored,
+        () -> {
+          isEvicting = false;
+          evictShards();
+        });
+  }
+
+  /** Delays {@code step} if a failed read or write has left one of {@code moved} in its file. */
+  private void scheduleNextStep(List<StoredShard> moved, Runnable step) {
+    mainLoop.schedule(moved.stream().anyMatch(index::isLive) ? RETRY_NANOS : 0, step);
+  }
+
+  private boolean isEvictable(ShardHeader header) {
+    return header.index() < index.getMarks(header.segment().log()).durableIndex()
+        && !index.getUnreadableShards().containsShard(header.segment(), header.index());
+  }
+}

@@ -1,0 +1,157 @@
+package dev.gtflow.storage.journal;
+
+import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.env.DiskFile;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatVersions;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open extent: a table with a slot for each of 256 consecutive entries, and then their shards. A
+ * slot is written after its data was synced, so a crash leaves it either valid or empty. Every
+ * method blocks.
+ */
+final class ExtentFile implements Closeable {
+  static final int ENTRY_COUNT = 256;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int SLOT_BYTES = 32;
+  private static final int CHECKED_BYTES = SLOT_BYTES - Integer.BYTES;
+  private static final int TABLE_BYTES = ENTRY_COUNT * SLOT_BYTES;
+
+  /** The location and description of one shard. */
+  record Slot(long offset, int length, int shardIndex, int entryLength, int checksum) {}
+
+  private final DiskFile file;
+  private final int segmentChecksum;
+  private final Bytes table = Bytes.wrap(new byte[TABLE_BYTES]);
+  private long size;
+
+  /** Takes ownership of {@code file}. The slots are empty until {@link #loadTable} is called. */
+  ExtentFile(DiskFile file, SegmentId segment) {
+    this.file = file;
+    segmentChecksum = Bytes.encodeUtf8(ExtentGroup.ofEntry(segment, 0).getName()).computeChecksum();
+  }
+
+  /** Returns the entries that share an extent with entry {@code index}. */
+  static IndexRange getRange(long index) {
+    long start = index - index % ENTRY_COUNT;
+    return new IndexRange(start, start + ENTRY_COUNT);
+  }
+
+  void loadTable() throws IOException {
+    size = file.getSize();
+    file.read(0, table.slice(0, (int) Math.min(size, TABLE_BYTES)).asByteBuffer());
+  }
+
+  /** Returns the entry's slot, or null if it is empty or corrupt, or its data was truncated. */
+  @Nullable Slot findSlot(long index) {
+    Bytes encoded = sliceSlot(index);
+    ByteBuffer buffer = encoded.asByteBuffer();
+    int version = buffer.getInt();
+    if (version == 0
+        || buffer.getInt(encoded.offset() + CHECKED_BYTES) != computeSlotChecksum(index)) {
+      return null;
+    }
+    FormatVersions.requireVersion("an extent", version, FORMAT_VERSION);
+    Slot slot =
+        new Slot(
+            buffer.getLong(), buffer.getInt(), buffer.getInt(), buffer.getInt(), buffer.getInt());
+    return slot.length() == 0 || slot.offset() + slot.length() <= size ? slot : null;
+  }
+
+  /** Returns whether the entry's slot was ever written, intact or not. */
+  boolean isSlotUsed(long index) {
+    return !sliceSlot(index).equals(Bytes.wrap(new byte[SLOT_BYTES]));
+  }
+
+  /** Returns the entry's shard, or empty if it is missing or corrupt. */
+  Optional<Shard> readShard(long index) throws IOException {
+    Slot slot = findSlot(index);
+    if (slot == null) {
+      return Optional.empty();
+    }
+    Bytes data = slot.length() == 0 ? Bytes.EMPTY : file.readBytes(slot.offset(), slot.length());
+    return data.computeChecksum() == slot.checksum()
+        ? Optional.of(new Shard(slot.shardIndex(), slot.entryLength(), data))
+        : Optional.empty();
+  }
+
+  /** Stores shards of this extent durably, and returns the growth of the file in bytes. */
+  long writeShards(NavigableMap<Long, Shard> shards) throws IOException {
+    long previousSize = file.getSize();
+    boolean isTableReadable = true;
+    try {
+      loadTable();
+    } catch (IOException e) {
+      // Writing an unreadable sector makes the device replace it.
+      isTableReadable = false;
+    }
+    try {
+      long endOffset = Math.max(previousSize, TABLE_BYTES);
+      IndexRanges indexes = new IndexRanges();
+      for (Map.Entry<Long, Shard> entry : shards.entrySet()) {
+        endOffset += writeData(entry.getKey(), entry.getValue(), endOffset);
+        indexes.addIndex(entry.getKey());
+      }
+      file.sync();
+      long[] bounds = indexes.toBounds();
+      for (int i = 0; i < bounds.length; i += 2) {
+        int start = sliceSlot(bounds[i]).offset();
+        file.write(
+            start, table.slice(start, sliceSlot(bounds[i + 1] - 1).end() - start).asByteBuffer());
+      }
+      file.sync();
+      if (!isTableReadable) {
+        loadTable();
+      }
+      return file.getSize() - previousSize;
+    } catch (IOException e) {
+      // Otherwise every retry would append another copy.
+      file.truncate(previousSize);
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  /** Writes the data, updates the slot in memory, and returns the number of bytes appended. */
+  private int writeData(long index, Shard shard, long endOffset) throws IOException {
+    Bytes data = shard.data();
+    int checksum = data.computeChecksum();
+    Slot previous = findSlot(index);
+    // Overwriting equal data is safe if it is torn, and repairs corruption without using space.
+    boolean isRewrite =
+        previous != null
+            && previous.shardIndex() == shard.shardIndex()
+            && previous.length() == data.length()
+            && previous.checksum() == checksum;
+    long offset = previous != null && isRewrite ? previous.offset() : endOffset;
+    file.write(offset, data.asByteBuffer());
+    ByteBuffer slot = sliceSlot(index).asByteBuffer();
+    slot.putInt(FORMAT_VERSION).putLong(offset).putInt(data.length());
+    slot.putInt(shard.shardIndex()).putInt(shard.entryLength()).putInt(checksum);
+    slot.putInt(computeSlotChecksum(index));
+    return isRewrite ? 0 : data.length();
+  }
+
+  // It covers the segment and the entry, so that a misplaced file has no valid slot.
+  private int computeSlotChecksum(long index) {
+    return sliceSlot(index).slice(0, CHECKED_BYTES).computeChecksum()
+        ^ segmentChecksum
+        ^ Long.hashCode(index);
+  }
+
+  private Bytes sliceSlot(long index) {
+    return table.slice((int) (index % ENTRY_COUNT) * SLOT_BYTES, SLOT_BYTES);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.gtflow.storage.journal;
+
+import dev.gtflow.protocol.cluster.SegmentId;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A journal's old and repaired shards. Their index is on disk, so memory and start-up time grow
+ * only by one directory name for each {@link ExtentGroup}. Main loop only.
+ *
+ * <p>Extents hold only entries below the journal's durable index, about which recovery never asks.
+ * Losing an extent therefore loses shards, but no seal and no proof of absence.
+ */
+final class ExtentStore {
+  private static final long COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long FAILURE_REPORT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final int MAX_DELETIONS_PER_STEP = 32;
+
+  private static final class GroupState {
+    long byteCount;
+
+    /** No extent lies outside this range. Null until the group has been listed. */
+    @Nullable IndexRange collectedRange;
+  }
+
+  private final DiskLoop diskLoop;
+  private final ExtentDirectory directory;
+  private final Function<SegmentId, IndexRange> neededRanges;
+  private final NavigableMap<ExtentGroup, GroupState> groups = new TreeMap<>();
+  private Optional<String> writeFailure = Optional.empty();
+  private long writeFailureNanos;
+  private boolean isCollecting;
+  private boolean isCollectionDue;
+
+  ExtentStore(
+      DiskLoop diskLoop,
+      ExtentDirectory directory,
+      List<ExtentGroup> storedGroups,
+      Function<SegmentId, IndexRange> neededRanges) {
+    this.diskLoop = diskLoop;
+    this.directory = directory;
+    this.neededRanges = neededRanges;
+    storedGroups.forEach(group -> groups.put(group, new GroupState()));
+  }
+
+  /** Returns the size of the extents, which are measured in the background after a start. */
+  long sumBytes() {
+    return groups.values().stream().mapToLong(state -> state.byteCount).sum();
+  }
+
+  List<ExtentGroup> listGroups() {
+    return List.copyOf(groups.keySet());
+  }
+
+  /** Returns false if no extent holds the entry. */
+  boolean mayHaveShard(SegmentId segment, long index) {
+    return groups.containsKey(ExtentGroup.ofEntry(segment, index));
+  }
+
+  Optional<String> findWriteFailure() {
+    return writeFailure.filter(
+        unused -> diskLoop.mainLoop().nowNanos() - writeFailureNanos < FAILURE_REPORT_NANOS);
+  }
+
+  /**
+   * Stores shards of one extent, and reports whether they became durable.
+   *
+   * @param reservedBytes returns the bytes that must remain free on a disk of the given capacity
+   */
+  void writeShards(
+      SegmentId segment,
+      NavigableMap<Long, Shard> shards,
+      LongUnaryOperator reservedBytes,
+      Consumer<Boolean> callback) {
+    ExtentGroup group = ExtentGroup.ofEntry(segment, shards.firstKey());
+    diskLoop.submit(
+        () ->
+            directory.writeShards(
+                segment, shards, reservedBytes.applyAsLong(directory.disk().getTotalBytes())),
+        growth -> {
+          GroupState state = groups.computeIfAbsent(group, unused -> new GroupState());
+          state.byteCount += growth;
+          if (state.collectedRange == null || !state.collectedRange.contains(shards.firstKey())) {
+            state.collectedRange = null;
+            scheduleCollection();
+          }
+          writeFailure = Optional.empty();
+          callback.accept(true);
+        },
+        failure -> {
+          writeFailure =
+              Optional.of("cannot store repaired or old shards: " + failure.getMessage());
+          writeFailureNanos = diskLoop.mainLoop().nowNanos();
+          callback.accept(false);
+        });
+  }
+
+  /** Deletes the extents that are no longer needed, after a delay that combines calls. */
+  void scheduleCollection() {
+    isCollectionDue = !groups.isEmpty();
+    if (isCollectionDue && !isCollecting) {
+      isCollecting = true;
+      diskLoop
+          .mainLoop()
+          .schedule(
+              COLLECTION_DELAY_NANOS,
+              () -> {
+                isCollectionDue = false;
+                collectGroups(groups);
+              });
+    }
+  }
+
+  // Each step gets the needed range anew, because a server may become a member again meanwhile.
+  private void collectGroups(Map<ExtentGroup, GroupState> remaining) {
+    for (Map.Entry<ExtentGroup, GroupState> entry : remaining.entrySet()) {
+      IndexRange needed = getNeededExtents(entry.getKey());
+      if (!needed.equals(entry.getValue().collectedRange)) {
+        collectGroup(entry.getKey(), entry.getValue(), needed);
+        return;
+      }
+    }
+    isCollecting = false;
+    if (isCollectionDue) {
+      scheduleCollection();
+    }
+  }
+
+  private void collectGroup(ExtentGroup group, GroupState state, IndexRange needed) {
+    diskLoop.submit(
+        () -> directory.deleteExtents(group, needed, MAX_DELETIONS_PER_STEP),
+        usage -> {
+          state.byteCount = usage.byteCount();
+          state.collectedRange = usage.hasGarbage() ? null : needed;
+          if (usage.isEmpty()) {
+            groups.remove(group);
+          }
+          collectGroups(groups.tailMap(group, true));
+        },
+        failure -> {
+          isCollectionDue = true;
+          collectGroups(groups.tailMap(group, false));
+        });
+  }
+
+  /** Returns the group's needed entries, widened to whole extents. */
+  private IndexRange getNeededExtents(ExtentGroup group) {
+    IndexRange needed = neededRanges.apply(group.segment()).intersectWith(group.getRange());
+    return needed.isEmpty()
+        ? needed
+        : new IndexRange(
+            ExtentFile.getRange(needed.start()).start(),
+            ExtentFile.getRange(needed.end() - 1).end());
+  }
+}

@@ -1,0 +1,138 @@
+package dev.gtflow.storage.journal;
+
+import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.storage.journal.BatchMetadata.FileSummary;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies a journal's metadata, shards and extents after each start, and again a day after each
+ * pass. Main loop only.
+ */
+final class Scrubber {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+  private static final int STEP_BYTES = 2 << 20;
+  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
+
+  private final DiskLoop diskLoop;
+  private final JournalDirectory directory;
+  private final ShardIndex index;
+  private final ExtentStore extents;
+  private final ShardReader reader;
+  private final RandomGenerator random;
+  private final Runnable onCorruption;
+  private final Deque<Runnable> steps = new ArrayDeque<>();
+
+  Scrubber(
+      DiskLoop diskLoop,
+      JournalDirectory directory,
+      ShardIndex index,
+      ExtentStore extents,
+      ShardReader reader,
+      RandomGenerator random,
+      Runnable onCorruption) {
+    this.diskLoop = diskLoop;
+    this.directory = directory;
+    this.index = index;
+    this.extents = extents;
+    this.reader = reader;
+    this.random = random;
+    this.onCorruption = onCorruption;
+  }
+
+  void startPass() {
+    // The newest file comes first, because only its metadata cannot be rebuilt by repair.
+    index.summarizeFiles().forEach(file -> steps.push(() -> scrubMetadata(file)));
+    // A random start covers all groups even if the server restarts more often than a pass takes.
+    List<ExtentGroup> groups = new ArrayList<>(extents.listGroups());
+    Collections.rotate(groups, random.nextInt(groups.size() + 1));
+    groups.forEach(group -> steps.add(() -> scrubGroup(group)));
+    runNextStep();
+  }
+
+  private void runNextStep() {
+    if (steps.isEmpty()) {
+      diskLoop.mainLoop().schedule(INTERVAL_NANOS, this::startPass);
+    } else {
+      steps.pop().run();
+    }
+  }
+
+  private void scheduleNextStep() {
+    diskLoop.mainLoop().schedule(STEP_NANOS, this::runNextStep);
+  }
+
+  private void scrubMetadata(FileSummary file) {
+    Consumer<Boolean> onResult =
+        isIntact -> {
+          List<StoredShard> shards = index.listShardsOfFile(file.id());
+          // Any other file is released anyway, and may have been recycled during the scan.
+          boolean isInUse = !shards.isEmpty() || file.id() == index.getLastFileId();
+          if (!isIntact && isInUse) {
+            LOG.warn(
+                "{} has corrupt or unreadable batch metadata, and is being replaced",
+                directory.getFilePath(file.id()));
+            index.markFileCorrupt(file.id());
+            onCorruption.run();
+          }
+          scrubShards(shards.iterator());
+        };
+    diskLoop.submit(() -> hasIntactMetadata(file), onResult, failure -> onResult.accept(false));
+  }
+
+  private boolean hasIntactMetadata(FileSummary summary) throws IOException {
+    try (FileScanner file = new FileScanner(directory, summary.id(), summary.length(), false)) {
+      long intactLength = 0;
+      for (StoredBatch batch : file.scanBatches()) {
+        intactLength += file.hasIntactMetadata(batch) ? batch.header().batchLength() : 0;
+      }
+      return intactLength == summary.length();
+    }
+  }
+
+  private void scrubShards(Iterator<StoredShard> remaining) {
+    List<StoredShard> shards =
+        ShardIndex.takeShards(remaining, STEP_BYTES).stream().filter(index::isLive).toList();
+    if (remaining.hasNext()) {
+      steps.push(() -> scrubShards(remaining));
+    }
+    reader.readShards(shards, unused -> scheduleNextStep());
+  }
+
+  private void scrubGroup(ExtentGroup group) {
+    diskLoop.submit(
+        () -> directory.getExtents().listExtents(group),
+        firstIndexes -> {
+          firstIndexes.forEach(
+              firstIndex ->
+                  steps.push(() -> scrubExtent(group.segment(), ExtentFile.getRange(firstIndex))));
+          runNextStep();
+        },
+        failure -> scheduleNextStep());
+  }
+
+  private void scrubExtent(SegmentId segment, IndexRange range) {
+    reader.readExtent(
+        segment,
+        range,
+        STEP_BYTES,
+        shards -> {
+          if (!shards.isEmpty() && range.contains(shards.lastKey() + 1)) {
+            IndexRange remaining = range.sliceFrom(shards.lastKey() + 1);
+            steps.push(() -> scrubExtent(segment, remaining));
+          }
+          scheduleNextStep();
+        });
+  }
+}

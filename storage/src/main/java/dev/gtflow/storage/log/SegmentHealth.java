@@ -1,0 +1,131 @@
+package dev.gtflow.storage.log;
+
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.Segment;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What an owner knows about one segment, and when it may next audit or copy it. */
+final class SegmentHealth {
+  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(16);
+
+  /** Keeps the repeated audits of a long segment to a small share of the time. */
+  private static final long RETRY_NANOS_PER_PAGE = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A restart may lose a member's latest writes without a witness, so each run is audited. */
+  private record MemberRun(Member member, long startId) {}
+
+  private final class Backoff {
+    long delayNanos;
+    long endNanos;
+
+    void recordAttempt(boolean isSuccessful, long minDelayNanos) {
+      delayNanos =
+          isSuccessful ? 0 : Math.min(Math.max(2 * delayNanos, MIN_RETRY_NANOS), MAX_RETRY_NANOS);
+      endNanos = context.loop().nowNanos() + Math.max(delayNanos, minDelayNanos);
+    }
+
+    boolean hasElapsed() {
+      return context.loop().nowNanos() >= endNanos;
+    }
+  }
+
+  private final LogContext context;
+  private Backoff auditBackoff = new Backoff();
+  private Backoff copyBackoff = new Backoff();
+  private Set<MemberRun> availableRuns = Set.of();
+  private Set<MemberRun> auditedRuns = new HashSet<>();
+  private int auditedCount;
+  private SegmentAudit.@Nullable Result audit;
+  private OptionalLong degradedSinceNanos = OptionalLong.empty();
+
+  SegmentHealth(LogContext context) {
+    this.context = context;
+  }
+
+  /** Adopts the present state of the members. One that returns may have missed entries. */
+  void updateMembers(Segment segment, boolean isDegraded) {
+    Set<MemberRun> runs =
+        segment.members().stream()
+            .filter(context.selector()::isAvailable)
+            .map(
+                member ->
+                    new MemberRun(
+                        member,
+                        context.view().findNode(member.nodeId()).map(NodeInfo::startId).orElse(0L)))
+            .collect(Collectors.toSet());
+    if (!availableRuns.containsAll(runs)) {
+      auditBackoff = new Backoff();
+      copyBackoff = new Backoff();
+    }
+    availableRuns = runs;
+    auditedRuns.retainAll(runs);
+    degradedSinceNanos =
+        isDegraded
+            ? OptionalLong.of(degradedSinceNanos.orElse(context.loop().nowNanos()))
+            : OptionalLong.empty();
+  }
+
+  /** Returns whether the segment has been degraded for the repair delay. */
+  boolean isOverdue() {
+    return degradedSinceNanos.isPresent()
+        && context.loop().nowNanos() - degradedSinceNanos.getAsLong()
+            >= context.settings().repairDelay().toNanos();
+  }
+
+  /** Returns whether the segment needs no timer. */
+  boolean isHealthy() {
+    return degradedSinceNanos.isEmpty() && !mayLackShards();
+  }
+
+  /** Returns how many of the available members are known to hold each entry. */
+  int getHolderCount() {
+    return audit == null
+        ? 0
+        : Math.max(0, audit.holderCount() - (auditedCount - auditedRuns.size()));
+  }
+
+  /** Returns the upper limit that the last audit found for the segment's write quorum. */
+  int getMaxHolderCount() {
+    return audit == null ? Integer.MAX_VALUE : audit.maxHolderCount();
+  }
+
+  boolean isAuditDue() {
+    return mayLackShards() && auditBackoff.hasElapsed();
+  }
+
+  /** An audit is cheaper than a copy, so it is tried first. */
+  boolean isCopyAllowed() {
+    return audit != null && copyBackoff.hasElapsed();
+  }
+
+  void invalidateAudit() {
+    audit = null;
+  }
+
+  void recordAuditStart() {
+    audit = null;
+    auditedRuns = new HashSet<>(availableRuns);
+    auditedCount = auditedRuns.size();
+  }
+
+  void recordAuditEnd(SegmentAudit.Result result) {
+    audit = result;
+    auditBackoff.recordAttempt(
+        result.holderCount() == auditedCount, result.pageCount() * RETRY_NANOS_PER_PAGE);
+  }
+
+  void recordCopyEnd(boolean isComplete) {
+    copyBackoff.recordAttempt(isComplete, 0);
+  }
+
+  private boolean mayLackShards() {
+    return audit == null || getHolderCount() < availableRuns.size();
+  }
+}

@@ -1,0 +1,205 @@
+package dev.gtflow.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.SimulatedDisk;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RepairTest {
+  private static final int ENTRY_BYTES = 10_000;
+  private static final LogId LOG = new LogId(new TaskId(1, 0, 0), LogId.Kind.OUTPUT, "sink");
+
+  private final List<Bytes> entries = new ArrayList<>();
+  private TestCluster cluster;
+  private Log log;
+
+  @ParameterizedTest
+  @CsvSource({"3,1", "5,2", "9,4"})
+  void rebuildsOnlyTheShardsThatARebootMissed(int serverCount, int dataShardCount) {
+    startCluster(serverCount);
+    appendEntries(100);
+    openLog(0);
+    appendEntries(100);
+
+    getServer(1).powerOff();
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    appendEntries(10);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(getRepairedBytes()).isZero();
+    cluster.startServers(cluster.servers);
+    cluster.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(getRepairedBytes() * dataShardCount).isBetween(10L * ENTRY_BYTES, 11L * ENTRY_BYTES);
+    assertReadableWithout(cluster.servers.subList(serverCount / 2 + 1, serverCount));
+  }
+
+  @Test
+  void writesOnlyToAReplacedDisk() {
+    startCluster(5);
+    appendEntries(300);
+    long usedBytes = getServer(2).getDisk().getUsedBytes();
+
+    getServer(1).wipeDisk();
+    cluster.startServers(cluster.servers);
+    cluster.awaitRepair(getServer(0));
+
+    assertThat(getRepairedBytes()).isEqualTo(300L * ENTRY_BYTES / 2);
+    assertThat(getServer(2).getDisk().getUsedBytes()).isLessThan(usedBytes + ENTRY_BYTES);
+    assertReadableWithout(cluster.servers.subList(2, 5));
+  }
+
+  @Test
+  void leavesSpaceOnASmallDiskAndResumesWhenItGrows() {
+    startCluster(3);
+    appendEntries(600);
+    long usedBytes = getServer(2).getDisk().getUsedBytes();
+    getServer(1).wipeDisk();
+    getServer(1).getDisk().setCapacityBytes(4_800_000);
+    cluster.startServers(cluster.servers);
+
+    cluster.simulator.runFor(Duration.ofMinutes(5));
+    assertThat(getServer(1).getDisk().getFreeBytes()).isGreaterThan(200_000);
+    assertThat(getServer(1).getStorage().findProblem().orElseThrow())
+        .startsWith("cannot store repaired");
+    assertThat(getServer(2).getDisk().getUsedBytes()).isLessThan(usedBytes + ENTRY_BYTES);
+
+    getServer(1).getDisk().setCapacityBytes(1 << 30);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(getRepairedBytes()).isEqualTo(600L * ENTRY_BYTES);
+    assertThat(getServer(1).getStorage().findProblem()).isEmpty();
+  }
+
+  @Test
+  void copiesNothingForAnUnreadableEntryAndRepairsItWhenAServerReturns() {
+    startCluster(3);
+    appendEntries(50);
+    getServer(2).powerOff();
+    appendEntries(1);
+    List<String> files = getServer(0).listJournalFiles();
+    getServer(0).getDisk().flipBit(files.get(files.size() - 1), ENTRY_BYTES / 2);
+    appendEntries(4);
+    getServer(1).powerOff();
+    cluster.startServers(List.of(getServer(2)));
+    long usedBytes = getServer(0).getDisk().getUsedBytes();
+
+    cluster.simulator.runFor(Duration.ofMinutes(10));
+    assertThat(getRepairedBytes()).isEqualTo(4L * ENTRY_BYTES);
+    assertThat(getServer(0).getDisk().getUsedBytes()).isLessThan(usedBytes + 2 * ENTRY_BYTES);
+    assertThat(getServer(0).getStorage().findProblem().orElseThrow()).startsWith("disk is corrupt");
+
+    cluster.startServers(cluster.servers);
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(getRepairedBytes()).isEqualTo(6L * ENTRY_BYTES);
+    assertThat(getServer(0).getStorage().findProblem()).isEmpty();
+    assertReadableWithout(cluster.servers.subList(1, 3));
+  }
+
+  @Test
+  void rewritesOneShardAfterATransientReadError() {
+    startCluster(3);
+    appendEntries(50);
+    getServer(0).getDisk().failOpenIf(path -> true);
+    assertThat(cluster.awaitResult(log.read(7, 1))).containsExactly(entries.get(7));
+    getServer(0).getDisk().failOpenIf(path -> false);
+
+    cluster.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(getRepairedBytes()).isEqualTo(ENTRY_BYTES);
+    assertThat(getServer(0).getStorage().findProblem()).isEmpty();
+  }
+
+  @Test
+  void boundsTheHealthyDiskWhileTheOthersAreFull() {
+    startCluster(3);
+    appendEntries(5);
+    long usedBytes = getServer(0).getDisk().getUsedBytes();
+    cluster.servers.subList(1, 3).forEach(server -> server.getDisk().setCapacityBytes(0));
+    IntStream.range(0, 20).forEach(unused -> log.append(createEntry()));
+
+    cluster.simulator.runFor(Duration.ofMinutes(10));
+    assertThat(getServer(0).getDisk().getUsedBytes()).isLessThan(usedBytes + 50 * ENTRY_BYTES);
+
+    getServer(1).getDisk().setCapacityBytes(1 << 30);
+    cluster.waitUntil("appends resume", () -> log.getDurableIndex() == 25);
+    assertReadableWithout(List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 40, 20_000})
+  void repairsADeletedOrCorruptExtentThatNobodyReads(int flippedOffset) throws IOException {
+    cluster = TestCluster.startCluster(1, 3, TestCluster.SMALL_FILES.withIndexedShardCount(2));
+    openLog(0);
+    appendEntries(20);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    SimulatedDisk disk = getServer(0).getDisk();
+    String path =
+        disk.listAllFiles().stream()
+            .filter(name -> name.endsWith(".extent"))
+            .findFirst()
+            .orElseThrow();
+    if (flippedOffset < 0) {
+      disk.delete(path);
+    } else {
+      disk.flipBit(path, flippedOffset);
+    }
+
+    cluster.simulator.runFor(Duration.ofHours(25));
+
+    assertThat(getRepairedBytes()).isEqualTo((flippedOffset < 0 ? 18L : 1L) * ENTRY_BYTES);
+    assertReadableWithout(cluster.servers.subList(1, 3));
+  }
+
+  private void startCluster(int serverCount) {
+    cluster = TestCluster.startCluster(1, serverCount, TestCluster.SMALL_FILES);
+    openLog(0);
+  }
+
+  private TestServer getServer(int index) {
+    return cluster.servers.get(index);
+  }
+
+  private void openLog(int serverIndex) {
+    long epoch = cluster.controller.assignTask(LOG.task(), getServer(serverIndex).getId());
+    log = cluster.awaitResult(getServer(serverIndex).openLog(LOG, epoch, () -> {}));
+  }
+
+  private Bytes createEntry() {
+    Bytes entry = Bytes.wrap(new byte[ENTRY_BYTES]);
+    new Random(entries.size()).nextBytes(entry.array());
+    entries.add(entry);
+    return entry;
+  }
+
+  private void appendEntries(int count) {
+    for (int index = 0; index < count; index++) {
+      cluster.awaitResult(log.append(createEntry()));
+      // Lets the slowest member sync too.
+      cluster.simulator.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  private long getRepairedBytes() {
+    return getServer(0).getMetrics().counter("gtflow_log_repaired_bytes_total", "").get();
+  }
+
+  private void assertReadableWithout(List<TestServer> lostServers) {
+    lostServers.forEach(TestServer::wipeDisk);
+    List<Bytes> actual = new ArrayList<>();
+    while (actual.size() < entries.size()) {
+      actual.addAll(cluster.awaitResult(log.read(actual.size(), 1 << 20)));
+    }
+    assertThat(actual).isEqualTo(entries);
+  }
+}
