@@ -2,8 +2,10 @@ package dev.gtflow.control;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.control.failure.BandwidthTester;
 import dev.gtflow.control.failure.HeartbeatMonitor;
 import dev.gtflow.control.failure.LinkChecker;
+import dev.gtflow.control.failure.LoadReporter;
 import dev.gtflow.control.failure.Prober;
 import dev.gtflow.control.failure.ReachabilityTracker;
 import dev.gtflow.control.follower.Catalogs;
@@ -30,6 +32,7 @@ import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.RaftPositionWitness;
+import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
@@ -38,6 +41,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +65,7 @@ public final class ControlPlane {
   private final Catalogs catalogs;
   private final FaultPublisher faultPublisher;
   private final Prober prober;
+  private final LoadReporter loadReporter;
   private final ReachabilityTracker reachability;
   private final CompletableFuture<Void> removal = new CompletableFuture<>();
   private @Nullable RaftStore store;
@@ -73,7 +78,7 @@ public final class ControlPlane {
     this.settings = settings;
     long startId = environment.createRandom().nextLong(1, START_ID_BOUND);
     replica = new Replica(environment.getMainLoop(), settings.nodeId(), startId);
-    Timeouts timeouts = new Timeouts(settings.failureTimeout(), this::countServers);
+    Timeouts timeouts = new Timeouts(settings.failureTimeout());
     context =
         new ControlContext(
             environment,
@@ -89,9 +94,11 @@ public final class ControlPlane {
     channel = new LeaderChannel(context, this::findUpstream, follower, this::handleLeaderInput);
     client = new CommandClient(context, channel);
     catalogs = new Catalogs(replica, client);
-    faultPublisher = new FaultPublisher(replica, client);
+    faultPublisher = new FaultPublisher(context, client);
     prober = new Prober(context);
-    reachability = new ReachabilityTracker(context, prober, channel, catalogs);
+    reachability = new ReachabilityTracker(context, prober, channel, catalogs, faultPublisher);
+    loadReporter = new LoadReporter(context, channel);
+    new BandwidthTester(context).start();
     new LinkChecker(context, reachability).start();
     metrics.getStaleEpochCounter(ControlContext.COMPONENT);
     metrics.gauge(
@@ -165,6 +172,13 @@ public final class ControlPlane {
     faultPublisher.setFault(fault);
   }
 
+  /** Sets how this node tests itself after a task has failed, and how it measures its tasks. */
+  public void setHealthSources(
+      Supplier<CompletableFuture<Boolean>> selfCheck, Supplier<List<TaskLoad>> taskSampler) {
+    faultPublisher.setSelfCheck(selfCheck);
+    loadReporter.setTaskSampler(taskSampler);
+  }
+
   public VoterSummary getVoters() {
     return replica.getMetadata().getVoters();
   }
@@ -208,6 +222,7 @@ public final class ControlPlane {
   private CompletableFuture<Void> joinCluster(NodeInfo node) {
     follower.fetchMetadata();
     client.registerNode(node);
+    replica.waitUntil(replica::isRegistered).thenRun(loadReporter::scheduleSample);
     replica
         .waitUntil(() -> replica.getMetadata().getNodeTable().isRemoved(node))
         .thenAccept(removal::complete);
@@ -233,10 +248,6 @@ public final class ControlPlane {
     return raft == null ? replica.getMetadata().getClusterId() : raft.getClusterId();
   }
 
-  private int countServers() {
-    return replica.getServers().isEmpty() ? settings.servers().size() : replica.getServers().size();
-  }
-
   private Optional<Peer> findUpstream() {
     return raft == null ? Optional.empty() : raft.findUpstream();
   }
@@ -259,7 +270,7 @@ public final class ControlPlane {
               .filter(node -> node.startId() != 0 && node.startId() != replica.getLocalStartId())
               .isPresent();
       controller = new Controller(context, group, prober, reachability, isClusterRestart);
-      replica.findNode(previousLeaderId).ifPresent(controller::investigatePredecessor);
+      replica.findNode(previousLeaderId).ifPresent(controller::suspectPredecessor);
     }
     if (controller != null) {
       controller.handleChange();

@@ -146,12 +146,24 @@ class PartitionTest {
   }
 
   @Test
-  void clientThatReachesNobodyEmptiesOneNodeForTenMinutes() {
+  void clientThatReachesNobodyMovesNothing() {
     Messenger client = new Messenger(cluster.simulator.startClient(Permission.PRODUCE));
     for (int second = 0; second < 20; second++) {
       cluster.nodes.forEach(
           node ->
               client.send(cluster.getLastNode().address, new UnreachableOwnerReport(node.address)));
+      cluster.simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(cluster.listEpochs(job)).containsOnly(1L);
+  }
+
+  @Test
+  void nodeThatAClientCannotReachStaysEmptyForTenMinutes() {
+    Messenger client = new Messenger(cluster.simulator.startClient(Permission.PRODUCE));
+    for (int second = 0; second < 20; second++) {
+      client.send(
+          cluster.getLastNode().address, new UnreachableOwnerReport(cluster.nodes.get(0).address));
       cluster.simulator.runFor(Duration.ofSeconds(1));
       if (second < 3) {
         assertThat(cluster.listEpochs(job)).containsOnly(1L);

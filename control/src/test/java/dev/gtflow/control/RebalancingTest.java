@@ -81,6 +81,10 @@ class RebalancingTest {
       reportCommitStalls(
           cluster, List.of(cluster.nodes.get(stallIndex % 3)), Duration.ofSeconds(25));
     }
+    // The last node may have just received a task again.
+    for (int second = 0; second < 5 && !cluster.listTaskCounts().contains(0); second++) {
+      reportCommitStalls(cluster, List.of(cluster.nodes.get(2)), Duration.ofSeconds(1));
+    }
 
     assertThat(cluster.listTaskCounts()).contains(0);
     cluster.simulator.runFor(Duration.ofSeconds(10));

@@ -28,10 +28,13 @@ import org.junit.jupiter.api.Test;
  * -DmachineCount=1000} runs the full size, which takes minutes and several GiB.
  */
 class LargeClusterTest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(Long.getLong("timeoutSeconds", 30));
 
   private static final int MACHINE_COUNT = Integer.getInteger("machineCount", 100);
   private static final int FAULTY_MACHINE_COUNT = MACHINE_COUNT * 6 / 100;
+
+  /** 3 ms without TLS. {@code -DconnectMillis=20} models a handshake in a JVM that has made few. */
+  private static final Duration CONNECT_COST = Duration.ofMillis(Long.getLong("connectMillis", 3));
 
   private final Simulator simulator = new Simulator(Long.getLong("firstSeed", 1));
   private long phaseStartNanos = simulator.nowNanos();
@@ -74,11 +77,26 @@ class LargeClusterTest {
     runPhase("45% killed", () -> killProcesses(drawVictims(45, random)));
   }
 
+  /** A paused process, like a machine without power, leaves its connections open. */
+  @Test
+  void resumesAfterSilentFailuresThatFollowKills() {
+    RandomGenerator random = simulator.createRandom();
+    List<SimulatedNode> pausedNodes = drawVictims(9, random);
+    runPhase("9% silent", () -> pausedNodes.forEach(node -> node.getProcess().pause()));
+    runPhase("resumed", () -> pausedNodes.forEach(node -> node.getProcess().resume()));
+    workload.awaitOperation("the return", cluster.waitUntilServersConnected());
+    runPhase("9% killed", () -> killProcesses(drawVictims(9, random)));
+    runPhase(
+        "36% silent", () -> drawVictims(36, random).forEach(node -> node.getProcess().pause()));
+
+    assertThat(getController().getClusterView().getNodes())
+        .filteredOn(NodeInfo::isRunning)
+        .hasSize(MACHINE_COUNT - MACHINE_COUNT * 9 / 100 - MACHINE_COUNT * 36 / 100);
+  }
+
   private Workload createWorkload() {
     simulator.getNetwork().setFrameCost(Duration.ofNanos(225_000), Duration.ofNanos(150_000));
-    simulator
-        .getNetwork()
-        .setConnectCost(Duration.ofMillis(3), Duration.ofMillis(3L * MACHINE_COUNT));
+    simulator.getNetwork().setConnectCost(CONNECT_COST, Duration.ofMillis(3L * MACHINE_COUNT));
     return new Workload(
         simulator,
         new ClusterShape(
@@ -127,7 +145,10 @@ class LargeClusterTest {
   private List<SimulatedNode> drawVictims(int percent, RandomGenerator random) {
     Set<SimulatedNode> victims = new LinkedHashSet<>(List.of(waitForController()));
     while (victims.size() < MACHINE_COUNT * percent / 100) {
-      victims.add(cluster.getServers().get(random.nextInt(MACHINE_COUNT)));
+      SimulatedNode server = cluster.getServers().get(random.nextInt(MACHINE_COUNT));
+      if (server.getProcess().isAlive()) {
+        victims.add(server);
+      }
     }
     return List.copyOf(victims);
   }

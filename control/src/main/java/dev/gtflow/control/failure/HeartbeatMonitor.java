@@ -6,17 +6,18 @@ import dev.gtflow.control.follower.MetadataFeed;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.raft.RaftGroup;
+import dev.gtflow.control.raft.Voter;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.net.Network;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Tells the leader about watched nodes that fall silent. Each node has one watcher: the leader
- * watches the servers, and a server watches the workers of its machine.
+ * watches the servers through Raft's relays, and a server watches the workers of its machine.
  */
 public final class HeartbeatMonitor {
   private record WatchedNode(NodeInfo node, long sinceNanos) {}
@@ -61,24 +62,27 @@ public final class HeartbeatMonitor {
     watchedNodes = updated;
     wasLeader = raft.isLeader();
     checkNodes();
+    reachability.listExitedNodes().stream()
+        .filter(this::isFirstNeighborOf)
+        .forEach(
+            node -> channel.sendInput(new LeaderInput.Suspicion(node.id(), node.startId(), 0)));
   }
 
-  /**
-   * A server that ignored the election probably failed with the previous leader, unless the
-   * connection to it is still being opened.
-   */
+  /** The leader of a large cluster has no connection that would show it an exit; neighbors do. */
+  private boolean isFirstNeighborOf(NodeInfo node) {
+    return node.role() == NodeRole.SERVER
+        && raft.listNeighbors(Voter.of(node)).stream()
+            .map(Voter::nodeId)
+            .filter(nodeId -> !reachability.isSuspected(nodeId))
+            .findFirst()
+            .equals(Optional.of(replica.getLocalNodeId()));
+  }
+
+  /** A server that ignored the election probably failed with the previous leader. */
   private WatchedNode startWatching(NodeInfo node) {
-    boolean wasAskedToVote =
-        !wasLeader
-            && node.role() == NodeRole.SERVER
-            && (context.messenger().getLastReceiveNanos(node.address()) != Network.NEVER
-                || reachability.isProbing(node.id()));
-    return new WatchedNode(node, loop.nowNanos() - (wasAskedToVote ? getThresholdNanos() : 0));
-  }
-
-  /** Early enough for the probes to end with the timeout, and later than a worker's heartbeat. */
-  private long getThresholdNanos() {
-    return context.timeouts().getFailureNanos() * 3 / 5;
+    boolean wasAskedToVote = !wasLeader && node.role() == NodeRole.SERVER;
+    return new WatchedNode(
+        node, loop.nowNanos() - (wasAskedToVote ? context.timeouts().getSuspicionNanos() : 0));
   }
 
   private boolean isWatcherOf(NodeInfo node) {
@@ -91,7 +95,7 @@ public final class HeartbeatMonitor {
   private void checkNodes() {
     timer.cancel();
     long failureNanos = context.timeouts().getFailureNanos();
-    long thresholdNanos = getThresholdNanos();
+    long thresholdNanos = context.timeouts().getSuspicionNanos();
     long delayNanos = thresholdNanos;
     // If most servers are late, the leader is overloaded, and probing them all would add to that.
     long serverHorizonNanos =

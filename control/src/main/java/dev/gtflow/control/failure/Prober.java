@@ -10,6 +10,7 @@ import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,12 +24,14 @@ public final class Prober {
   private static final int PING_COUNT = 4;
 
   /** The result of a probe. */
-  public enum Verdict {
+  public enum Result {
     ALIVE,
     /** No ping was answered. */
     SILENT,
     /** The address refuses connections, or belongs to another run. */
-    EXITED
+    EXITED,
+    /** The observer did not respond. */
+    UNKNOWN
   }
 
   @MessageType(id = 120, urgent = true)
@@ -37,14 +40,19 @@ public final class Prober {
   @MessageType(id = 121, urgent = true)
   record Pong(long probeId, long startId) implements Message {}
 
-  @MessageType(id = 122, urgent = true)
-  record ProbeRequest(Peer address, long startId, long durationNanos) implements Message {}
+  record ProbeRequest(long requestId, Peer address, long startId, long durationNanos) {}
 
-  record ProbeResult(Verdict verdict) {}
+  record ProbeResult(long requestId, Result result) {}
+
+  @MessageType(id = 152, urgent = true)
+  record ProbeRequests(List<ProbeRequest> requests) implements Message {}
+
+  @MessageType(id = 153, urgent = true)
+  record ProbeResults(List<ProbeResult> results) implements Message {}
 
   private static final class Probe {
     final ProbeRequest request;
-    final CompletableFuture<Verdict> result = new CompletableFuture<>();
+    final CompletableFuture<Result> future = new CompletableFuture<>();
     int reconnectCount;
 
     Probe(ProbeRequest request) {
@@ -55,6 +63,9 @@ public final class Prober {
   private final EventLoop loop;
   private final Messenger messenger;
   private final Timeouts timeouts;
+
+  private final MessageBatcher<ProbeRequest> requestBatcher;
+  private final Map<Long, CompletableFuture<Result>> remoteProbes = new HashMap<>();
   private final Map<Long, Probe> probes = new LinkedHashMap<>();
 
   /** Answers the leader's probe at once, since the transport delays a dial after a refused one. */
@@ -73,46 +84,69 @@ public final class Prober {
         Permission.NODE,
         (peer, ping) -> messenger.send(peer, new Pong(ping.probeId(), startId)));
     messenger.subscribe(Pong.class, Permission.NODE, (peer, pong) -> handlePong(pong));
-    messenger.serve(
-        ProbeRequest.class,
+
+    requestBatcher = new MessageBatcher<>(context, ProbeRequests::new);
+    MessageBatcher<ProbeResult> resultBatcher = new MessageBatcher<>(context, ProbeResults::new);
+    messenger.subscribe(
+        ProbeRequests.class,
         Permission.NODE,
-        (peer, request) -> startProbe(request).thenApply(ProbeResult::new));
+        (peer, batch) -> {
+          for (ProbeRequest request : batch.requests()) {
+            startProbe(request)
+                .thenAccept(
+                    result ->
+                        resultBatcher.addItem(peer, new ProbeResult(request.requestId(), result)));
+          }
+        });
+    messenger.subscribe(
+        ProbeResults.class,
+        Permission.NODE,
+        (peer, batch) -> batch.results().forEach(this::finishRemoteProbe));
     messenger.addDisconnectListener((peer, cause, detail) -> handleDisconnect(peer, cause));
   }
 
   /** Pings {@code node} for up to {@code durationNanos}. */
-  public CompletableFuture<Verdict> probeNode(NodeInfo node, long durationNanos) {
-    return startProbe(new ProbeRequest(node.address(), node.startId(), durationNanos));
+  public CompletableFuture<Result> probeNode(NodeInfo node, long durationNanos) {
+    return startProbe(new ProbeRequest(0, node.address(), node.startId(), durationNanos));
   }
 
-  /** Has {@code observer} probe {@code node}. The future fails if the observer does not respond. */
-  public CompletableFuture<Verdict> probeNodeFrom(
+  /** Has {@code observer} probe {@code node}. Requests of one moment share a message. */
+  public CompletableFuture<Result> probeNodeFrom(
       NodeInfo observer, NodeInfo node, long durationNanos) {
-    ProbeRequest request = new ProbeRequest(node.address(), node.startId(), durationNanos);
-    return messenger
-        .call(
-            observer.address(),
-            request,
-            ProbeResult.class,
-            durationNanos + timeouts.getHeartbeatNanos())
-        .thenApply(ProbeResult::verdict);
+    long requestId = nextProbeId++;
+    CompletableFuture<Result> future = new CompletableFuture<>();
+    remoteProbes.put(requestId, future);
+    requestBatcher.addItem(
+        observer.address(),
+        new ProbeRequest(requestId, node.address(), node.startId(), durationNanos));
+    loop.schedule(
+        durationNanos + timeouts.getHeartbeatNanos(),
+        () -> finishRemoteProbe(new ProbeResult(requestId, Result.UNKNOWN)));
+    return future;
   }
 
-  private CompletableFuture<Verdict> startProbe(ProbeRequest request) {
+  private void finishRemoteProbe(ProbeResult result) {
+    CompletableFuture<Result> future = remoteProbes.remove(result.requestId());
+    if (future != null) {
+      future.complete(result.result());
+    }
+  }
+
+  private CompletableFuture<Result> startProbe(ProbeRequest request) {
     if (recentlyExitedStartIds.contains(request.startId())) {
-      return CompletableFuture.supplyAsync(() -> Verdict.EXITED, loop);
+      return CompletableFuture.supplyAsync(() -> Result.EXITED, loop);
     }
     Probe probe = new Probe(request);
     long probeId = nextProbeId++;
     probes.put(probeId, probe);
     sendPings(probeId, PING_COUNT);
-    return probe.result;
+    return probe.future;
   }
 
   private void sendPings(long probeId, int remainingCount) {
     Probe probe = probes.get(probeId);
     if (remainingCount == 0) {
-      finishProbe(probeId, Verdict.SILENT);
+      finishProbe(probeId, Result.SILENT);
     } else if (probe != null) {
       messenger.send(probe.request.address(), new Ping(probeId));
       loop.schedule(
@@ -124,8 +158,7 @@ public final class Prober {
     Probe probe = probes.get(pong.probeId());
     if (probe != null) {
       finishProbe(
-          pong.probeId(),
-          pong.startId() == probe.request.startId() ? Verdict.ALIVE : Verdict.EXITED);
+          pong.probeId(), pong.startId() == probe.request.startId() ? Result.ALIVE : Result.EXITED);
     }
   }
 
@@ -138,7 +171,7 @@ public final class Prober {
     for (long probeId : affectedIds) {
       Probe probe = probes.get(probeId);
       if (cause == DisconnectCause.REFUSED) {
-        finishProbe(probeId, Verdict.EXITED);
+        finishProbe(probeId, Result.EXITED);
       } else if (cause == DisconnectCause.CLOSED
           && probe != null
           && probe.reconnectCount++ < PING_COUNT) {
@@ -148,17 +181,15 @@ public final class Prober {
     }
   }
 
-  private void finishProbe(long probeId, Verdict verdict) {
+  private void finishProbe(long probeId, Result result) {
     Probe probe = probes.remove(probeId);
     if (probe == null) {
       return;
     }
     long startId = probe.request.startId();
-    if (verdict == Verdict.EXITED && recentlyExitedStartIds.add(startId)) {
-      loop.schedule(
-          Math.max(timeouts.getHeartbeatNanos() / 2, timeouts.getRedialDelayNanos()),
-          () -> recentlyExitedStartIds.remove(startId));
+    if (result == Result.EXITED && recentlyExitedStartIds.add(startId)) {
+      loop.schedule(timeouts.getHeartbeatNanos(), () -> recentlyExitedStartIds.remove(startId));
     }
-    probe.result.complete(verdict);
+    probe.future.complete(result);
   }
 }

@@ -1,5 +1,6 @@
 package dev.gtflow.control.failure;
 
+import dev.gtflow.control.follower.FaultPublisher;
 import dev.gtflow.control.follower.LeaderChannel;
 import dev.gtflow.control.follower.LeaderInput;
 import dev.gtflow.control.metadata.ControlContext;
@@ -9,6 +10,7 @@ import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.route.UnreachableOwnerReport;
@@ -27,17 +29,17 @@ import java.util.stream.Stream;
  * down.
  */
 public final class ReachabilityTracker implements FailureReporter {
-  /** A refusal is nearly always an exit. Reports of hundreds would delay the leader's verdicts. */
+  /** A refusal is nearly always an exit. Reports of hundreds would delay the leader's probes. */
   private static final int TIMEOUTS_UNTIL_REFUSAL_REPORT = 5;
 
-  private static final class Doubt {
+  private static final class Suspicion {
     final NodeInfo node;
     final long sinceNanos;
     final CompletableFuture<Void> resolution = new CompletableFuture<>();
     boolean isUnreachable;
-    int timeoutsUntilReport;
+    boolean hasExited;
 
-    Doubt(NodeInfo node, long sinceNanos) {
+    Suspicion(NodeInfo node, long sinceNanos) {
       this.node = node;
       this.sinceNanos = sinceNanos;
     }
@@ -49,14 +51,20 @@ public final class ReachabilityTracker implements FailureReporter {
   private final Prober prober;
   private final LeaderChannel channel;
   private final JobCatalog jobs;
-  private final Map<String, Doubt> doubts = new LinkedHashMap<>();
+  private final FaultPublisher faults;
+  private final Map<String, Suspicion> suspicions = new LinkedHashMap<>();
   private final Set<String> recentlyAliveIds = new HashSet<>();
   private final Set<TaskId> recentlyStalledTasks = new HashSet<>();
   private final Map<String, Long> clientReportNanos = new TreeMap<>();
   private long nextLinkReportNanos;
 
   public ReachabilityTracker(
-      ControlContext context, Prober prober, LeaderChannel channel, JobCatalog jobs) {
+      ControlContext context,
+      Prober prober,
+      LeaderChannel channel,
+      JobCatalog jobs,
+      FaultPublisher faults) {
+    this.faults = faults;
     this.context = context;
     this.loop = context.getLoop();
     this.replica = context.replica();
@@ -92,15 +100,20 @@ public final class ReachabilityTracker implements FailureReporter {
     }
   }
 
-  boolean isProbing(String nodeId) {
-    return doubts.containsKey(nodeId);
+  /** Returns the running nodes whose addresses refuse connections. */
+  List<NodeInfo> listExitedNodes() {
+    return suspicions.values().stream()
+        .filter(suspicion -> suspicion.hasExited)
+        .map(suspicion -> suspicion.node)
+        .filter(this::isRunning)
+        .toList();
   }
 
   /** Returns a future that completes when {@code node} answers a probe or its run has ended. */
   CompletableFuture<Void> probeUntilResolved(NodeInfo node) {
     startProbing(node);
-    Doubt doubt = doubts.get(node.id());
-    return doubt == null ? CompletableFuture.completedFuture(null) : doubt.resolution;
+    Suspicion suspicion = suspicions.get(node.id());
+    return suspicion == null ? CompletableFuture.completedFuture(null) : suspicion.resolution;
   }
 
   /** Returns the nodes that this node reaches, but a client reported within {@code maxAgeNanos}. */
@@ -130,6 +143,12 @@ public final class ReachabilityTracker implements FailureReporter {
   }
 
   @Override
+  public void reportTaskFailure(
+      TaskId task, long epoch, boolean isNodeFault, Runnable onRecurrence) {
+    faults.reportTaskFailure(task, epoch, isNodeFault, onRecurrence);
+  }
+
+  @Override
   public void requestNewEpoch(TaskId task, long epoch) {
     jobs.restartTask(task, epoch);
   }
@@ -139,8 +158,8 @@ public final class ReachabilityTracker implements FailureReporter {
     if (nodeId.equals(replica.getLocalNodeId())) {
       return false;
     }
-    Doubt doubt = doubts.get(nodeId);
-    return (doubt != null && doubt.isUnreachable && isRunning(doubt.node))
+    Suspicion suspicion = suspicions.get(nodeId);
+    return (suspicion != null && suspicion.isUnreachable && isRunning(suspicion.node))
         || !replica.findNode(nodeId).map(NodeInfo::isRunning).orElse(false);
   }
 
@@ -153,44 +172,48 @@ public final class ReachabilityTracker implements FailureReporter {
   }
 
   private void startProbing(NodeInfo node) {
-    Doubt existing = doubts.get(node.id());
+    Suspicion existing = suspicions.get(node.id());
     if (node.isRunning() && (existing == null || existing.node.startId() != node.startId())) {
-      Doubt doubt = new Doubt(node, loop.nowNanos());
-      doubts.put(node.id(), doubt);
-      probeNode(doubt);
+      Suspicion suspicion = new Suspicion(node, loop.nowNanos());
+      suspicions.put(node.id(), suspicion);
+      probeNode(suspicion);
     }
   }
 
-  private void probeNode(Doubt doubt) {
-    if (isRunning(doubt.node)) {
+  private void probeNode(Suspicion suspicion) {
+    if (isRunning(suspicion.node)) {
+      boolean isConnecting =
+          !suspicion.isUnreachable
+              && context.messenger().getLastReceiveNanos(suspicion.node.address()) == Network.NEVER;
+      long connectNanos =
+          isConnecting ? context.timeouts().getConnectNanos(replica.getServers().size()) : 0;
       prober
-          .probeNode(doubt.node, context.timeouts().getFailureNanos() / 2)
-          .thenAccept(verdict -> handleVerdict(doubt, verdict));
+          .probeNode(suspicion.node, (context.timeouts().getFailureNanos() + connectNanos) / 2)
+          .thenAccept(result -> handleResult(suspicion, result));
     } else {
-      doubts.remove(doubt.node.id(), doubt);
-      doubt.resolution.complete(null);
+      suspicions.remove(suspicion.node.id(), suspicion);
+      suspicion.resolution.complete(null);
     }
   }
 
-  private void handleVerdict(Doubt doubt, Prober.Verdict verdict) {
-    String nodeId = doubt.node.id();
+  private void handleResult(Suspicion suspicion, Prober.Result result) {
+    String nodeId = suspicion.node.id();
     long heartbeatNanos = context.timeouts().getHeartbeatNanos();
-    boolean isUnreachable = verdict != Prober.Verdict.ALIVE;
-    if (doubt.isUnreachable != isUnreachable) {
-      doubt.isUnreachable = isUnreachable;
+    boolean isUnreachable = result != Prober.Result.ALIVE;
+    if (suspicion.isUnreachable != isUnreachable) {
+      suspicion.isUnreachable = isUnreachable;
       replica.notifyListeners();
     }
     if (isUnreachable) {
-      doubt.timeoutsUntilReport =
-          verdict == Prober.Verdict.EXITED ? TIMEOUTS_UNTIL_REFUSAL_REPORT : 1;
+      suspicion.hasExited = result == Prober.Result.EXITED;
       reportBrokenLinks();
-      loop.schedule(heartbeatNanos, () -> probeNode(doubt));
+      loop.schedule(heartbeatNanos, () -> probeNode(suspicion));
       return;
     }
-    if (doubts.remove(nodeId, doubt) && recentlyAliveIds.add(nodeId)) {
+    if (suspicions.remove(nodeId, suspicion) && recentlyAliveIds.add(nodeId)) {
       loop.schedule(heartbeatNanos, () -> recentlyAliveIds.remove(nodeId));
     }
-    doubt.resolution.complete(null);
+    suspicion.resolution.complete(null);
   }
 
   /** A failed node is reported by its watcher. All others report only what outlasts that. */
@@ -201,14 +224,15 @@ public final class ReachabilityTracker implements FailureReporter {
       return;
     }
     List<String> nodeIds =
-        doubts.values().stream()
+        suspicions.values().stream()
             .filter(
-                doubt ->
-                    doubt.isUnreachable
-                        && now - doubt.sinceNanos
-                            > context.timeouts().getLinkDelayNanos(doubt.timeoutsUntilReport)
-                        && isRunning(doubt.node))
-            .map(doubt -> doubt.node.id())
+                suspicion ->
+                    suspicion.isUnreachable
+                        && now - suspicion.sinceNanos
+                            > failureNanos
+                                * (suspicion.hasExited ? TIMEOUTS_UNTIL_REFUSAL_REPORT : 1)
+                        && isRunning(suspicion.node))
+            .map(suspicion -> suspicion.node.id())
             .toList();
     if (!nodeIds.isEmpty()) {
       nextLinkReportNanos = now + failureNanos / 2;

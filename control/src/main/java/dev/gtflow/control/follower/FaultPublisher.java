@@ -1,17 +1,25 @@
 package dev.gtflow.control.follower;
 
 import dev.gtflow.control.metadata.Change;
+import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Replica;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Keeps this node's fault in the metadata equal to the result of its last self-check. */
 public final class FaultPublisher {
+  private final ControlContext context;
   private final Replica replica;
   private final CommandClient client;
+  private Supplier<CompletableFuture<Boolean>> selfCheck =
+      () -> CompletableFuture.completedFuture(true);
   private String fault = "";
   private boolean isPublishing;
 
-  public FaultPublisher(Replica replica, CommandClient client) {
-    this.replica = replica;
+  public FaultPublisher(ControlContext context, CommandClient client) {
+    this.context = context;
+    replica = context.replica();
     this.client = client;
     replica.addListener(this::publishFault);
   }
@@ -19,6 +27,32 @@ public final class FaultPublisher {
   public void setFault(String newFault) {
     fault = newFault;
     publishFault();
+  }
+
+  public void setSelfCheck(Supplier<CompletableFuture<Boolean>> check) {
+    selfCheck = check;
+  }
+
+  /** See {@code FailureReporter.reportTaskFailure}. */
+  public void reportTaskFailure(
+      TaskId task, long epoch, boolean isNodeFault, Runnable onRecurrence) {
+    selfCheck
+        .get()
+        .thenCompose(
+            hasPassed ->
+                client.submitChange(
+                    new Change.FailTask(
+                        task,
+                        epoch,
+                        replica.getLocalNodeId(),
+                        isNodeFault || !hasPassed,
+                        context.environment().getWallClockMillis())))
+        .whenComplete(
+            (outcome, refusal) -> {
+              if (refusal != null) {
+                onRecurrence.run();
+              }
+            });
   }
 
   private void publishFault() {

@@ -2,6 +2,7 @@ package dev.gtflow.control.follower;
 
 import dev.gtflow.control.metadata.Command;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.wire.Tag;
 import java.util.List;
 
@@ -26,4 +27,14 @@ public sealed interface LeaderInput {
   /** A client cannot reach the node. */
   @Tag(0)
   record BrokenClientLink(String nodeId) implements LeaderInput {}
+
+  /**
+   * A node's measurements of itself.
+   *
+   * @param pauseMillis the longest recent delay of a timer on its main loop
+   * @param cpuPercent the utilization of its machine or container
+   */
+  @Tag(5)
+  record Load(String nodeId, long pauseMillis, int cpuPercent, List<TaskLoad> tasks)
+      implements LeaderInput {}
 }

@@ -15,8 +15,8 @@ import dev.gtflow.control.raft.Voter;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
-import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.StripeGroups;
+import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
@@ -51,8 +51,7 @@ public final class Controller {
   private final int term;
   private final long startNanos;
   private final ProposalQueue proposals = new ProposalQueue();
-  private final FailureArbiter arbiter;
-  private final FailoverBackoff backoff;
+  private final HealthMonitor health;
   private final MovePreparer preparer;
   private final Scheduler scheduler;
   private final MembershipManager membership;
@@ -76,10 +75,9 @@ public final class Controller {
     term = replica.getMetadata().getTerm();
     startNanos = loop.nowNanos();
     graceEndNanos = isClusterRestart ? startNanos + RESTART_GRACE_NANOS : startNanos;
-    arbiter = new FailureArbiter(context, prober, reachability, this::proposeCommand);
-    backoff = new FailoverBackoff(context.timeouts());
+    health = new HealthMonitor(context, raft, prober, reachability, this::proposeCommand);
     preparer = new MovePreparer(context, () -> scheduleStep(0));
-    scheduler = new Scheduler(context, arbiter, backoff, preparer);
+    scheduler = new Scheduler(context, preparer);
     membership = new MembershipManager(context, raft);
   }
 
@@ -90,14 +88,14 @@ public final class Controller {
 
   /** Reacts to a change of the metadata. */
   public void handleChange() {
-    backoff.observeNodes(replica, loop.nowNanos());
+    health.handleMetadataChange();
     scheduleStep(0);
   }
 
   /** Checks the previous leader, whose silence before the election counts towards its timeout. */
-  public void investigatePredecessor(NodeInfo predecessor) {
+  public void suspectPredecessor(NodeInfo predecessor) {
     long heardNanos = context.messenger().getLastReceiveNanos(predecessor.address());
-    investigateNode(predecessor, heardNanos == Network.NEVER ? 0 : loop.nowNanos() - heardNanos);
+    suspectNode(predecessor, heardNanos == Network.NEVER ? 0 : loop.nowNanos() - heardNanos);
   }
 
   public void handleInput(LeaderInput input) {
@@ -108,41 +106,37 @@ public final class Controller {
           .getMetadata()
           .getNodeTable()
           .findRun(suspicion.nodeId(), suspicion.startId())
-          .ifPresent(node -> investigateNode(node, suspicion.silenceNanos()));
+          .ifPresent(node -> suspectNode(node, suspicion.silenceNanos()));
     } else if (input instanceof LeaderInput.BrokenLinks report) {
-      scheduler.addBrokenLinks(report);
+      health.addBrokenLinks(report);
       // The reports of one incident arrive apart, and together show which node to isolate.
       scheduleStep(context.timeouts().getHeartbeatNanos());
-    } else if (input instanceof LeaderInput.BrokenClientLink report
-        && scheduler.addBrokenClientLink(report)) {
-      proposeCommand(
-          new Command.RecordFailover(
-              report.nodeId(),
-              "unreachable from a client",
-              context.environment().getWallClockMillis()));
+    } else if (input instanceof LeaderInput.BrokenClientLink report) {
+      health.addBrokenClientLink(report);
     } else if (input instanceof LeaderInput.CommitStall report) {
-      scheduleStep(scheduler.addCommitStall(report) ? 0 : scheduler.getRebalanceIntervalNanos());
+      handleCommitStall(report);
+    } else if (input instanceof LeaderInput.Load report && health.addLoad(report)) {
+      scheduleStep(0);
     }
   }
 
-  private void investigateNode(NodeInfo node, long silenceNanos) {
-    long now = loop.nowNanos();
-    if (!node.isRunning() || now < graceEndNanos) {
+  private void handleCommitStall(LeaderInput.CommitStall report) {
+    Optional<TaskAssignment> owner =
+        replica.findAssignment(report.task()).filter(each -> each.epoch() == report.epoch());
+    if (owner.isEmpty()) {
+      context.metrics().countStaleEpochRejection(ControlContext.COMPONENT);
       return;
     }
-    long minDurationNanos = context.timeouts().getMinProbeNanos();
-    long durationNanos =
-        Math.max(minDurationNanos, backoff.getFailureNanos(node.id(), now) - silenceNanos);
-    if (arbiter.investigateNode(node, durationNanos) && node.role() == NodeRole.SERVER) {
-      // The whole machine may be gone, and then nobody is watching its workers.
-      replica.getNodes().stream()
-          .filter(
-              other -> other.role() == NodeRole.WORKER && other.machine().equals(node.machine()))
-          .forEach(
-              worker ->
-                  investigateNode(
-                      worker,
-                      Math.min(silenceNanos, context.timeouts().getFailureNanos() * 3 / 5)));
+    // A takeover needs several commits, so it would stall for longer than this task does.
+    scheduler.postponeRebalancing(context.timeouts().getFailureNanos());
+    if (health.addCommitStall(owner.get())) {
+      scheduleStep(0);
+    }
+  }
+
+  private void suspectNode(NodeInfo node, long silenceNanos) {
+    if (loop.nowNanos() >= graceEndNanos) {
+      health.suspectNode(node, silenceNanos);
     }
   }
 
@@ -179,9 +173,7 @@ public final class Controller {
       Optional<Voter> successor =
           preparer.isPreparing() ? Optional.empty() : membership.findSuccessor();
       successor.ifPresent(raft::transferLeadership);
-      if (successor.isPresent() || scheduler.isWaiting()) {
-        scheduleStep(scheduler.getRebalanceIntervalNanos());
-      }
+      scheduleStep(context.timeouts().getStepNanos());
     }
   }
 
@@ -208,7 +200,8 @@ public final class Controller {
         };
     proposals.drainBatch(draft, appender);
     publishServerSets(draft, appender);
-    Map<TaskId, String> moves = scheduler.planMoves(draft);
+    health.updateHealth(draft, appender);
+    Map<TaskId, String> moves = scheduler.planMoves(draft, health);
     if (!moves.isEmpty()) {
       appender.accept(new Command.Assign(moves));
     }

@@ -31,17 +31,24 @@ final class MembershipManager {
     raft.setTargetVoters(context.replica().getServers().stream().map(Voter::of).toList());
   }
 
-  /** Returns a successor if this leader is draining. */
+  /** Returns a successor if this leader is draining or slow. */
   Optional<Voter> findSuccessor() {
     Replica replica = context.replica();
     if (replica
         .findNode(replica.getLocalNodeId())
-        .filter(node -> node.state() == NodeState.DRAINING)
+        .filter(
+            node ->
+                node.state() == NodeState.DRAINING || replica.getSlowNodes().containsKey(node.id()))
         .isEmpty()) {
       return Optional.empty();
     }
     List<NodeInfo> servers =
-        replica.getServers().stream().filter(server -> server.state() == NodeState.UP).toList();
+        replica.getServers().stream()
+            .filter(
+                server ->
+                    server.state() == NodeState.UP
+                        && !replica.getSlowNodes().containsKey(server.id()))
+            .toList();
     return servers.isEmpty()
         ? Optional.empty()
         : Optional.of(Voter.of(servers.get(random.nextInt(servers.size()))));

@@ -7,7 +7,6 @@ import dev.gtflow.control.metadata.NodeRecord;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
-import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.StandbyPlacement;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -22,134 +21,78 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 
 /**
- * One round of choosing owners. Each group is spread evenly, and then all chain tasks are, so that
- * with as many nodes as chain tasks each node runs one. Relay and artifact tasks are mostly idle,
- * and only break ties.
- *
- * <p>A failover prefers nodes that already run the task's group, or else its job. They have the
- * code compiled, and use the links that the task needs, so a broken one is reported already. Nobody
- * knows the links of an idle node. Rebalancing fills those later.
+ * One round of choosing owners, as a pure function of the nodes' conditions and loads. Each group
+ * is spread in proportion to capacity, and then all chain tasks are, so that with as many nodes as
+ * chain tasks each node runs one. Relay and artifact tasks are mostly idle, and only break ties.
  */
 final class Placement {
-  private static final Comparator<NodeLoad> LIGHTEST_FIRST =
-      Comparator.<NodeLoad>comparingInt(load -> load.groupTaskCount)
-          .thenComparingInt(load -> load.chainTaskCount)
-          .thenComparing(load -> load.isLastChoice)
-          .thenComparingInt(load -> load.dutyCount)
-          .thenComparingInt(load -> load.machine.chainTaskCount)
-          .thenComparingInt(load -> load.taskCount);
-
-  /** Every node fetches the jar at once, and a server already has connections to them. */
-  private static final Comparator<NodeLoad> SERVERS_FIRST =
-      Comparator.<NodeLoad, NodeRole>comparing(load -> load.node.role())
-          .thenComparing(LIGHTEST_FIRST);
-
   /**
    * A failover prefers a node only up to this multiple of an even share of the tasks. Losing half
    * of the nodes takes two shares, and earlier failovers may not be rebalanced yet.
    */
   private static final int MAX_FAILOVER_SHARES = 3;
 
-  private static final class MachineLoad {
-    int chainTaskCount;
-  }
-
-  private static final class NodeLoad {
-    final NodeInfo node;
-    final MachineLoad machine;
-
-    /** Work besides tasks: one for storing shards, and one for leading. */
-    final int dutyCount;
-
-    final boolean isLastChoice;
-    int taskCount;
-    int chainTaskCount;
-
-    /** The tasks of the group being placed. */
-    int groupTaskCount;
-
-    NodeLoad(NodeInfo node, MachineLoad machine, boolean isLeader, boolean isLastChoice) {
-      this.isLastChoice = isLastChoice;
-      this.node = node;
-      this.machine = machine;
-      dutyCount = (node.role() == NodeRole.SERVER ? 1 : 0) + (isLeader ? 1 : 0);
-    }
-
-    void addTasks(TaskGroup.Kind kind, int count) {
-      taskCount += count;
-      groupTaskCount += count;
-      if (kind == TaskGroup.Kind.CHAIN) {
-        chainTaskCount += count;
-        machine.chainTaskCount += count;
-      }
-    }
+  /** Why a node suits a task, best first. */
+  private enum Affinity {
+    HOT_STANDBY,
+    /** It has the code compiled and the connections open, so broken ones are reported already. */
+    SAME_GROUP,
+    SAME_JOB,
+    NONE
   }
 
   /** The sets hold the nodes that ran this group, and any chain of its job, before this round. */
   private record Group(
       TaskGroup.Kind kind, List<TaskId> tasks, Set<NodeLoad> groupHosts, Set<NodeLoad> jobHosts) {}
 
+  private final Metadata metadata;
+  private final ToIntFunction<TaskId> busyPermille;
+  private final boolean hasHotStandbys;
   private final Map<String, NodeLoad> loads = new LinkedHashMap<>();
   private final List<Group> groups = new ArrayList<>();
   private final Map<TaskId, NodeLoad> owners = new HashMap<>();
   private final Map<TaskId, String> moves = new LinkedHashMap<>();
+  private int chainTaskCount;
+  private long totalBusyPermille;
 
-  private final Metadata metadata;
-  private final int chainTaskCount;
-
-  /**
-   * Of equally loaded nodes, those whose identifier matches {@code isLastChoice} get tasks last.
-   */
-  Placement(Metadata metadata, Predicate<String> isLastChoice) {
+  Placement(
+      Metadata metadata,
+      Function<NodeInfo, Condition> conditions,
+      ToDoubleFunction<String> capacities,
+      ToIntFunction<TaskId> busyPermille,
+      boolean hasHotStandbys) {
     this.metadata = metadata;
-    Map<String, MachineLoad> machines = new HashMap<>();
+    this.busyPermille = busyPermille;
+    this.hasHotStandbys = hasHotStandbys;
+    Map<String, NodeLoad.MachineLoad> machines = new HashMap<>();
     for (NodeRecord record : metadata.getNodeTable().getRecords()) {
       NodeInfo node = record.info();
       if (node.isRunning()) {
-        MachineLoad machine = machines.computeIfAbsent(node.machine(), key -> new MachineLoad());
         loads.put(
             node.id(),
             new NodeLoad(
                 node,
-                machine,
-                node.id().equals(metadata.getLeaderId()),
-                isLastChoice.test(node.id())));
+                conditions.apply(node),
+                capacities.applyAsDouble(node.id()),
+                machines.computeIfAbsent(node.machine(), key -> new NodeLoad.MachineLoad()),
+                node.id().equals(metadata.getLeaderId())));
       }
     }
     for (JobInfo job : metadata.getJobTable().getJobs()) {
       Set<NodeLoad> jobHosts = new HashSet<>();
-      for (TaskGroup group : job.groups()) {
-        groups.add(new Group(group.kind(), group.listTasks(job.id()), new HashSet<>(), jobHosts));
-      }
+      job.groups()
+          .forEach(
+              group ->
+                  addGroup(
+                      new Group(
+                          group.kind(), group.listTasks(job.id()), new HashSet<>(), jobHosts)));
     }
     groups.sort(Comparator.comparing(Group::kind));
-    chainTaskCount =
-        groups.stream()
-            .filter(group -> group.kind() == TaskGroup.Kind.CHAIN)
-            .mapToInt(group -> group.tasks().size())
-            .sum();
-    for (Group group : groups) {
-      for (TaskId task : group.tasks()) {
-        metadata
-            .getJobTable()
-            .findAssignment(task)
-            .filter(owner -> metadata.getNodeTable().isRunning(owner.nodeId(), owner.startId()))
-            .map(owner -> loads.get(owner.nodeId()))
-            .ifPresent(load -> setOwner(group, task, load));
-      }
-      // An idle task proves nothing about its node's links.
-      if (group.kind() == TaskGroup.Kind.CHAIN) {
-        group.tasks().stream()
-            .map(owners::get)
-            .filter(Objects::nonNull)
-            .forEach(group.groupHosts()::add);
-        group.jobHosts().addAll(group.groupHosts());
-      }
-    }
   }
 
   /** Returns the new owner of each task that has moved. */
@@ -157,137 +100,153 @@ final class Placement {
     return moves;
   }
 
-  int countTasks(String nodeId) {
-    NodeLoad load = loads.get(nodeId);
-    return load == null ? 0 : load.taskCount;
-  }
-
-  /** Moves each task without a running owner to the lightest target, if there is one. */
-  void assignOrphans(Predicate<NodeInfo> isTarget) {
-    moveTasks(task -> !owners.containsKey(task), isTarget);
-  }
-
-  /** Moves each chain task without a running owner to its hot standby, if that is a target. */
-  void assignOrphansToStandbys(Predicate<NodeInfo> isTarget) {
-    List<NodeInfo> nodes = loads.values().stream().map(load -> load.node).toList();
+  /** Moves the tasks that have failed, or whose owner is down, unfit or draining. */
+  void moveDisplacedTasks() {
     for (Group group : groups) {
-      for (TaskId task : group.tasks()) {
-        if (group.kind() == TaskGroup.Kind.CHAIN && !owners.containsKey(task)) {
-          metadata
-              .getJobTable()
-              .findAssignment(task)
-              .flatMap(owner -> metadata.getNodeTable().findNode(owner.nodeId()))
-              .flatMap(owner -> StandbyPlacement.chooseNode(task, owner, nodes))
-              .filter(isTarget)
-              .ifPresent(node -> moveTask(group, task, requireNonNull(loads.get(node.id()))));
-        }
-      }
-    }
-  }
-
-  /** Moves all tasks of the matching nodes to the lightest targets, if there are any. */
-  void evacuateNodes(Predicate<NodeInfo> isSource, Predicate<NodeInfo> isTarget) {
-    moveTasks(task -> owners.containsKey(task) && isSource.test(owners.get(task).node), isTarget);
-  }
-
-  /** Moves each matching task to the lightest target other than its owner, if there is one. */
-  void moveTasks(Predicate<TaskId> mustMove, Predicate<NodeInfo> isTarget) {
-    List<NodeLoad> targets = listLoads(isTarget);
-    for (Group group : groups) {
-      List<TaskId> tasks = group.tasks().stream().filter(mustMove).toList();
+      List<TaskId> tasks =
+          group.tasks().stream()
+              .filter(task -> getOwnerRank(task) >= Condition.UNFIT.rank)
+              .sorted(Comparator.comparingLong(this::getStateBytes).reversed())
+              .toList();
       if (!tasks.isEmpty()) {
         countGroupTasks(group);
       }
       for (TaskId task : tasks) {
-        listCandidates(group, task, targets).stream()
-            .min(group.kind() == TaskGroup.Kind.ARTIFACT ? SERVERS_FIRST : LIGHTEST_FIRST)
+        int ownerRank = getOwnerRank(task);
+        loads.values().stream()
+            .filter(
+                load ->
+                    load.condition.rank < ownerRank
+                        && (load == owners.get(task) || load.canHold(getStateBytes(task))))
+            .min(createTargetOrder(group, task))
             .ifPresent(load -> moveTask(group, task, load));
       }
     }
   }
 
-  /** Makes up to {@code maxMoveCount} moves to targets that are lighter by at least two tasks. */
-  void rebalanceTasks(Predicate<NodeInfo> isTarget, int maxMoveCount) {
-    List<NodeLoad> targets = listLoads(isTarget);
+  /** Makes up to {@code maxMoveCount} moves to healthy nodes, each of which evens the load. */
+  void rebalanceTasks(int maxMoveCount) {
+    List<NodeLoad> targets =
+        loads.values().stream().filter(load -> load.condition == Condition.HEALTHY).toList();
     int remainingCount = targets.isEmpty() ? 0 : maxMoveCount;
-    // Idle and downstream groups first: they load classes on a cold node before a busy task needs
-    // them.
+    // Idle and downstream groups first: they load classes before a busy task needs them.
     for (int index = groups.size() - 1; index >= 0; index--) {
       Group group = groups.get(index);
       countGroupTasks(group);
-      while (remainingCount > 0 && rebalanceTask(group, Collections.min(targets, LIGHTEST_FIRST))) {
+      while (remainingCount > 0
+          && rebalanceTask(group, Collections.min(targets, NodeLoad.BEST_TARGET_FIRST))) {
         remainingCount--;
       }
     }
   }
 
-  private List<NodeLoad> listCandidates(Group group, TaskId task, List<NodeLoad> targets) {
+  private void addGroup(Group group) {
+    groups.add(group);
+    for (TaskId task : group.tasks()) {
+      Optional<NodeLoad> owner =
+          metadata
+              .getJobTable()
+              .findAssignment(task)
+              .filter(each -> metadata.getNodeTable().isRunning(each.nodeId(), each.startId()))
+              .map(each -> loads.get(each.nodeId()));
+      owner.ifPresent(load -> setOwner(group, task, load));
+      // An idle task proves nothing about its node's links.
+      if (group.kind() == TaskGroup.Kind.CHAIN) {
+        chainTaskCount++;
+        totalBusyPermille += busyPermille.applyAsInt(task);
+        owner.ifPresent(group.groupHosts()::add);
+        owner.ifPresent(group.jobHosts()::add);
+      }
+    }
+  }
+
+  /** Any node is better than none, and a task that has failed must restart somewhere. */
+  private int getOwnerRank(TaskId task) {
     NodeLoad owner = owners.get(task);
-    List<NodeLoad> others = targets.stream().filter(load -> load != owner).toList();
+    return owner == null
+            || metadata
+                .getJobTable()
+                .findAssignment(task)
+                .flatMap(metadata.getHealthTable()::findFailure)
+                .isPresent()
+        ? Integer.MAX_VALUE
+        : owner.condition.rank;
+  }
+
+  private Comparator<NodeLoad> createTargetOrder(Group group, TaskId task) {
+    NodeLoad owner = owners.get(task);
+    Optional<NodeInfo> previous =
+        metadata
+            .getJobTable()
+            .findAssignment(task)
+            .flatMap(assignment -> metadata.getNodeTable().findNode(assignment.nodeId()));
+    NodeLoad standby =
+        previous
+            .filter(node -> hasHotStandbys && group.kind() == TaskGroup.Kind.CHAIN && owner == null)
+            .flatMap(
+                node ->
+                    StandbyPlacement.chooseNode(
+                        task, node, loads.values().stream().map(load -> load.node).toList()))
+            .map(node -> loads.get(node.id()))
+            .orElse(null);
     // If the previous owner has restarted already, other owners may be restarting unnoticed.
     boolean isFailover =
         owner == null
-            ? metadata
-                .getJobTable()
-                .findAssignment(task)
-                .filter(previous -> !loads.containsKey(previous.nodeId()))
-                .isPresent()
-            : owner.node.state() != NodeState.DRAINING;
-    if (!isFailover || others.isEmpty()) {
-      return others;
-    }
-    int groupLimit = computeFailoverLimit(group.tasks().size(), others.size());
-    int chainLimit = computeFailoverLimit(chainTaskCount, others.size());
-    return Stream.of(group.groupHosts(), group.jobHosts())
-        .map(
-            hosts ->
-                others.stream()
-                    .filter(
-                        load ->
-                            hosts.contains(load)
-                                && load.groupTaskCount < groupLimit
-                                && load.chainTaskCount < chainLimit)
-                    .toList())
-        .filter(hosts -> !hosts.isEmpty())
-        .findFirst()
-        .orElse(others);
+            ? previous.filter(node -> !node.isRunning()).isPresent()
+            : owner.condition != Condition.DRAINING;
+    boolean isHeavy =
+        (long) busyPermille.applyAsInt(task) * chainTaskCount
+            > MAX_FAILOVER_SHARES * (totalBusyPermille + chainTaskCount);
+    Function<NodeLoad, Affinity> hostAffinity =
+        load -> isFailover && !isHeavy ? findHostAffinity(group, load) : Affinity.NONE;
+    return Comparator.<NodeLoad, Boolean>comparing(load -> load == owner)
+        .thenComparingInt(load -> load.condition.rank)
+        .thenComparing(load -> !load.hasRoomFor(getStateBytes(task)))
+        .thenComparing(load -> load == standby ? Affinity.HOT_STANDBY : hostAffinity.apply(load))
+        // Every node fetches the jar at once, and a server already has more connections.
+        .thenComparing(
+            load -> group.kind() == TaskGroup.Kind.ARTIFACT && load.node.role() != NodeRole.SERVER)
+        .thenComparing(NodeLoad.BEST_TARGET_FIRST);
   }
 
-  private static int computeFailoverLimit(int taskCount, int nodeCount) {
-    return MAX_FAILOVER_SHARES * ((taskCount + nodeCount - 1) / nodeCount);
+  private Affinity findHostAffinity(Group group, NodeLoad load) {
+    if (load.groupTaskCount >= computeFailoverLimit(group.tasks().size())
+        || load.chainTaskCount >= computeFailoverLimit(chainTaskCount)
+        || !group.jobHosts().contains(load)) {
+      return Affinity.NONE;
+    }
+    return group.groupHosts().contains(load) ? Affinity.SAME_GROUP : Affinity.SAME_JOB;
+  }
+
+  private int computeFailoverLimit(int taskCount) {
+    return MAX_FAILOVER_SHARES * ((taskCount + loads.size() - 1) / loads.size());
   }
 
   private boolean rebalanceTask(Group group, NodeLoad target) {
     Optional<TaskId> heaviest =
         group.tasks().stream()
-            .filter(owners::containsKey)
-            .max(Comparator.comparing(task -> requireNonNull(owners.get(task)), LIGHTEST_FIRST));
-    if (heaviest.isEmpty()) {
-      return false;
-    }
-    NodeLoad source = requireNonNull(owners.get(heaviest.get()));
-    int groupExcess = source.groupTaskCount - target.groupTaskCount;
-    int chainExcess =
-        group.kind() == TaskGroup.Kind.CHAIN ? source.chainTaskCount - target.chainTaskCount : 0;
-    boolean isImprovement = groupExcess >= 2 || (groupExcess == 1 && chainExcess >= 2);
-    if (isImprovement) {
-      moveTask(group, heaviest.get(), target);
-    }
-    return isImprovement;
+            .filter(
+                task ->
+                    owners.containsKey(task)
+                        && target.staysLighterThan(owners.get(task), group.kind())
+                        && target.hasRoomFor(getStateBytes(task)))
+            .max(
+                Comparator.comparing(
+                    task -> requireNonNull(owners.get(task)), NodeLoad.LIGHTEST_FIRST));
+    heaviest.ifPresent(task -> moveTask(group, task, target));
+    return heaviest.isPresent();
   }
 
-  private List<NodeLoad> listLoads(Predicate<NodeInfo> isIncluded) {
-    return loads.values().stream().filter(load -> isIncluded.test(load.node)).toList();
+  private long getStateBytes(TaskId task) {
+    return metadata.getHealthTable().getStateBytes(task);
   }
 
   private void countGroupTasks(Group group) {
     loads.values().forEach(load -> load.groupTaskCount = 0);
-    for (TaskId task : group.tasks()) {
-      NodeLoad owner = owners.get(task);
-      if (owner != null) {
-        owner.groupTaskCount++;
-      }
-    }
+    group.tasks().stream()
+        .map(owners::get)
+        .filter(Objects::nonNull)
+        .forEach(owner -> owner.groupTaskCount++);
   }
 
   private void moveTask(Group group, TaskId task, NodeLoad target) {
@@ -298,8 +257,8 @@ final class Placement {
   private void setOwner(Group group, TaskId task, NodeLoad owner) {
     NodeLoad previous = owners.put(task, owner);
     if (previous != null) {
-      previous.addTasks(group.kind(), -1);
+      previous.addTask(-1, group.kind(), busyPermille.applyAsInt(task), getStateBytes(task));
     }
-    owner.addTasks(group.kind(), 1);
+    owner.addTask(1, group.kind(), busyPermille.applyAsInt(task), getStateBytes(task));
   }
 }

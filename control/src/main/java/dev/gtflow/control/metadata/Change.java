@@ -48,4 +48,9 @@ public sealed interface Change {
   /** Records why the sender fails its self-check; an empty {@code fault} means that it passes. */
   @Tag(6)
   record SetFault(String nodeId, String fault) implements Change {}
+
+  /** See {@code FailureReporter.reportTaskFailure}. */
+  @Tag(30)
+  record FailTask(TaskId task, long epoch, String nodeId, boolean isNodeFault, long timeMillis)
+      implements Change {}
 }

@@ -61,4 +61,12 @@ public sealed interface Command {
   /** Publishes the Raft membership. */
   @Tag(8)
   record SetVoters(VoterSummary voters) implements Command {}
+
+  /** Records why a node is slow; an empty {@code cause} means that it has passed a test. */
+  @Tag(20)
+  record SetSlowness(String nodeId, String cause) implements Command {}
+
+  /** Records the state sizes that have changed. */
+  @Tag(21)
+  record SetStateBytes(Map<TaskId, Long> stateBytes) implements Command {}
 }

@@ -28,7 +28,8 @@ public final class Metadata {
       Map<String, Session> sessions,
       List<Failover> failovers,
       @Since(FormatLevel.V2) StripeGroups stripeGroups,
-      @Since(FormatLevel.V2) VoterSummary voters) {
+      @Since(FormatLevel.V2) VoterSummary voters,
+      @Since(FormatLevel.V2) HealthTable.Snapshot health) {
     static final Snapshot EMPTY =
         new Snapshot(
             0,
@@ -45,11 +46,13 @@ public final class Metadata {
             Map.of(),
             List.of(),
             StripeGroups.EMPTY,
-            VoterSummary.EMPTY);
+            VoterSummary.EMPTY,
+            HealthTable.Snapshot.EMPTY);
   }
 
   private final NodeTable nodes;
   private final JobTable jobs;
+  private final HealthTable health;
   private final Map<String, Session> sessions;
   private final Deque<Failover> failovers;
   private long clusterId;
@@ -70,6 +73,8 @@ public final class Metadata {
     term = snapshot.term();
     leaderId = snapshot.leaderId();
     nodes = new NodeTable(snapshot.nodes());
+    health =
+        new HealthTable(Objects.requireNonNullElse(snapshot.health(), HealthTable.Snapshot.EMPTY));
     sessions = new LinkedHashMap<>(snapshot.sessions());
     failovers = new ArrayDeque<>(snapshot.failovers());
     stripeGroups = Objects.requireNonNullElse(snapshot.stripeGroups(), StripeGroups.EMPTY);
@@ -100,7 +105,8 @@ public final class Metadata {
         sessions,
         getFailovers(),
         stripeGroups,
-        voters);
+        voters,
+        health.toSnapshot());
   }
 
   /** Returns a random number that identifies this bootstrap of the cluster, or 0 before it. */
@@ -133,6 +139,10 @@ public final class Metadata {
 
   public VoterSummary getVoters() {
     return voters;
+  }
+
+  public HealthTable getHealthTable() {
+    return health;
   }
 
   public JobTable getJobTable() {
@@ -177,13 +187,19 @@ public final class Metadata {
           .forEach(
               (task, nodeId) ->
                   nodes.findNode(nodeId).ifPresent(node -> jobs.assignTask(task, node)));
+      health.removeObsoleteEntries(nodes, jobs);
     } else if (command instanceof Command.SetStripeGroups update) {
       stripeGroups = update.groups();
     } else if (command instanceof Command.SetVoters update) {
       voters = update.voters();
+    } else if (command instanceof Command.SetSlowness update) {
+      health.setSlowness(update);
+    } else if (command instanceof Command.SetStateBytes update) {
+      health.setStateBytes(update.stateBytes());
     } else if (command instanceof Command.Unregister unregister) {
       nodes.unregisterNode(unregister.nodeId());
       sessions.keySet().removeIf(nodeId -> nodes.findNode(nodeId).isEmpty());
+      health.removeObsoleteEntries(nodes, jobs);
     } else if (command instanceof Command.Request request && canApply(request)) {
       Session session = getSession(request.nodeId(), request.startId());
       sessions.put(request.nodeId(), session.withOutcome(request, applyChange(request.change())));
@@ -221,6 +237,10 @@ public final class Metadata {
       return jobs.updateJob(update);
     } else if (change instanceof Change.DeleteJob delete) {
       return jobs.deleteJob(delete);
+    } else if (change instanceof Change.FailTask failure) {
+      return jobs.isCurrentEpoch(failure.task(), failure.epoch())
+          ? health.failTask(failure)
+          : Outcome.SUCCESS;
     } else if (change instanceof Change.SetFault fault) {
       return nodes.setFault(fault);
     } else if (change instanceof Change.RestartTask restart) {

@@ -210,6 +210,16 @@ public final class Replica implements ClusterView {
   }
 
   @Override
+  public Map<String, String> getSlowNodes() {
+    return metadata.getHealthTable().getSlowNodes();
+  }
+
+  @Override
+  public long getStateBytes(TaskId task) {
+    return metadata.getHealthTable().getStateBytes(task);
+  }
+
+  @Override
   public StripeGroups getStripeGroups() {
     return metadata.getStripeGroups();
   }

@@ -3,7 +3,7 @@ package dev.gtflow.control.failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.control.ControlSettings;
-import dev.gtflow.control.failure.Prober.Verdict;
+import dev.gtflow.control.failure.Prober.Result;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.metadata.Timeouts;
@@ -27,28 +27,28 @@ class ProberTest {
   private final Prober prober = createProber(observer, 100);
 
   @Test
-  void reusesOnlyARecentVerdictThatANodeHasExited() {
+  void reusesOnlyARecentResultThatANodeHasExited() {
     startNode(TARGET).kill();
-    assertThat(probeTarget(1)).isEqualTo(Verdict.EXITED);
+    assertThat(probeTarget(1)).isEqualTo(Result.EXITED);
     long frameCount = observer.getFrameCount();
 
-    assertThat(probeTarget(1)).isEqualTo(Verdict.EXITED);
+    assertThat(probeTarget(1)).isEqualTo(Result.EXITED);
     assertThat(observer.getFrameCount()).isEqualTo(frameCount);
 
     simulator.runFor(ControlSettings.DEFAULT_FAILURE_TIMEOUT);
-    assertThat(probeTarget(1)).isEqualTo(Verdict.EXITED);
+    assertThat(probeTarget(1)).isEqualTo(Result.EXITED);
     assertThat(observer.getFrameCount()).isGreaterThan(frameCount);
   }
 
   @Test
-  void doesNotReuseAVerdictForARestartedNode() {
+  void doesNotReuseAResultForARestartedNode() {
     createProber(startNode(TARGET), 2);
 
-    assertThat(probeTarget(1)).isEqualTo(Verdict.EXITED);
-    assertThat(probeTarget(2)).isEqualTo(Verdict.ALIVE);
+    assertThat(probeTarget(1)).isEqualTo(Result.EXITED);
+    assertThat(probeTarget(2)).isEqualTo(Result.ALIVE);
   }
 
-  private Verdict probeTarget(long startId) {
+  private Result probeTarget(long startId) {
     NodeInfo node =
         new NodeInfo(
             "target", "target", NodeRole.SERVER, TARGET, 1, startId, NodeState.UP, 0, "", "");
@@ -67,7 +67,7 @@ class ProberTest {
             new Messenger(process),
             new Metrics(),
             new Replica(process.getMainLoop(), process.getAddress().host(), startId),
-            new Timeouts(ControlSettings.DEFAULT_FAILURE_TIMEOUT, () -> 3),
+            new Timeouts(ControlSettings.DEFAULT_FAILURE_TIMEOUT),
             List.of(),
             /* hasHotStandbys= */ false));
   }

@@ -4,6 +4,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.net.Peer;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -25,6 +26,16 @@ public interface ClusterView {
 
   /** Returns the servers of the committed membership, in any state, ordered by identifier. */
   List<NodeInfo> getServers();
+
+  /** Returns the cause for each node that the controller keeps free of work because it is slow. */
+  default Map<String, String> getSlowNodes() {
+    return Map.of();
+  }
+
+  /** Returns about how much memory the task's state needs, or 0 if that is negligible. */
+  default long getStateBytes(TaskId task) {
+    return 0;
+  }
 
   default StripeGroups getStripeGroups() {
     return StripeGroups.EMPTY;

@@ -8,6 +8,17 @@ public interface FailureReporter {
   /** Reports that a local task cannot commit, so that the controller may move it. */
   void reportCommitStall(TaskId task, long epoch);
 
+  /**
+   * Reports a failure of a local task that this node may have caused, so that the task moves.
+   *
+   * @param isNodeFault whether the job is known not to be the cause
+   * @param onRecurrence runs instead if the task has just failed on another healthy node too
+   */
+  default void reportTaskFailure(
+      TaskId task, long epoch, boolean isNodeFault, Runnable onRecurrence) {
+    onRecurrence.run();
+  }
+
   /** Restarts a local task on this node, if {@code epoch} is still its current one. */
   void requestNewEpoch(TaskId task, long epoch);
 

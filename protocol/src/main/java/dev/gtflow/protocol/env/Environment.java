@@ -23,6 +23,11 @@ public interface Environment {
   /** Returns the budget from which all buffers of this process draw. */
   MemoryBudget getMemoryBudget();
 
+  /** Returns the recent CPU utilization of the machine or container, or 0 if it is unknown. */
+  default int sampleCpuPercent() {
+    return 0;
+  }
+
   Disk getDisk();
 
   Network getNetwork();

@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.system;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
@@ -10,6 +11,7 @@ import dev.gtflow.protocol.transport.SocketNetwork;
 import dev.gtflow.protocol.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
@@ -116,6 +118,13 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public RandomGenerator createRandom() {
     return new SplittableRandom(seedSource.nextLong());
+  }
+
+  @Override
+  public int sampleCpuPercent() {
+    return (int)
+        Math.max(
+            0, 100 * ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
   }
 
   @Override

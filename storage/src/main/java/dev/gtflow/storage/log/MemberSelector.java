@@ -200,7 +200,8 @@ final class MemberSelector {
   }
 
   private boolean hasFault(Member member) {
-    return view.findNode(member.nodeId()).filter(NodeInfo::hasFault).isPresent();
+    return view.findNode(member.nodeId()).filter(NodeInfo::hasFault).isPresent()
+        || view.getSlowNodes().containsKey(member.nodeId());
   }
 
   private long getExclusionStartNanos(Member member) {

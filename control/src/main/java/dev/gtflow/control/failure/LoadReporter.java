@@ -1,0 +1,105 @@
+package dev.gtflow.control.failure;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.gtflow.control.follower.LeaderChannel;
+import dev.gtflow.control.follower.LeaderInput;
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.protocol.cluster.TaskLoad;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Network;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Samples this node's load and sends it to the leader: rarely while it keeps up, and often while
+ * something is delayed. The intervals grow with the cluster, so that the leader receives at most
+ * 500 reports a second.
+ */
+public final class LoadReporter {
+  /** A shorter delay is never evidence against a node. */
+  public static final long NOTICEABLE_DELAY_MILLIS = 200;
+
+  /** Input normally waits at its producer for a checkpoint. */
+  private static final long NORMAL_INPUT_LAG_MILLIS = 700;
+
+  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long REPORT_NANOS_PER_NODE = MILLISECONDS.toNanos(2);
+  private static final int NORMAL_INTERVAL_FACTOR = 5;
+
+  private final ControlContext context;
+  private final EventLoop loop;
+  private final LeaderChannel channel;
+  private final RandomGenerator random;
+
+  /** One timer may fall between two pauses, so a report covers several. */
+  private final long[] timerDelaysNanos = new long[3];
+
+  private Supplier<List<TaskLoad>> taskSampler = List::of;
+
+  private int sampleIndex;
+  private long reportNanos = Network.NEVER;
+  private LeaderInput.Load report = new LeaderInput.Load("", 0, 0, List.of());
+
+  public LoadReporter(ControlContext context, LeaderChannel channel) {
+    this.context = context;
+    this.channel = channel;
+    loop = context.getLoop();
+    random = new SplittableRandom(context.replica().getLocalStartId());
+  }
+
+  public void setTaskSampler(Supplier<List<TaskLoad>> sampler) {
+    taskSampler = sampler;
+  }
+
+  /** Starts to sample, at random intervals so that periodic pauses cannot avoid the timer. */
+  public void scheduleSample() {
+    long delayNanos = SAMPLE_INTERVAL_NANOS / 2 + random.nextLong(SAMPLE_INTERVAL_NANOS);
+    long dueNanos = loop.nowNanos() + delayNanos;
+    loop.schedule(
+        delayNanos,
+        () -> {
+          sampleIndex = (sampleIndex + 1) % timerDelaysNanos.length;
+          timerDelaysNanos[sampleIndex] = loop.nowNanos() - dueNanos;
+          sendReportIfDue(
+              NANOSECONDS.toMillis(Arrays.stream(timerDelaysNanos).max().orElseThrow()),
+              taskSampler.get());
+          scheduleSample();
+        });
+  }
+
+  private void sendReportIfDue(long pauseMillis, List<TaskLoad> tasks) {
+    // The report that ends a delay is as urgent as those during it.
+    boolean isUrgent =
+        isDelayed(pauseMillis, tasks) || isDelayed(report.pauseMillis(), report.tasks());
+    long minIntervalNanos = context.replica().getNodes().size() * REPORT_NANOS_PER_NODE;
+    long intervalNanos =
+        isUrgent
+            ? minIntervalNanos
+            : NORMAL_INTERVAL_FACTOR * Math.max(SAMPLE_INTERVAL_NANOS, minIntervalNanos);
+    if ((isUrgent || !tasks.isEmpty() || reportNanos != Network.NEVER)
+        && loop.nowNanos() - reportNanos >= intervalNanos) {
+      reportNanos = loop.nowNanos();
+      report =
+          new LeaderInput.Load(
+              context.replica().getLocalNodeId(),
+              pauseMillis,
+              context.environment().sampleCpuPercent(),
+              tasks);
+      channel.sendInput(report);
+    }
+  }
+
+  private static boolean isDelayed(long pauseMillis, List<TaskLoad> tasks) {
+    return pauseMillis > NOTICEABLE_DELAY_MILLIS
+        || tasks.stream()
+            .anyMatch(
+                task ->
+                    task.commitMillis() > NOTICEABLE_DELAY_MILLIS
+                        || task.inputLagMillis() > NORMAL_INPUT_LAG_MILLIS);
+  }
+}

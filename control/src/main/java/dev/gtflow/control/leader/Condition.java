@@ -1,0 +1,22 @@
+package dev.gtflow.control.leader;
+
+/** All that placement knows of a running node's health. */
+enum Condition {
+  HEALTHY(0),
+  /** It has just started or recovered, so rebalancing waits. */
+  SETTLING(0),
+  /** It has had incidents in quick succession. */
+  QUARANTINED(1),
+  /** It is silent, or has a symptom that is not confirmed. */
+  SUSPECTED(2),
+  /** It fails its self-check, is slow, or has a confirmed symptom. Its tasks leave. */
+  UNFIT(3),
+  DRAINING(4);
+
+  /** A task that must move goes to a node of the lowest rank. */
+  final int rank;
+
+  Condition(int rank) {
+    this.rank = rank;
+  }
+}

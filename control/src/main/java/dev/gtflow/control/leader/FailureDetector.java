@@ -1,0 +1,219 @@
+package dev.gtflow.control.leader;
+
+import dev.gtflow.control.failure.Prober;
+import dev.gtflow.control.metadata.Command;
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Timeouts;
+import dev.gtflow.control.raft.RaftGroup;
+import dev.gtflow.control.raft.Voter;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.net.Network;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Confirms suspicions on the leader. A node has failed when neither the leader nor any of a few
+ * observers gets an answer to a probe, and at least one observer says so.
+ */
+final class FailureDetector {
+  private static final int MIN_OBSERVER_COUNT = 3;
+
+  /** Beyond the minimum, only observers that need no new connection are asked. */
+  private static final int MAX_OBSERVER_COUNT = 6;
+
+  /** A silent worker on a machine without free cores is probably waiting for one. */
+  private static final int STARVED_TIMEOUT_FACTOR = 4;
+
+  private static final class Suspicion {
+    final NodeInfo node;
+    int pendingObserverCount;
+    boolean isLeaderProbing;
+    boolean isConfirmed;
+    boolean hasAnswered;
+    boolean hasExited;
+
+    Suspicion(NodeInfo node) {
+      this.node = node;
+    }
+  }
+
+  private final ControlContext context;
+  private final RaftGroup raft;
+  private final Prober prober;
+  private final HealthModel health;
+  private final LoadTable loads;
+  private final Consumer<Command> proposer;
+  private final RandomGenerator random;
+  private final Map<String, Suspicion> suspicions = new HashMap<>();
+
+  /** Random observers alone would sooner or later all miss a node that has lost some links. */
+  private final Map<String, NodeInfo> successfulObservers = new HashMap<>();
+
+  FailureDetector(
+      ControlContext context,
+      RaftGroup raft,
+      Prober prober,
+      HealthModel health,
+      LoadTable loads,
+      Consumer<Command> proposer) {
+    this.context = context;
+    this.raft = raft;
+    this.prober = prober;
+    this.health = health;
+    this.loads = loads;
+    this.proposer = proposer;
+    random = context.environment().createRandom();
+  }
+
+  /** Returns whether {@code node} is being probed and has not answered yet. */
+  boolean isSilent(NodeInfo node) {
+    Suspicion suspicion = suspicions.get(node.id());
+    return suspicion != null && !suspicion.hasAnswered;
+  }
+
+  /** Probes {@code node} for the rest of its failure timeout, unless that is under way. */
+  void suspectNode(NodeInfo node, long silenceNanos) {
+    Suspicion suspicion = new Suspicion(node);
+    if (!node.isRunning() || suspicions.putIfAbsent(node.id(), suspicion) != null) {
+      return;
+    }
+    List<NodeInfo> otherWorkers =
+        context.replica().getNodes().stream()
+            .filter(
+                other ->
+                    other.role() == NodeRole.WORKER
+                        && other.machine().equals(node.machine())
+                        && !other.equals(node))
+            .toList();
+    boolean isStarved =
+        node.role() == NodeRole.WORKER
+            && 3 * otherWorkers.stream().filter(other -> loads.isStarved(other.id())).count()
+                > otherWorkers.size();
+    long timeoutNanos =
+        health.getFailureNanos(node.id()) * (isStarved ? STARVED_TIMEOUT_FACTOR : 1);
+    startProbes(
+        suspicion, Math.max(context.timeouts().getMinProbeNanos(), timeoutNanos - silenceNanos));
+    if (node.role() == NodeRole.SERVER) {
+      // The whole machine may be gone, and then nobody is watching its workers.
+      otherWorkers.forEach(
+          worker ->
+              suspectNode(worker, Math.min(silenceNanos, context.timeouts().getSuspicionNanos())));
+    }
+  }
+
+  private void startProbes(Suspicion suspicion, long durationNanos) {
+    NodeInfo node = suspicion.node;
+    List<NodeInfo> observers = chooseObservers(node);
+    suspicion.pendingObserverCount = observers.size();
+    suspicion.isConfirmed = observers.isEmpty();
+    // After a mass failure, the leader must not dial hundreds of servers.
+    suspicion.isLeaderProbing =
+        observers.isEmpty() || !hasFixedObservers(node) || isConnected(node);
+    if (suspicion.isLeaderProbing) {
+      prober
+          .probeNode(node, durationNanos)
+          .thenAccept(
+              result -> {
+                suspicion.isLeaderProbing = false;
+                handleResult(suspicion, result);
+              });
+    }
+    for (NodeInfo observer : observers) {
+      prober
+          .probeNodeFrom(observer, node, durationNanos)
+          .thenAccept(
+              result -> {
+                suspicion.pendingObserverCount--;
+                suspicion.isConfirmed |= result != Prober.Result.UNKNOWN;
+                if (result == Prober.Result.ALIVE) {
+                  successfulObservers.put(node.id(), observer);
+                }
+                handleResult(suspicion, result);
+              });
+    }
+  }
+
+  private void handleResult(Suspicion suspicion, Prober.Result result) {
+    NodeInfo node = suspicion.node;
+    suspicion.hasExited |= result == Prober.Result.EXITED;
+    if (result == Prober.Result.ALIVE && !suspicion.hasAnswered) {
+      suspicion.hasAnswered = true;
+      // The delay limits the rate of probes of a node behind a broken link.
+      context
+          .getLoop()
+          .schedule(
+              context.timeouts().getHeartbeatNanos(),
+              () -> suspicions.remove(node.id(), suspicion));
+    }
+    if (suspicion.hasAnswered || suspicion.isLeaderProbing) {
+      return;
+    }
+    if (suspicion.isConfirmed && suspicions.remove(node.id(), suspicion)) {
+      proposer.accept(
+          new Command.MarkDown(
+              node.id(),
+              node.startId(),
+              suspicion.hasExited ? "process exited" : "no response",
+              context.environment().getWallClockMillis()));
+    } else if (suspicion.pendingObserverCount == 0) {
+      suspicions.remove(node.id(), suspicion);
+    }
+  }
+
+  /** Prefers recently heard servers, since many may fail together, and then connected ones. */
+  private List<NodeInfo> chooseObservers(NodeInfo suspect) {
+    List<NodeInfo> candidates = listCandidates(suspect);
+    long oldestNanos = context.getLoop().nowNanos() - context.timeouts().getSuspicionNanos();
+    Predicate<NodeInfo> isUnresponsive =
+        server -> isSilent(server) || raft.getResponseNanos(server.id()) <= oldestNanos;
+    if (!candidates.stream().allMatch(isUnresponsive)) {
+      candidates.removeIf(isUnresponsive);
+    }
+    NodeInfo successfulObserver = successfulObservers.remove(suspect.id());
+    candidates.sort(
+        Comparator.<NodeInfo, Boolean>comparing(server -> !server.equals(successfulObserver))
+            .thenComparing(server -> !isConnected(server)));
+    long connectedCount =
+        candidates.stream().filter(this::isConnected).limit(MAX_OBSERVER_COUNT).count();
+    return candidates.stream().limit(Math.max(MIN_OBSERVER_COUNT, connectedCount)).toList();
+  }
+
+  /**
+   * Neighbors are connected to the suspect already. Their fixed order lets probes share messages.
+   */
+  private List<NodeInfo> listCandidates(NodeInfo suspect) {
+    List<NodeInfo> candidates = new ArrayList<>();
+    if (hasFixedObservers(suspect)) {
+      raft.listNeighbors(Voter.of(suspect)).stream()
+          .map(Voter::nodeId)
+          .filter(nodeId -> !nodeId.equals(context.replica().getLocalNodeId()))
+          .flatMap(nodeId -> context.replica().findNode(nodeId).stream())
+          .filter(NodeInfo::isRunning)
+          .forEach(candidates::add);
+    }
+    if (candidates.isEmpty()) {
+      candidates.addAll(context.listOtherRunningServers());
+      candidates.remove(suspect);
+      Collections.shuffle(candidates, new Random(random.nextLong()));
+    }
+    return candidates;
+  }
+
+  private boolean hasFixedObservers(NodeInfo node) {
+    return node.role() == NodeRole.SERVER
+        && context.replica().getServers().size() > Timeouts.MIN_SPARSE_SERVER_COUNT;
+  }
+
+  private boolean isConnected(NodeInfo node) {
+    return context.messenger().getLastReceiveNanos(node.address()) != Network.NEVER;
+  }
+}

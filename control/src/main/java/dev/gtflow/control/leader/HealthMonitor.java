@@ -1,0 +1,153 @@
+package dev.gtflow.control.leader;
+
+import dev.gtflow.control.failure.Prober;
+import dev.gtflow.control.follower.LeaderInput;
+import dev.gtflow.control.metadata.Command;
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.JobTable;
+import dev.gtflow.control.metadata.Metadata;
+import dev.gtflow.control.metadata.Replica;
+import dev.gtflow.control.raft.RaftGroup;
+import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Feeds the nodes' reports to the failure detector and the {@link HealthModel}. */
+final class HealthMonitor {
+  private final ControlContext context;
+  private final Replica replica;
+  private final FailureReporter reachability;
+  private final Consumer<Command> proposer;
+  private final HealthModel model;
+  private final LoadTable loads = new LoadTable();
+  private final BrokenLinkTable brokenLinks = new BrokenLinkTable();
+  private final SlowNodeTracker slowNodes;
+  private final FailureDetector detector;
+
+  HealthMonitor(
+      ControlContext context,
+      RaftGroup raft,
+      Prober prober,
+      FailureReporter reachability,
+      Consumer<Command> proposer) {
+    this.context = context;
+    this.reachability = reachability;
+    this.proposer = proposer;
+    replica = context.replica();
+    model = new HealthModel(context);
+    slowNodes = new SlowNodeTracker(context, model, loads);
+    detector = new FailureDetector(context, raft, prober, model, loads, proposer);
+  }
+
+  void suspectNode(NodeInfo node, long silenceNanos) {
+    detector.suspectNode(node, silenceNanos);
+  }
+
+  void addBrokenLinks(LeaderInput.BrokenLinks report) {
+    replica
+        .findNode(report.reporterId())
+        .ifPresent(
+            reporter ->
+                report.nodeIds().stream()
+                    .flatMap(nodeId -> replica.findNode(nodeId).stream())
+                    .forEach(
+                        peer ->
+                            brokenLinks.addReport(reporter, peer, context.getLoop().nowNanos())));
+  }
+
+  void addBrokenClientLink(LeaderInput.BrokenClientLink report) {
+    Symptom symptom = Symptom.UNREACHABLE_FROM_CLIENT;
+    if (replica
+            .findNode(report.nodeId())
+            .filter(node -> node.isRunning() && !detector.isSilent(node))
+            .isPresent()
+        && model.recordSymptom(report.nodeId(), symptom)) {
+      proposer.accept(
+          new Command.RecordFailover(
+              report.nodeId(), symptom.description, context.environment().getWallClockMillis()));
+    }
+  }
+
+  /** Returns whether the stall of {@code owner}'s task has made moves due. */
+  boolean addCommitStall(TaskAssignment owner) {
+    return model.recordSymptom(owner.nodeId(), Symptom.COMMIT_STALL);
+  }
+
+  /** Returns whether {@code report} has made moves due. */
+  boolean addLoad(LeaderInput.Load report) {
+    loads.addReport(report);
+    return slowNodes.addReport(report);
+  }
+
+  void handleMetadataChange() {
+    model.updateNodes();
+  }
+
+  /** Brings the model up to date, and appends what a later leader must know to {@code batch}. */
+  void updateHealth(Metadata draft, Consumer<Command> batch) {
+    model.updateNodes();
+    loads.updateMedians(draft);
+    slowNodes.publishChanges(draft, batch);
+    Map<TaskId, Long> stateBytes = loads.listChangedStateBytes(draft.getHealthTable());
+    if (!stateBytes.isEmpty()) {
+      batch.accept(new Command.SetStateBytes(stateBytes));
+    }
+    JobTable jobs = draft.getJobTable();
+    jobs.getAssignments().stream()
+        .flatMap(owner -> draft.getHealthTable().findFailure(owner).stream())
+        .forEach(
+            failure -> {
+              if (failure.isNodeFault()) {
+                model.recordEvacuation(failure.nodeId());
+              } else {
+                model.recordFailure(failure.nodeId());
+              }
+            });
+    brokenLinks.removeObsoleteReports(
+        draft.getNodeTable(),
+        context.getLoop().nowNanos() - model.getExpiryNanos(Symptom.BROKEN_LINK));
+    Map<String, Long> blamedNodes =
+        brokenLinks.chooseBlamedNodes(
+            node -> !detector.isSilent(node),
+            Comparator.<String, Boolean>comparing(
+                    nodeId -> model.hasSymptom(nodeId, Symptom.BROKEN_LINK))
+                .thenComparingInt(nodeId -> -jobs.countTasks(nodeId)));
+    blamedNodes.forEach(
+        (nodeId, reportNanos) -> model.recordSymptom(nodeId, Symptom.BROKEN_LINK, reportNanos, 0));
+  }
+
+  Condition getCondition(Metadata draft, NodeInfo node) {
+    return model.getCondition(
+        node, isSilent(node), draft.getHealthTable().getSlowNodes().containsKey(node.id()));
+  }
+
+  double getCapacity(String nodeId) {
+    return slowNodes.getCapacity(nodeId);
+  }
+
+  int getBusyPermille(TaskId task) {
+    return loads.getBusyPermille(task);
+  }
+
+  /** Returns whether {@code owner}'s task makes progress, so that its move can be prepared. */
+  boolean isWorking(Metadata draft, TaskAssignment owner) {
+    return draft.getHealthTable().findFailure(owner).isEmpty()
+        && draft
+            .getNodeTable()
+            .findRun(owner.nodeId(), owner.startId())
+            .filter(
+                node ->
+                    node.isRunning()
+                        && !isSilent(node)
+                        && getCondition(draft, node) != Condition.UNFIT)
+            .isPresent();
+  }
+
+  private boolean isSilent(NodeInfo node) {
+    return detector.isSilent(node) || reachability.isSuspected(node.id());
+  }
+}

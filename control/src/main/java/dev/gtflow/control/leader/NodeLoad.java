@@ -1,0 +1,89 @@
+package dev.gtflow.control.leader;
+
+import dev.gtflow.control.metadata.StateLimits;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import java.util.Comparator;
+
+/** A running node with the tasks that one round of {@link Placement} has given it so far. */
+final class NodeLoad {
+  /** Smaller differences of measured load are noise. */
+  private static final int BUSY_STEP_PERMILLE = 100;
+
+  /** Orders nodes by their load after one more task of the group being placed. */
+  static final Comparator<NodeLoad> BEST_TARGET_FIRST = createOrder(1);
+
+  static final Comparator<NodeLoad> LIGHTEST_FIRST = createOrder(0);
+
+  /** The tasks of all nodes on one machine. */
+  static final class MachineLoad {
+    int chainTaskCount;
+  }
+
+  final NodeInfo node;
+  final Condition condition;
+  private final double capacity;
+  private final MachineLoad machine;
+
+  /** Work besides tasks: one for storing shards, and one for leading. */
+  private final int dutyCount;
+
+  private int taskCount;
+  private int busyPermille;
+  private long stateBytes;
+  int chainTaskCount;
+
+  /** The tasks of the group being placed. */
+  int groupTaskCount;
+
+  NodeLoad(
+      NodeInfo node, Condition condition, double capacity, MachineLoad machine, boolean isLeader) {
+    this.node = node;
+    this.condition = condition;
+    this.capacity = capacity;
+    this.machine = machine;
+    dutyCount = (node.role() == NodeRole.SERVER ? 1 : 0) + (isLeader ? 1 : 0);
+  }
+
+  /** Adds a task, or removes it if {@code sign} is -1. */
+  void addTask(int sign, TaskGroup.Kind kind, int taskBusyPermille, long taskStateBytes) {
+    taskCount += sign;
+    groupTaskCount += sign;
+    busyPermille += sign * taskBusyPermille;
+    stateBytes += sign * taskStateBytes;
+    if (kind == TaskGroup.Kind.CHAIN) {
+      chainTaskCount += sign;
+      machine.chainTaskCount += sign;
+    }
+  }
+
+  boolean canHold(long taskStateBytes) {
+    return StateLimits.canHold(node, stateBytes, taskStateBytes);
+  }
+
+  /** Returns whether the node would stay below its state limit, so that no input pauses. */
+  boolean hasRoomFor(long taskStateBytes) {
+    return stateBytes + taskStateBytes < node.profile().stateLimitBytes();
+  }
+
+  /** Returns whether this node, with one more task, would still be lighter than {@code source}. */
+  boolean staysLighterThan(NodeLoad source, TaskGroup.Kind kind) {
+    int groupOrder =
+        Double.compare((groupTaskCount + 1) / capacity, source.groupTaskCount / source.capacity);
+    return groupOrder < 0
+        || (groupOrder == 0
+            && kind == TaskGroup.Kind.CHAIN
+            && (chainTaskCount + 1) / capacity < source.chainTaskCount / source.capacity);
+  }
+
+  private static Comparator<NodeLoad> createOrder(int addedCount) {
+    return Comparator.<NodeLoad>comparingDouble(
+            load -> (load.groupTaskCount + addedCount) / load.capacity)
+        .thenComparingDouble(load -> (load.chainTaskCount + addedCount) / load.capacity)
+        .thenComparingInt(load -> load.busyPermille / BUSY_STEP_PERMILLE)
+        .thenComparingInt(load -> load.dutyCount)
+        .thenComparingInt(load -> load.machine.chainTaskCount)
+        .thenComparingInt(load -> load.taskCount);
+  }
+}

@@ -1,0 +1,227 @@
+package dev.gtflow.control.leader;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.control.failure.BandwidthTester;
+import dev.gtflow.control.failure.LoadReporter;
+import dev.gtflow.control.follower.LeaderInput;
+import dev.gtflow.control.metadata.Command;
+import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Metadata;
+import dev.gtflow.control.metadata.Replica;
+import dev.gtflow.control.metadata.StateLimits;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.cluster.TaskLoad;
+import dev.gtflow.protocol.env.EventLoop;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Derives symptoms from load reports. Every measure is compared with the median of the node's
+ * peers, so an overload of all machines shows nowhere. Only a measurement ends a restriction.
+ */
+final class SlowNodeTracker {
+  private static final Logger LOG = LoggerFactory.getLogger(SlowNodeTracker.class);
+  private static final int SATURATED_CPU_PERCENT = 90;
+  private static final int HEADROOM_CPU_PERCENT = 70;
+
+  /** A task that works for more of the time causes its backlog itself. */
+  private static final int HEAVY_TASK_PERMILLE = 500;
+
+  /** For this long, a new epoch may be behind because it replays input on uncompiled code. */
+  private static final long CATCH_UP_NANOS = SECONDS.toNanos(10);
+
+  private static final long MIN_TEST_DELAY_NANOS = SECONDS.toNanos(5);
+  private static final long MAX_TEST_DELAY_NANOS = MINUTES.toNanos(2);
+
+  private record CatchUp(long epoch, long endNanos) {}
+
+  private final ControlContext context;
+  private final EventLoop loop;
+  private final HealthModel health;
+  private final LoadTable loads;
+  private final RandomGenerator random;
+  private final Map<TaskId, CatchUp> catchUps = new HashMap<>();
+  private final Map<String, Double> capacities = new HashMap<>();
+  private final Set<String> testedNodeIds = new HashSet<>();
+  private final Map<String, String> pendingCauses = new TreeMap<>();
+
+  SlowNodeTracker(ControlContext context, HealthModel health, LoadTable loads) {
+    this.context = context;
+    this.health = health;
+    this.loads = loads;
+    loop = context.getLoop();
+    random = context.environment().createRandom();
+  }
+
+  /** Returns the node's share of tasks, relative to that of a normal node. */
+  double getCapacity(String nodeId) {
+    return capacities.getOrDefault(nodeId, 1.0);
+  }
+
+  /** Returns whether {@code report} confirms that its node is slow. */
+  boolean addReport(LeaderInput.Load report) {
+    String nodeId = report.nodeId();
+    List<TaskLoad> lateTasks = report.tasks().stream().filter(this::isLate).toList();
+    updateCapacity(report, !lateTasks.isEmpty());
+    Optional<String> cause = findCause(report, lateTasks);
+    if (cause.isEmpty()) {
+      health.clearSymptom(nodeId, Symptom.SLOW);
+      return false;
+    }
+    // A move must not cost more than the slowness has cost so far.
+    long restoreNanos =
+        StateLimits.estimateRestoreNanos(
+            report.tasks().stream().mapToLong(TaskLoad::stateBytes).sum());
+    Replica replica = context.replica();
+    boolean mayConfirm =
+        !replica.getSlowNodes().containsKey(nodeId)
+            && 2 * (replica.getSlowNodes().size() + pendingCauses.size() + 1)
+                < replica.getNodes().size();
+    if (!health.recordSymptom(
+        nodeId, Symptom.SLOW, loop.nowNanos(), mayConfirm ? restoreNanos : Long.MAX_VALUE / 2)) {
+      return false;
+    }
+    pendingCauses.put(nodeId, cause.get());
+    return true;
+  }
+
+  /** Appends the pending changes to {@code batch}, and starts to test each slow node. */
+  void publishChanges(Metadata draft, Consumer<Command> batch) {
+    pendingCauses.forEach(
+        (nodeId, cause) -> {
+          LOG.warn("node {} is {}", nodeId, cause.isEmpty() ? "no longer slow" : "slow: " + cause);
+          batch.accept(new Command.SetSlowness(nodeId, cause));
+        });
+    pendingCauses.clear();
+    catchUps.keySet().removeIf(draft.getJobTable()::isDeleted);
+    capacities
+        .keySet()
+        .removeIf(
+            nodeId -> draft.getNodeTable().findNode(nodeId).filter(NodeInfo::isRunning).isEmpty());
+    for (String nodeId : draft.getHealthTable().getSlowNodes().keySet()) {
+      if (testedNodeIds.add(nodeId)) {
+        scheduleTest(nodeId, MIN_TEST_DELAY_NANOS);
+      }
+    }
+  }
+
+  private boolean isLate(TaskLoad load) {
+    long now = loop.nowNanos();
+    CatchUp catchUp =
+        catchUps.merge(
+            load.task(),
+            new CatchUp(load.epoch(), now + CATCH_UP_NANOS),
+            (known, reported) -> known.epoch() == reported.epoch() ? known : reported);
+    boolean isLate =
+        hasLateCommits(load)
+            || loads
+                .findGroupLoad(load)
+                .filter(group -> isOutlier(load.inputLagMillis(), group.inputLagMillis()))
+                .isPresent();
+    return isLate && now >= catchUp.endNanos();
+  }
+
+  private boolean hasLateCommits(TaskLoad load) {
+    return loads
+        .findGroupLoad(load)
+        .filter(group -> isOutlier(load.commitMillis(), group.commitMillis()))
+        .isPresent();
+  }
+
+  private boolean isHeavy(TaskLoad load) {
+    return load.busyPermille() > HEAVY_TASK_PERMILLE
+        || loads
+            .findGroupLoad(load)
+            .filter(group -> load.inputBytesPerSecond() > 2 * group.inputBytesPerSecond())
+            .isPresent();
+  }
+
+  private Optional<String> findCause(LeaderInput.Load report, List<TaskLoad> lateTasks) {
+    if (isOutlier(report.pauseMillis(), loads.getMedianPauseMillis())) {
+      return Optional.of("CPU: its process paused for " + report.pauseMillis() + " ms at a time");
+    }
+    return lateTasks.stream()
+        .filter(load -> report.cpuPercent() < SATURATED_CPU_PERCENT && !isHeavy(load))
+        .findFirst()
+        .map(
+            load ->
+                hasLateCommits(load)
+                    ? "network: its commits took " + load.commitMillis() + " ms"
+                    : "network: its input waited " + load.inputLagMillis() + " ms at producers");
+  }
+
+  private void updateCapacity(LeaderInput.Load report, boolean hasLateTask) {
+    String nodeId = report.nodeId();
+    long medianPercent = Math.max(1, loads.getMedianCpuPercent());
+    if (!hasLateTask
+        || report.cpuPercent() < SATURATED_CPU_PERCENT
+        || medianPercent > HEADROOM_CPU_PERCENT) {
+      health.clearSymptom(nodeId, Symptom.SATURATED);
+    } else if (health.recordSymptom(nodeId, Symptom.SATURATED)) {
+      capacities.put(nodeId, getCapacity(nodeId) * (double) medianPercent / report.cpuPercent());
+      health.clearSymptom(nodeId, Symptom.SATURATED);
+      health.recordEvacuation(nodeId);
+    }
+    if (report.cpuPercent()
+        < Math.max((double) medianPercent / 2, HEADROOM_CPU_PERCENT * getCapacity(nodeId))) {
+      capacities.remove(nodeId);
+    }
+  }
+
+  private static boolean isOutlier(long millis, long medianMillis) {
+    return millis > 2 * medianMillis + LoadReporter.NOTICEABLE_DELAY_MILLIS;
+  }
+
+  private void scheduleTest(String nodeId, long delayNanos) {
+    int term = context.replica().getMetadata().getTerm();
+    loop.schedule(
+        delayNanos,
+        () -> {
+          Optional<NodeInfo> node = context.replica().findNode(nodeId);
+          if (node.isEmpty() || context.replica().getMetadata().getTerm() != term) {
+            testedNodeIds.remove(nodeId);
+            return;
+          }
+          testNode(node.get())
+              .thenAccept(
+                  hasPassed -> {
+                    if (hasPassed && !loads.isStarved(nodeId)) {
+                      testedNodeIds.remove(nodeId);
+                      health.recordEvacuation(nodeId);
+                      pendingCauses.put(nodeId, "");
+                    } else {
+                      scheduleTest(nodeId, Math.min(2 * delayNanos, MAX_TEST_DELAY_NANOS));
+                    }
+                  });
+        });
+  }
+
+  private CompletableFuture<Boolean> testNode(NodeInfo node) {
+    List<NodeInfo> peers =
+        context.replica().getNodes().stream()
+            .filter(peer -> peer.isRunning() && !testedNodeIds.contains(peer.id()))
+            .toList();
+    if (!node.isRunning() || peers.isEmpty()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    // Half as much again covers shards and shuffles.
+    return BandwidthTester.testNode(
+        context,
+        node,
+        peers.get(random.nextInt(peers.size())),
+        loads.computeMeanInputBytesPerSecond() * 3 / 2);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.gtflow.control.metadata;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What the leader has learned about nodes and tasks that its successor could not learn again. */
+public final class HealthTable {
+  /** Error code of a {@link Change.FailTask} whose cause must be the job. */
+  private static final String RECURRING_FAILURE = "recurring_failure";
+
+  private static final long RECURRENCE_MILLIS = MINUTES.toMillis(10);
+
+  record Snapshot(
+      Map<String, String> slowNodes, Map<TaskId, Long> stateBytes, List<Change.FailTask> failures) {
+    static final Snapshot EMPTY = new Snapshot(Map.of(), Map.of(), List.of());
+  }
+
+  private final Map<String, String> slowNodes;
+  private final Map<TaskId, Long> stateBytes;
+  private final Map<TaskId, Change.FailTask> failures = new LinkedHashMap<>();
+
+  HealthTable(Snapshot snapshot) {
+    slowNodes = new LinkedHashMap<>(snapshot.slowNodes());
+    stateBytes = new LinkedHashMap<>(snapshot.stateBytes());
+    snapshot.failures().forEach(failure -> failures.put(failure.task(), failure));
+  }
+
+  Snapshot toSnapshot() {
+    return new Snapshot(slowNodes, stateBytes, List.copyOf(failures.values()));
+  }
+
+  /** Returns the cause for each node that was slow, and has not passed a test since. */
+  public Map<String, String> getSlowNodes() {
+    return Collections.unmodifiableMap(slowNodes);
+  }
+
+  /** Returns about how much memory the task's state needs, or 0 if that is negligible. */
+  public long getStateBytes(TaskId task) {
+    return stateBytes.getOrDefault(task, 0L);
+  }
+
+  /** Returns the failure of this epoch, after which the task must run on another node. */
+  public Optional<Change.FailTask> findFailure(TaskAssignment owner) {
+    return Optional.ofNullable(failures.get(owner.task()))
+        .filter(failure -> failure.epoch() == owner.epoch());
+  }
+
+  void setSlowness(Command.SetSlowness command) {
+    if (command.cause().isEmpty()) {
+      slowNodes.remove(command.nodeId());
+    } else {
+      slowNodes.put(command.nodeId(), command.cause());
+    }
+  }
+
+  void setStateBytes(Map<TaskId, Long> changedBytes) {
+    stateBytes.putAll(changedBytes);
+  }
+
+  /** Refuses a failure that has recurred on a second healthy node, or on the only one. */
+  Outcome failTask(Change.FailTask failure) {
+    Change.FailTask previous = failures.put(failure.task(), failure);
+    // The next epoch runs on the same node only if no other can take it.
+    if (previous == null
+        || previous.isNodeFault()
+        || failure.isNodeFault()
+        || failure.timeMillis() - previous.timeMillis() > RECURRENCE_MILLIS
+        || (previous.nodeId().equals(failure.nodeId()) && previous.epoch() + 1 < failure.epoch())) {
+      return Outcome.SUCCESS;
+    }
+    failures.remove(failure.task());
+    return Outcome.createFailure(RECURRING_FAILURE, "it also failed on " + previous.nodeId());
+  }
+
+  void removeObsoleteEntries(NodeTable nodes, JobTable jobs) {
+    slowNodes.keySet().removeIf(nodeId -> nodes.findNode(nodeId).isEmpty());
+    stateBytes.keySet().removeIf(jobs::isDeleted);
+    failures.keySet().removeIf(jobs::isDeleted);
+  }
+}
