@@ -2,6 +2,7 @@ package dev.gtflow.cli;
 
 import dev.gtflow.cli.records.ReadCommand;
 import dev.gtflow.cli.records.RetireProducerCommand;
+import dev.gtflow.cli.records.SalvageCommand;
 import dev.gtflow.cli.records.SendCommand;
 import dev.gtflow.cli.records.TrimCommand;
 import dev.gtflow.client.config.CommandArguments;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Option;
       ReadCommand.class,
       StatusCommand.class,
       TrimCommand.class,
+      SalvageCommand.class,
       RetireProducerCommand.class
     },
     footer = {

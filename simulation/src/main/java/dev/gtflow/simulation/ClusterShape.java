@@ -66,6 +66,9 @@ record ClusterShape(
         StorageSettings.DEFAULT
             .withJournalFileBytes(choose(random, 16 << 10, 128 << 10))
             .withRepairDelay(Duration.ofSeconds(choose(random, 1, 15)));
+    if (storage.journalFileBytes() < 128 << 10) {
+      storage = storage.withIndexedShardCount(4);
+    }
     return new ClusterShape(
         machineCount,
         choose(random, 0, 0, 1, 3),

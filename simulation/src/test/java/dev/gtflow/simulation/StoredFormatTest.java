@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.ResumeToken;
+import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.server.salvage.SinkSalvage;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.Simulator;
 import java.io.IOException;
@@ -18,15 +21,18 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reopens the disks, cursor and resume token that an earlier release left after a power loss. */
@@ -52,13 +58,7 @@ class StoredFormatTest {
   @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip"})
   void continuesExactlyFromFixture(String fileName) throws IOException {
     startCluster(2);
-    try (FileSystem fixture = FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve(fileName));
-        var clientFile = Files.newInputStream(fixture.getPath(CLIENT_FILE))) {
-      clients.load(clientFile);
-      for (SimulatedNode server : cluster.getServers()) {
-        server.replaceDisk(readDisk(fixture.getPath(server.getId())));
-      }
-    }
+    loadFixture(fileName);
     cluster.getServers().forEach(SimulatedNode::ensureRunning);
     inputs.forEach(this::regenerateInput);
     new ReaderClient(cluster, history, ReaderOptions.FOLLOW, 0);
@@ -77,6 +77,49 @@ class StoredFormatTest {
     assertThat(readLedger(ReaderOptions.TO_END).stampSum())
         .isEqualTo(
             getNumber("stampSum") + readLedger(ReaderOptions.TO_END.withCursor(cursor)).stampSum());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"version-1.zip,3", "version-3.zip,3", "version-3.zip,5"})
+  void salvagesAllOutputFromAMajorityOfAFixture(String fileName, int diskCount) throws IOException {
+    startCluster(2);
+    loadFixture(fileName);
+    inputs.forEach(this::regenerateInput);
+    SinkSalvage salvage = openSalvage(diskCount);
+    List<String> gaps = new ArrayList<>();
+
+    for (Sink sink : Sink.values()) {
+      salvage.salvageSink(sink.getName(), batch -> history.recordRead(sink, batch), gaps::add);
+    }
+
+    assertThat(gaps).isEmpty();
+    assertThat(history.findMissingOutput()).isEmpty();
+  }
+
+  @Test
+  void reportsEveryRecordThatSalvageCannotRead() throws IOException {
+    startCluster(2);
+    loadFixture("version-3.zip");
+    List<String> gaps = new ArrayList<>();
+    long totalCount = countSalvagedRecords(5, gaps);
+    assertThat(countSalvagedRecords(1, gaps)).isZero();
+    assertThat(gaps).anyMatch(gap -> gap.contains("from offset 0 on may be missing"));
+
+    gaps.clear();
+    for (SimulatedNode server : cluster.getServers()) {
+      server.getDisk().listAllFiles().stream()
+          .filter(path -> path.startsWith("journal/output/"))
+          .forEach(server.getDisk()::loseFile);
+    }
+    long salvagedCount = countSalvagedRecords(5, gaps);
+
+    assertThat(
+            gaps.stream()
+                .mapToLong(
+                    gap -> Long.parseLong(gap.replaceAll(".*: (\\d+) records are missing.*", "$1")))
+                .sum())
+        .isPositive()
+        .isEqualTo(totalCount - salvagedCount);
   }
 
   @Test
@@ -175,5 +218,30 @@ class StoredFormatTest {
       Files.createDirectories(directory.resolve(name).getParent());
       Files.write(directory.resolve(name), disk.readFile(name).orElseThrow().toArray());
     }
+  }
+
+  private void loadFixture(String fileName) throws IOException {
+    try (FileSystem fixture = FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve(fileName));
+        var clientFile = Files.newInputStream(fixture.getPath(CLIENT_FILE))) {
+      clients.load(clientFile);
+      for (SimulatedNode server : cluster.getServers()) {
+        server.replaceDisk(readDisk(fixture.getPath(server.getId())));
+      }
+    }
+  }
+
+  private SinkSalvage openSalvage(int diskCount) throws IOException {
+    Map<String, Disk> disks = new TreeMap<>();
+    cluster
+        .getServers()
+        .subList(0, diskCount)
+        .forEach(server -> disks.put(server.getId(), server.getDisk()));
+    return new SinkSalvage(disks, ChannelTypesJob.NAME);
+  }
+
+  private long countSalvagedRecords(int diskCount, List<String> gaps) throws IOException {
+    List<SinkBatch> batches = new ArrayList<>();
+    openSalvage(diskCount).salvageSink(Sink.LEDGER.getName(), batches::add, gaps::add);
+    return batches.stream().mapToLong(SinkBatch::recordCount).sum();
   }
 }

@@ -13,6 +13,7 @@ public final class CheckpointDecoder {
   private final BiConsumer<String, Bytes> sectionConsumer;
   private final SnapshotPolicy snapshotPolicy;
   private final List<Bytes> fragmentBodies = new ArrayList<>();
+  private boolean isSkipping;
 
   /** Creates a decoder for a log that the caller will not append to. */
   public CheckpointDecoder(BiConsumer<String, Bytes> sectionConsumer) {
@@ -24,12 +25,20 @@ public final class CheckpointDecoder {
     this.snapshotPolicy = snapshotPolicy;
   }
 
+  /** Drops the checkpoint that contains the log's next entry, which is lost. */
+  public void skipMissingEntry() {
+    isSkipping = true;
+  }
+
   /** Consumes the log's next entry. */
   public void decodeEntry(Bytes entry) {
     CheckpointFragment fragment = CheckpointFragment.decode(entry);
     if (fragment.hasFlag(CheckpointFragment.FIRST)) {
       // An owner that failed between two fragments left a checkpoint that released nothing.
       fragmentBodies.clear();
+      isSkipping = false;
+    } else if (isSkipping) {
+      return;
     } else if (fragmentBodies.isEmpty()) {
       throw new MalformedDataException("the log lacks the first fragment of a checkpoint");
     }

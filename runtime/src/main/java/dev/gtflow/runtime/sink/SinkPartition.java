@@ -71,6 +71,10 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     writer = new BlockWriter(blocks, loop, settings.bufferBytes(), this::evictUncommittedChunks);
   }
 
+  static Section readSection(WireReader reader) {
+    return FORMAT.read(reader);
+  }
+
   void setCommitListener(Runnable listener) {
     commitListener = listener;
   }
@@ -156,7 +160,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   @Override
   public void restoreSection(Bytes data) {
     WireReader reader = new WireReader(data);
-    Section section = FORMAT.read(reader);
+    Section section = readSection(reader);
     // A section of release 0.1.0 ends here.
     if (reader.hasRemaining()) {
       history.restoreUpdate(reader);

@@ -118,6 +118,10 @@ public final class SinkPlugin implements TaskPlugin {
     context.addComponent(new Sinks(sinks));
   }
 
+  static String getSectionName(String sinkName) {
+    return "sink/" + sinkName;
+  }
+
   private SinkPartition installPartition(TaskContext context, String sinkName) {
     BlockLog blocks = new BlockLog(() -> context.openOutputLog(sinkName));
     // Only an open log is repaired. Processing does not wait for it.
@@ -144,7 +148,7 @@ public final class SinkPlugin implements TaskPlugin {
             services.clock()::getSteadyMillis, services.environment().createRandom().nextInt());
     SinkPartition partition =
         new SinkPartition(settings, blocks, context.getLoop(), history, recordCounter);
-    context.addParticipant("sink/" + sinkName, partition);
+    context.addParticipant(getSectionName(sinkName), partition);
     context.setSinkWriter(sinkName, partition);
     return partition;
   }

@@ -195,9 +195,7 @@ public final class Journal {
 
   /** Returns the cluster that wrote the last batch, or 0 if it is unknown or nothing is stored. */
   public long getClusterId() {
-    return index.getAllMarks().isEmpty()
-        ? 0
-        : scan.lastBatch().map(batch -> batch.header().clusterId()).orElse(0L);
+    return scan.getClusterId();
   }
 
   /** Returns the loss of a batch with unknown content that was found at start-up, if any. */
@@ -327,15 +325,7 @@ public final class Journal {
    * readable or not.
    */
   public long[] listTailIndexes(SegmentId segment) {
-    long fromIndex = getMarks(segment.log()).durableIndex();
-    return LongStream.concat(
-            index
-                .streamShards(segment, IndexRange.ALL.sliceFrom(fromIndex))
-                .mapToLong(shard -> shard.header().index()),
-            index.getUnreadableShards().getIndexes(segment).streamFrom(fromIndex))
-        .sorted()
-        .distinct()
-        .toArray();
+    return index.streamStoredIndexes(segment, getMarks(segment.log()).durableIndex()).toArray();
   }
 
   /**

@@ -25,7 +25,13 @@ final class JournalScanner {
   private Optional<String> damage = Optional.empty();
 
   /** The surviving content, and a description of any damage. */
-  record Result(ShardIndex index, Optional<StoredBatch> lastBatch, Optional<String> damage) {}
+  record Result(ShardIndex index, Optional<StoredBatch> lastBatch, Optional<String> damage) {
+    long getClusterId() {
+      return index.getAllMarks().isEmpty()
+          ? 0
+          : lastBatch.map(batch -> batch.header().clusterId()).orElse(0L);
+    }
+  }
 
   private JournalScanner(JournalDirectory directory, boolean isSalvage) {
     this.isSalvage = isSalvage;

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,16 @@ final class ShardIndex {
   Stream<StoredShard> streamShards(SegmentId segment, IndexRange range) {
     return getEntries(segment).subMap(range.start(), range.end()).values().stream()
         .map(Entry::shard);
+  }
+
+  /** Returns the ascending indexes of the segment's live and unreadable shards. */
+  LongStream streamStoredIndexes(SegmentId segment, long fromIndex) {
+    return LongStream.concat(
+            streamShards(segment, IndexRange.ALL.sliceFrom(fromIndex))
+                .mapToLong(shard -> shard.header().index()),
+            unreadableShards.getIndexes(segment).streamFrom(fromIndex))
+        .sorted()
+        .distinct();
   }
 
   /** Returns the {@link IndexRanges} of each segment's live shards. */
