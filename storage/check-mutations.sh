@@ -45,8 +45,6 @@ check_mutation delete_before_trim_is_confirmed StripedLog \
   'trimIndex, confirmedMarks.trimIndex())' 'trimIndex, trimIndex)'
 check_mutation wiped_counts_as_healthy MemberSelector \
   'return !currentMembers.contains(member);' 'return false;'
-check_mutation rollback_is_ignored StartupCheck \
-  '!stored.mergeWith(seen).equals(stored)' 'false'
 check_mutation journal_is_not_synced JournalWriter \
   'file.sync();' ''
 check_mutation confirmation_quorum_too_small OwnershipConfirmer \

@@ -29,8 +29,8 @@ final class NodeCommand implements Callable<Integer> {
   private Map<String, String> overrides = new TreeMap<>();
 
   @Override
-  public Integer call() throws IOException {
-    new NodeProcess(NodeConfig.load(configFile, overrides)).run(() -> {});
+  public Integer call() throws IOException, InterruptedException {
+    NodeProcess.runNode(NodeConfig.load(configFile, overrides), () -> {});
     return 0;
   }
 }

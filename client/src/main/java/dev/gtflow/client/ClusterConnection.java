@@ -1,5 +1,7 @@
 package dev.gtflow.client;
 
+import dev.gtflow.client.cluster.ClientDirectory;
+import dev.gtflow.client.cluster.ServerDirectory;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
@@ -8,13 +10,9 @@ import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -25,21 +23,26 @@ import java.util.random.RandomGenerator;
 public final class ClusterConnection {
   private final EventLoop loop;
   private final Messenger messenger;
-  private final List<Peer> servers;
+  private final ServerDirectory directory;
   private final RandomGenerator random;
   private final Map<String, RouteWatcher> watchers = new HashMap<>();
   private final Map<Long, Consumer<ProduceStatus>> statusListeners = new HashMap<>();
   private long staleEpochRejectionCount;
 
-  /** Creates a connection that asks {@code servers} for routes; any one that is up suffices. */
+  /** Creates a client's connection. {@code servers} is needed only for the first contact. */
   public ClusterConnection(Environment environment, Messenger messenger, List<Peer> servers) {
+    this(environment, messenger, ClientDirectory.getOrCreate(environment, messenger, servers));
+  }
+
+  /** Creates a connection that asks the servers of {@code directory} for routes. */
+  public ClusterConnection(
+      Environment environment, Messenger messenger, ServerDirectory directory) {
+    this.directory = directory;
     this.messenger = messenger;
 
     loop = environment.getMainLoop();
     random = environment.createRandom();
-    // Neighbors in the configured list tend to fail together.
-    this.servers = new ArrayList<>(new LinkedHashSet<>(servers));
-    Collections.shuffle(this.servers, new Random(random.nextLong()));
+
     messenger.subscribe(
         ProduceStatus.class,
         Permission.NODE,
@@ -55,6 +58,10 @@ public final class ClusterConnection {
     return messenger;
   }
 
+  public ServerDirectory getDirectory() {
+    return directory;
+  }
+
   public RandomGenerator getRandom() {
     return random;
   }
@@ -62,7 +69,7 @@ public final class ClusterConnection {
   /** Returns the shared watcher of a job's routes. It runs while it has listeners. */
   public RouteWatcher watchRoutes(String jobName) {
     watchers.values().removeIf(watcher -> !watcher.isReusable());
-    return watchers.computeIfAbsent(jobName, name -> new RouteWatcher(this, servers, name));
+    return watchers.computeIfAbsent(jobName, name -> new RouteWatcher(this, name));
   }
 
   /** Delivers the statuses that are addressed to one producer instance. */

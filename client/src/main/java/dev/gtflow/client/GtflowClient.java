@@ -179,9 +179,15 @@ public final class GtflowClient implements AutoCloseable {
                       lookup.completeExceptionally(
                           new RequestException(
                               RequestException.TIMEOUT,
-                              "none of the servers %s found job \"%s\" within %s s; is the cluster running?"
+                              "none of the servers %s found job \"%s\" within %s s; %s"
                                   .formatted(
-                                      config.servers(), jobName, LOOKUP_TIMEOUT.toSeconds()))));
+                                      config.servers(),
+                                      jobName,
+                                      LOOKUP_TIMEOUT.toSeconds(),
+                                      connection
+                                          .getDirectory()
+                                          .findSearchFailure()
+                                          .orElse("is the cluster running?")))));
           return lookup.thenCompose(
               routes -> {
                 timeout.cancel();

@@ -24,6 +24,7 @@ import dev.gtflow.control.metadata.VoterSummary;
 import dev.gtflow.control.raft.RaftGroup;
 import dev.gtflow.control.raft.RaftStatus;
 import dev.gtflow.control.raft.RaftStore;
+import dev.gtflow.control.raft.RaftStoreState;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobCatalog;
@@ -34,6 +35,7 @@ import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.RaftPositionWitness;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.identity.Incarnations;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
@@ -47,8 +49,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's access to the controller, and on a server its share of it. Main loop only.
  *
- * <p>A worker calls {@link #startWorker}. A server calls {@link #openStore}, has its storage
- * service decide the incarnation, and then calls {@link #startServer}.
+ * <p>Every node calls {@link #joinCluster}. A server also calls {@link #openStore} and later {@link
+ * #startVoter}: before it joins if its Raft store is intact, and otherwise once it has joined.
  */
 public final class ControlPlane {
   /** Identifiers stay exact in JSON. */
@@ -90,7 +92,10 @@ public final class ControlPlane {
             settings.hasHotStandbys());
     follower =
         new MetadataFollower(
-            context, describeNode(0), () -> findUpstream().isPresent(), this::getClusterId);
+            context,
+            describeNode(Incarnations.NONE),
+            () -> findUpstream().isPresent(),
+            this::getClusterId);
     channel = new LeaderChannel(context, this::findUpstream, follower, this::handleLeaderInput);
     client = new CommandClient(context, channel);
     catalogs = new Catalogs(replica, client);
@@ -111,22 +116,28 @@ public final class ControlPlane {
         () -> (double) replica.getMetadata().getIndex());
   }
 
-  /** Reads a server's Raft store, and returns its position: 0 if it is missing, -1 if corrupt. */
-  public CompletableFuture<Long> openStore() {
-    store = new RaftStore(context.environment());
-    return store.load();
+  /** Reads a server's Raft store, without changing it. */
+  public CompletableFuture<RaftStoreState> openStore() {
+    RaftStore loaded = new RaftStore(context.environment());
+    store = loaded;
+    return loaded
+        .load()
+        .thenApply(
+            position ->
+                new RaftStoreState(
+                    loaded.getClusterId(),
+                    loaded.findOwner(),
+                    Math.max(0, position),
+                    position == RaftStore.CORRUPT));
   }
 
-  /**
-   * Starts a server, with an empty Raft store if {@code incarnation} is not the stored one. The
-   * future completes when the view shows this run, which may be before it is a voter.
-   */
-  public CompletableFuture<Void> startServer(long incarnation, RaftPositionWitness witness) {
+  /** Starts to vote, with an empty Raft store if {@code incarnation} is not the stored one. */
+  public void startVoter(long incarnation, RaftPositionWitness witness) {
     RaftGroup group =
         new RaftGroup(
             context,
             settings.failureTimeout(),
-            requireNonNull(store, "openStore must precede startServer"),
+            requireNonNull(store, "openStore must precede startVoter"),
             incarnation,
             witness);
     raft = group;
@@ -134,12 +145,28 @@ public final class ControlPlane {
     replica.addListener(() -> updateController(group));
     replica.addListener(
         new HeartbeatMonitor(context, group, feed, reachability, channel)::updateWatchedNodes);
-    return joinCluster(describeNode(incarnation));
+    // The replica may already be current.
+    replica.notifyListeners();
   }
 
-  /** Starts a worker. The future completes when the view shows this run. */
-  public CompletableFuture<Void> startWorker() {
-    return joinCluster(describeNode(0));
+  /** Registers this run, and completes when the view shows it, which may be before it votes. */
+  public CompletableFuture<Void> joinCluster(Incarnations incarnations) {
+    return registerNode(describeNode(incarnations));
+  }
+
+  /** Names servers to ask for metadata, besides the configured ones and those of the replica. */
+  public void setKnownServers(List<Peer> servers) {
+    follower.setKnownServers(servers);
+  }
+
+  /** Returns the Raft index of the view. */
+  public long getMetadataIndex() {
+    return replica.getMetadata().getIndex();
+  }
+
+  /** Returns whether the view shows that a job was ever created. */
+  public boolean hasEverHadJob() {
+    return replica.getMetadata().getJobTable().getNextJobId() > 1;
   }
 
   public ClusterView getClusterView() {
@@ -219,7 +246,7 @@ public final class ControlPlane {
     return replica.getMetadata().getFailovers();
   }
 
-  private CompletableFuture<Void> joinCluster(NodeInfo node) {
+  private CompletableFuture<Void> registerNode(NodeInfo node) {
     follower.fetchMetadata();
     client.registerNode(node);
     replica.waitUntil(replica::isRegistered).thenRun(loadReporter::scheduleSample);
@@ -229,19 +256,21 @@ public final class ControlPlane {
     return replica.waitUntil(replica::isRegistered);
   }
 
-  private NodeInfo describeNode(long incarnation) {
+  private NodeInfo describeNode(Incarnations incarnations) {
     return new NodeInfo(
-            settings.nodeId(),
-            settings.machine(),
-            settings.role(),
-            context.messenger().getLocalPeer(),
-            incarnation,
-            replica.getLocalStartId(),
-            NodeState.UP,
-            settings.pid(),
-            settings.dataDirectory(),
-            settings.httpUrl())
-        .withProfile(settings.profile());
+        settings.nodeId(),
+        settings.machine(),
+        settings.role(),
+        context.messenger().getLocalPeer(),
+        incarnations.journal(),
+        replica.getLocalStartId(),
+        NodeState.UP,
+        settings.pid(),
+        settings.dataDirectory(),
+        settings.httpUrl(),
+        settings.profile(),
+        /* fault= */ "",
+        incarnations.voter());
   }
 
   private long getClusterId() {

@@ -11,7 +11,6 @@ import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -67,12 +66,10 @@ class MembershipTest {
       node.startProcess();
     }
     cluster.createJob("unrelated", 1);
-    List<Throwable> haltCauses = new ArrayList<>();
     cluster.getLastNode().startProcess();
-    cluster.getLastNode().getProcess().setHaltHandler(haltCauses::add);
     cluster.simulator.runFor(Duration.ofSeconds(5));
 
-    assertThat(haltCauses).singleElement().asString().contains("has since formed cluster");
+    assertThat(cluster.getLastNode().getView().findJob("unrelated")).isEmpty();
     assertThat(cluster.getLeader().getView().getNodes()).filteredOn(NodeInfo::isRunning).hasSize(2);
   }
 

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.PrepareMove;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.identity.Incarnations;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
@@ -61,20 +62,25 @@ final class TestNode {
     ControlPlane plane = new ControlPlane(process, messenger, metrics, settingsByRole.apply(role));
     control = plane;
     if (role == NodeRole.WORKER) {
-      plane.startWorker();
+      plane.joinCluster(Incarnations.NONE);
       return;
     }
     EventLoop loop = process.getMainLoop();
-    plane.openStore().thenAccept(position -> loop.execute(() -> startServer(plane, position)));
+    plane
+        .openStore()
+        .thenAccept(
+            store ->
+                loop.execute(() -> startServer(plane, store.isDamaged() ? -1 : store.position())));
   }
 
-  /** Stands in for the storage service, which decides the incarnation in a real node. */
+  /** Stands in for the start-up check, which decides the incarnation in a real node. */
   private void startServer(ControlPlane plane, long position) {
     if (position < witnessedPositions.getOrDefault(new Member(id, incarnation), 0L)) {
       incarnation++;
     }
-    plane.startServer(
+    plane.startVoter(
         incarnation, (server, seen) -> witnessedPositions.merge(server, seen, Math::max));
+    plane.joinCluster(new Incarnations(incarnation, incarnation));
   }
 
   SimulatedProcess getProcess() {

@@ -8,7 +8,6 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
@@ -26,6 +25,7 @@ import dev.gtflow.server.artifact.ArtifactHost;
 import dev.gtflow.server.artifact.ArtifactLoader;
 import dev.gtflow.server.artifact.JobBuilder;
 import dev.gtflow.server.artifact.JobCodeCache;
+import dev.gtflow.server.identity.IdentityService;
 import dev.gtflow.server.relay.RelayPlugin;
 import dev.gtflow.server.status.SelfCheck;
 import dev.gtflow.server.status.StatusCollector;
@@ -45,6 +45,7 @@ public final class Node {
   private final NodeSettings settings;
   private final Metrics metrics = new Metrics();
   private final ControlPlane control;
+  private final IdentityService identity;
   private final Storage storage;
   private final ClockService clockService;
   private final NodeServices services;
@@ -63,6 +64,7 @@ public final class Node {
     control = new ControlPlane(environment, messenger, metrics, settings.control());
     ClusterView cluster = control.getClusterView();
     FailureReporter failures = control.getFailureReporter();
+    identity = new IdentityService(environment, messenger, control, settings.control().servers());
     storage =
         new Storage(
             environment,
@@ -71,6 +73,7 @@ public final class Node {
             cluster,
             control.getLogCatalog(),
             failures,
+            identity.getWitness(),
             settings.storage());
     clockService =
         new ClockService(
@@ -88,14 +91,7 @@ public final class Node {
             storage.getLogService(),
             metrics,
             clockService.getClock());
-    connection =
-        new ClusterConnection(
-            environment,
-            messenger,
-            Stream.concat(
-                    Stream.of(messenger.getLocalPeer()),
-                    settings.control().servers().stream().map(ServerAddress::address))
-                .toList());
+    connection = new ClusterConnection(environment, messenger, identity);
 
     selfCheck =
         new SelfCheck(environment, settings.storage().reservedDiskBytes(), control::setFault);
@@ -120,7 +116,7 @@ public final class Node {
                 new StatusCollector.NodeReport(
                     getTaskStatuses(),
                     selfCheck.getFault(),
-                    storage.findProblem().or(clockService::findProblem),
+                    storage.findProblem().or(identity::findProblem).or(clockService::findProblem),
                     control.listNodesUnreachableFromClients()));
     statusService = new StatusService(services, control, storage, statuses);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);
@@ -132,14 +128,8 @@ public final class Node {
   public CompletableFuture<Void> start() {
     CompletableFuture<Void> registration =
         settings.control().role() == NodeRole.WORKER
-            ? control.startWorker()
-            : control
-                .openStore()
-                .thenCompose(
-                    raftPosition -> storage.startServer(settings.control().servers(), raftPosition))
-                .thenCompose(
-                    incarnation ->
-                        control.startServer(incarnation, storage.getRaftPositionWitness()));
+            ? identity.startWorker()
+            : identity.startServer(storage);
     return registration
         .thenComposeAsync(registered -> clockService.start(), services.getMainLoop())
         .thenRunAsync(

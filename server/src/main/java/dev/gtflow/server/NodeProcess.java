@@ -1,8 +1,11 @@
 package dev.gtflow.server;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.StripeGroups;
+import dev.gtflow.protocol.identity.SupersededException;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
@@ -34,15 +37,18 @@ public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Duration RESTART_DELAY = Duration.ofMillis(500);
+
+  private final CompletableFuture<Void> restartRequest = new CompletableFuture<>();
   private final NodeConfig config;
   private final NetworkSettings network;
   private final SystemEnvironment environment;
   private final Node node;
 
   /** Locks the data directory and binds the node's port. */
-  public NodeProcess(NodeConfig config) throws IOException {
+  private NodeProcess(NodeConfig config) throws IOException {
     this.config = config;
-    HeapPretoucher.touchHeap();
+
     TlsSettings tls =
         config
             .tls()
@@ -54,7 +60,7 @@ public final class NodeProcess {
             new Peer(config.listenHost(), config.address().port()),
             config.tokens(),
             tls);
-    environment = SystemEnvironment.createForNode(network, config.dataDirectory());
+    environment = SystemEnvironment.createForNode(network, config.dataDirectory(), this::haltNode);
 
     NodeSettings settings = createSettings(config);
     node =
@@ -64,21 +70,58 @@ public final class NodeProcess {
             .join();
   }
 
-  /** Serves until the node is removed from its cluster or the JVM is terminated. */
-  public void run(Runnable onReady) throws IOException {
+  /** Runs a node until it is removed from its cluster or the JVM is terminated. */
+  public static void runNode(NodeConfig config, Runnable onReady)
+      throws IOException, InterruptedException {
+    HeapPretoucher.touchHeap();
+    while (true) {
+      NodeProcess process = new NodeProcess(config);
+      process.serveRequests(onReady);
+      if (!process.restartRequest.isDone()) {
+        return;
+      }
+      process.environment.awaitStoppedLoops();
+      process.environment.close();
+      Thread.sleep(RESTART_DELAY.toMillis());
+    }
+  }
+
+  private void serveRequests(Runnable onReady) throws IOException {
     LOG.info("{} is starting, and waits for a majority of the servers", config);
     CompletableFuture<Void> started = callOnMainLoop(node::start);
     registerProcessMetrics();
     try (HttpServer http = createHttpServer()) {
       http.bind(new Peer(config.listenHost(), config.httpPort()), environment.getSocketLoop());
-      started.join();
+      CompletableFuture<Void> removal =
+          callOnMainLoop(() -> node.getControl().whenRemoved())
+              .thenRun(() -> LOG.info("{} was removed from the cluster", config));
+      CompletableFuture<?> ended = CompletableFuture.anyOf(removal, restartRequest);
+      try {
+        CompletableFuture.anyOf(started, ended).join();
+      } catch (CompletionException e) {
+        SystemEnvironment.exitJvm(requireNonNull(e.getCause()));
+      }
+      if (ended.isDone()) {
+        return;
+      }
       Thread drainOnTermination = new Thread(this::drainNode, "gtflow-drain");
       Runtime.getRuntime().addShutdownHook(drainOnTermination);
       LOG.info("{} is ready; HTTP is at {}", config, config.getHttpUrl());
       onReady.run();
-      callOnMainLoop(() -> node.getControl().whenRemoved()).join();
+      ended.join();
       Runtime.getRuntime().removeShutdownHook(drainOnTermination);
-      LOG.info("{} was removed from the cluster", config);
+    }
+  }
+
+  private void haltNode(Throwable cause) {
+    if (restartRequest.isDone()) {
+      LOG.debug("ignored a failure of the node that is being restarted", cause);
+    } else if (cause instanceof SupersededException superseded && superseded.isRestartable()) {
+      LOG.warn("restarting the node: {}", cause.getMessage());
+      environment.stopLoops();
+      restartRequest.complete(null);
+    } else {
+      SystemEnvironment.exitJvm(cause);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.gtflow.simulation;
 
+import dev.gtflow.protocol.identity.SupersededException;
 import java.io.IOException;
 
 /** The causes for which a node may end its own process, given a fault that justifies them. */
@@ -12,6 +13,13 @@ final class Exits {
 
   /** Accepts the refusal of a wrong disk or configuration, and the exit of a superseded process. */
   static boolean isIdentityConflict(Throwable cause) {
-    return cause instanceof IllegalStateException || cause instanceof IllegalArgumentException;
+    return cause instanceof SupersededException
+        || cause instanceof IllegalStateException
+        || cause instanceof IllegalArgumentException;
+  }
+
+  /** Accepts a halt after which a real node starts again without ending its process. */
+  static boolean isRestartRequest(Throwable cause) {
+    return cause instanceof SupersededException superseded && superseded.isRestartable();
   }
 }

@@ -33,7 +33,7 @@ final class SimulatedNode {
   private SimulatedProcess process;
   private Node node;
   private Duration clockOffset = Duration.ZERO;
-  private Predicate<Throwable> isExpectedExit = cause -> false;
+  private Predicate<Throwable> isExpectedExit = Exits::isRestartRequest;
   private boolean isHeld;
   private int startCount;
 

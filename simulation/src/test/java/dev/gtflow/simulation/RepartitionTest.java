@@ -129,9 +129,10 @@ class RepartitionTest {
     CompletableFuture<Void> operation = repartitionJob(workload, 5);
     assertThat(simulator.runUntil(() -> getJob(workload).state() == JobState.QUIESCING, TIMEOUT))
         .isTrue();
-    servers.forEach(server -> server.getDisk().setCapacityBytes(0));
+    // Only the journals fail: a controller that cannot write steps down instead of rolling back.
+    servers.forEach(server -> server.getDisk().failWritesIf(path -> path.endsWith(".journal")));
     workload.runFor(Duration.ofSeconds(25));
-    servers.forEach(server -> server.getDisk().setCapacityBytes(Long.MAX_VALUE));
+    servers.forEach(server -> server.getDisk().failWritesIf(path -> false));
 
     assertThatThrownBy(() -> workload.awaitOperation("repartition", operation))
         .hasMessageContaining("continues with its old partitions");

@@ -1,14 +1,20 @@
 package dev.gtflow.simulator;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.protocol.identity.PeerPolicy;
+import dev.gtflow.protocol.identity.ProbeResult;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One process's connections. */
@@ -32,11 +38,14 @@ final class SimulatedEndpoint implements Network {
     }
   }
 
+  private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
   private final Simulator simulator;
   private final SimulatedNetwork network;
   private final Peer address;
   private final Permission permission;
   private final SimulatedLoop loop;
+  private final SimulatedAdmission admission;
   private final Map<Peer, Connection> connections = new LinkedHashMap<>();
   private @Nullable Receiver receiver;
   private boolean isOpen = true;
@@ -56,6 +65,7 @@ final class SimulatedEndpoint implements Network {
     this.address = address;
     this.permission = permission;
     this.loop = loop;
+    admission = new SimulatedAdmission(loop, address);
   }
 
   @Override
@@ -66,6 +76,40 @@ final class SimulatedEndpoint implements Network {
   @Override
   public void setReceiver(Receiver receiver) {
     this.receiver = receiver;
+  }
+
+  @Override
+  public void setPeerPolicy(PeerPolicy policy) {
+    admission.setPolicy(policy);
+  }
+
+  @Override
+  public PeerPolicy getPeerPolicy() {
+    return admission.getPolicy();
+  }
+
+  /** Takes effect at each peer's next frame. */
+  @Override
+  public void recheckPeers() {
+    admission.forgetPeers();
+  }
+
+  @Override
+  public CompletableFuture<ProbeResult> probeAddress(Peer peer) {
+    CompletableFuture<ProbeResult> result = new CompletableFuture<>();
+    Runnable fail =
+        () ->
+            result.completeExceptionally(
+                new RequestException(RequestException.DISCONNECTED, "no process answers"));
+    SimulatedEndpoint listener = network.findEndpoint(peer);
+    loop.schedule(listener == null ? 0 : PROBE_TIMEOUT_NANOS, fail);
+    if (listener != null) {
+      network.transmitControl(
+          address,
+          listener.address,
+          () -> listener.loop.enqueue(() -> listener.answerProbe(this, result)));
+    }
+    return result;
   }
 
   @Override
@@ -143,7 +187,15 @@ final class SimulatedEndpoint implements Network {
       }
     }
     connections.clear();
+    admission.close();
     receiver = null;
+  }
+
+  private void answerProbe(SimulatedEndpoint caller, CompletableFuture<ProbeResult> result) {
+    ProbeResult answer =
+        new ProbeResult(getPeerPolicy().getLocalIdentity(), getPeerPolicy().getMembership());
+    network.transmitControl(
+        address, caller.address, () -> caller.loop.enqueue(() -> result.complete(answer)));
   }
 
   private void handleArrival(Connection connection, Bytes frame, boolean wasEstablished) {
@@ -164,12 +216,46 @@ final class SimulatedEndpoint implements Network {
           frameCount++;
           simulator.chargeTime(network.getReceiveCostNanos());
           receivedByteCount += frame.length();
+          boolean isAccepted = admission.hasAccepted(sender.admission, outbound.localName);
+          if (!isAccepted && refuseConnection(sender, outbound)) {
+            return;
+          }
           acceptConnection(sender, outbound.localName, outbound.remoteName);
+          if (!isAccepted) {
+            admission.acceptPeer(sender.admission, outbound.localName);
+          }
           if (receiver != null && !receiver.onFrame(outbound.localName, sender.permission, frame)) {
             throw new AssertionError(
                 address + " received a malformed frame from " + sender.address);
           }
         });
+  }
+
+  /** Asks both sides' policies, and ends the connection if either refuses. */
+  private boolean refuseConnection(SimulatedEndpoint sender, Connection outbound) {
+    Peer senderName = outbound.localName;
+    Connection previous = connections.get(senderName);
+    boolean isDuplicate =
+        sender.isOpen
+            && previous != null
+            && previous.remote != sender
+            && previous.remote.isOpen
+            && previous.remote == network.findEndpoint(senderName);
+    boolean isSenderRefused = admission.refusePeer(sender.admission, senderName, isDuplicate);
+    boolean isRefusedBySender =
+        sender.admission.refusePeer(admission, outbound.remoteName, /* isDuplicate= */ false);
+    if (!isSenderRefused && !isRefusedBySender) {
+      return false;
+    }
+    sender.receiveReset(
+        this,
+        outbound.remoteName,
+        isRefusedBySender ? DisconnectCause.REFUSED : DisconnectCause.UNREACHABLE);
+    receiveReset(
+        sender,
+        senderName,
+        isSenderRefused ? DisconnectCause.REFUSED : DisconnectCause.UNREACHABLE);
+    return true;
   }
 
   private void acceptConnection(SimulatedEndpoint sender, Peer senderName, Peer localName) {
@@ -209,6 +295,7 @@ final class SimulatedEndpoint implements Network {
   private void reportDisconnect(Peer peer, DisconnectCause cause) {
     loop.enqueue(
         () -> {
+          admission.forgetPeer(peer);
           if (receiver != null) {
             receiver.onDisconnect(peer, cause, "simulated " + cause);
           }

@@ -4,16 +4,12 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.Member;
-import dev.gtflow.protocol.cluster.RaftPositionWitness;
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.storage.log.StripedLogService;
 import dev.gtflow.storage.shard.ShardServer;
 import dev.gtflow.storage.witness.PositionWitness;
-import dev.gtflow.storage.witness.StartupCheck;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -23,11 +19,10 @@ import java.util.function.Predicate;
  * only.
  */
 public final class Storage {
-  private final ClusterView view;
+
   private final LogCatalog catalog;
   private final StorageSettings settings;
-  private final PositionWitness witness;
-  private final StartupCheck startupCheck;
+
   private final ShardServer shardServer;
   private final StripedLogService logService;
   private Member identity;
@@ -39,13 +34,13 @@ public final class Storage {
       ClusterView view,
       LogCatalog catalog,
       FailureReporter failures,
+      PositionWitness witness,
       StorageSettings settings) {
-    this.view = view;
+
     this.catalog = catalog;
     this.settings = settings;
     identity = new Member(view.getLocalNodeId(), 0);
-    witness = new PositionWitness(environment, messenger, view);
-    startupCheck = new StartupCheck(environment, messenger, witness, view.getLocalNodeId());
+
     shardServer = new ShardServer(environment, messenger, metrics, view, catalog, witness);
     logService =
         new StripedLogService(
@@ -59,27 +54,22 @@ public final class Storage {
             settings);
   }
 
-  /**
-   * Loads the disk, compares it with what other servers have seen of it, and starts to serve
-   * shards. Completes with the server's incarnation once a majority of servers has got this far.
-   *
-   * @param raftPosition the count of synced Raft writes, or -1 if the Raft store is corrupt
-   */
-  public CompletableFuture<Long> startServer(
-      List<ServerAddress> configuredServers, long raftPosition) {
-    return CompletableFuture.allOf(
-            witness.start(configuredServers), shardServer.openJournals(settings))
-        .thenCompose(
+  /** Reads a server's journals, without serving them yet. */
+  public CompletableFuture<JournalState> openJournals() {
+    return shardServer
+        .openJournals(settings)
+        .thenApply(
             unused ->
-                startupCheck.decideIncarnation(
-                    shardServer.getJournalPositions(), raftPosition, shardServer.findDamage()))
-        .thenCompose(
-            server -> {
-              identity = server;
-              return shardServer
-                  .startServing(server, view.getClusterId())
-                  .thenApply(unused -> server.incarnation());
-            });
+                new JournalState(
+                    shardServer.getClusterId(),
+                    shardServer.getJournalPositions(),
+                    shardServer.findDamage()));
+  }
+
+  /** Starts to serve shards as {@code server}, which the controller has registered. */
+  public CompletableFuture<Void> startServing(Member server, long clusterId) {
+    identity = server;
+    return shardServer.startServing(server, clusterId);
   }
 
   /** Returns why this server stores no shards: a full disk or a failed write. */
@@ -91,10 +81,6 @@ public final class Storage {
     return logService;
   }
 
-  public RaftPositionWitness getRaftPositionWitness() {
-    return witness;
-  }
-
   public Tolerance getTolerance() {
     return getTolerance(nodeId -> false);
   }
@@ -104,19 +90,13 @@ public final class Storage {
     return logService.getTolerance(isFailed);
   }
 
-  /** Describes what is wrong with this node's disk. Lost data is named until it is repaired. */
+  /** Describes what is wrong with this node's disk. */
   public Optional<String> findProblem() {
-    return startupCheck.findStallCause().or(shardServer::findProblem).or(this::findUnrepairedLoss);
+    return shardServer.findProblem();
   }
 
-  private Optional<String> findUnrepairedLoss() {
-    return startupCheck
-        .findDataLoss()
-        .filter(cause -> isFormerIncarnationInUse())
-        .map(cause -> "repairing lost data: " + cause);
-  }
-
-  private boolean isFormerIncarnationInUse() {
+  /** Returns whether a segment names another incarnation of this server. */
+  public boolean isFormerIncarnationInUse() {
     return catalog.getSegmentLists().values().stream()
         .flatMap(segmentList -> segmentList.segments().stream())
         .flatMap(segment -> segment.members().stream())

@@ -1,7 +1,6 @@
 package dev.gtflow.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
@@ -249,37 +248,21 @@ class LogTest {
     cluster.simulator.runFor(Duration.ofMillis(10));
 
     assertThat(server.getIncarnation()).isGreaterThan(Member.FIRST_INCARNATION);
-    assertThat(server.getStorage().findProblem().orElseThrow())
-        .contains("the disk is old or truncated");
+    assertThat(server.getStorage().isFormerIncarnationInUse()).isTrue();
     cluster.awaitRepair(server);
-    assertThat(server.getStorage().findProblem()).isEmpty();
+    assertThat(server.getStorage().isFormerIncarnationInUse()).isFalse();
   }
 
   @Test
-  void neverMistakesAnotherServersDiskForItsOwn() {
+  void neverMistakesAnotherServersShardsForItsOwn() {
     cluster = TestCluster.startCluster(1, 5, TestCluster.SMALL_FILES);
     appendEntries(openLog(0), 5);
     TestServer server = getServer(1);
+    server.wipeDisk();
     server.replaceDisk(getServer(0).getDisk().copy());
 
-    assertThatThrownBy(() -> cluster.startServers(cluster.servers))
-        .hasMessageContaining("belongs to server \"s000\", not \"s001\"");
-
-    server.powerOff();
-    server.getDisk().loseFile("journal/positions");
     cluster.startServers(cluster.servers);
     assertThat(readEntries(openLog(1))).isEqualTo(appendedEntries);
-  }
-
-  @Test
-  void doesNotStartWithoutAMajority() {
-    cluster.servers.forEach(TestServer::powerOff);
-    getServer(0).startProcess();
-    cluster.simulator.runFor(Duration.ofMinutes(1));
-
-    assertThat(getServer(0).isServing()).isFalse();
-    assertThat(getServer(0).getStorage().findProblem().orElseThrow())
-        .contains("waiting for 1 other servers");
   }
 
   @Test

@@ -324,7 +324,7 @@ public final class StorageSimulation {
     servers.forEach(this::reportState);
     awaitIdleDisk(server.getDisk());
     server.powerOff();
-    if (random.nextInt(4) == 0) {
+    if (random.nextInt(4) == 0 || server.getDisk().listAllFiles().isEmpty()) {
       server.replaceDisk(backup);
     } else {
       damageFile(server.getDisk(), drawElement(server.getDisk().listAllFiles()));

@@ -22,7 +22,7 @@ final class TestCluster {
   final Simulator simulator;
   final StorageSettings settings;
   final FakeController controller = new FakeController();
-  final List<ServerAddress> addresses = new ArrayList<>();
+
   final List<TestServer> servers = new ArrayList<>();
 
   private TestCluster(long seed, StorageSettings settings) {
@@ -35,7 +35,7 @@ final class TestCluster {
     for (int index = 0; index < serverCount; index++) {
       ServerAddress address =
           new ServerAddress("s%03d".formatted(index), new Peer("host" + index, 1));
-      cluster.addresses.add(address);
+
       cluster.servers.add(new TestServer(cluster, address));
       cluster.controller.putServer(address, Member.FIRST_INCARNATION, NodeState.DOWN);
     }
@@ -53,7 +53,7 @@ final class TestCluster {
         });
   }
 
-  /** Runs until the witnesses in a cluster of up to 9 have persisted the present positions. */
+  /** Runs until the present positions count as witnessed. */
   void awaitPositionReports() {
     simulator.runFor(Duration.ofSeconds(4));
   }

@@ -1,6 +1,9 @@
 package dev.gtflow.storage;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -8,6 +11,8 @@ import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.storage.witness.JournalPositions;
+import dev.gtflow.storage.witness.ServerPosition;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +32,8 @@ final class TestServer {
   private final Metrics metrics = new Metrics();
   private SimulatedDisk disk;
   private @Nullable Run run;
+  private long latestIncarnation = Member.FIRST_INCARNATION;
+  private JournalPositions witnessedPositions = new JournalPositions(0, 0);
 
   TestServer(TestCluster cluster, ServerAddress address) {
     this.cluster = cluster;
@@ -94,8 +101,23 @@ final class TestServer {
         new FakeReplica(cluster.simulator, cluster.controller, process.getMainLoop(), getId());
     Storage storage =
         new Storage(
-            process, new Messenger(process), metrics, replica, replica, replica, cluster.settings);
-    CompletableFuture<Long> incarnation = storage.startServer(cluster.addresses, 0);
+            process,
+            new Messenger(process),
+            metrics,
+            replica,
+            replica,
+            replica,
+            this::observePosition,
+            cluster.settings);
+    CompletableFuture<Long> incarnation =
+        storage
+            .openJournals()
+            .thenApply(this::decideIncarnation)
+            .thenCompose(
+                member ->
+                    storage
+                        .startServing(member, replica.getClusterId())
+                        .thenApply(unused -> member.incarnation()));
     incarnation.thenAccept(
         value -> {
           cluster.controller.addReplica(replica);
@@ -117,6 +139,7 @@ final class TestServer {
 
   void wipeDisk() {
     replaceDisk(cluster.simulator.createDisk());
+    startIncarnation();
   }
 
   /** Opens the log once this node has seen the present metadata. */
@@ -127,6 +150,40 @@ final class TestServer {
         .replica()
         .deliverSnapshot(() -> service.open(log, epoch, onFenced).thenAccept(result::complete));
     return result;
+  }
+
+  /** Stands in for the witnesses, which hear of a server's own writes up to a second later. */
+  private void observePosition(ServerPosition position) {
+    if (position.server().nodeId().equals(getId())) {
+      getProcess().getMainLoop().schedule(SECONDS.toNanos(1), () -> recordPosition(position));
+    } else {
+      cluster.servers.forEach(server -> server.recordPosition(position));
+    }
+  }
+
+  private void recordPosition(ServerPosition position) {
+    if (position.server().equals(new Member(getId(), latestIncarnation))) {
+      witnessedPositions = mergeWithWitnessed(position.journals());
+    }
+  }
+
+  private JournalPositions mergeWithWitnessed(JournalPositions positions) {
+    return new JournalPositions(
+        Math.max(positions.checkpoint(), witnessedPositions.checkpoint()),
+        Math.max(positions.output(), witnessedPositions.output()));
+  }
+
+  private Member decideIncarnation(JournalState state) {
+    if (state.damage().isPresent()
+        || !mergeWithWitnessed(state.positions()).equals(state.positions())) {
+      startIncarnation();
+    }
+    return new Member(getId(), latestIncarnation);
+  }
+
+  private void startIncarnation() {
+    latestIncarnation++;
+    witnessedPositions = new JournalPositions(0, 0);
   }
 
   private Run getRun() {

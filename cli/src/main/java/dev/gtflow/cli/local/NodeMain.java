@@ -18,15 +18,15 @@ public final class NodeMain {
   private NodeMain() {}
 
   /** Takes a configuration file, followed by KEY=VALUE overrides. */
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws InterruptedException {
     Map<String, String> overrides = new HashMap<>();
     for (String argument : List.of(arguments).subList(1, arguments.length)) {
       String[] entry = argument.split("=", 2);
       overrides.put(entry[0], entry[1]);
     }
     try {
-      new NodeProcess(NodeConfig.load(Path.of(arguments[0]), overrides))
-          .run(NodeMain::createReadyFile);
+      NodeProcess.runNode(
+          NodeConfig.load(Path.of(arguments[0]), overrides), NodeMain::createReadyFile);
     } catch (IOException | IllegalArgumentException e) {
       System.err.println("gtflow: " + e.getMessage());
       System.exit(1);

@@ -47,7 +47,7 @@ public final class AdminClient {
   public AdminClient(Environment environment, Messenger messenger, List<Peer> servers) {
     loop = environment.getMainLoop();
     random = environment.createRandom();
-    caller = new ServerCaller(loop, messenger, servers, random);
+    caller = new ServerCaller(environment, messenger, servers, random);
   }
 
   /** Prefers the status of a node that is in contact with the controller, but accepts any. */

@@ -1,8 +1,10 @@
 package dev.gtflow.client.admin;
 
+import dev.gtflow.client.cluster.ClientDirectory;
 import dev.gtflow.protocol.admin.Operation;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Messenger;
@@ -16,8 +18,10 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to one server until it fails, and then to another that is healthy. */
 final class ServerCaller {
@@ -31,15 +35,19 @@ final class ServerCaller {
 
   private final EventLoop loop;
   private final Messenger messenger;
-  private final List<Peer> servers;
-  private final RandomGenerator random;
-  private Peer preferredServer;
 
-  ServerCaller(EventLoop loop, Messenger messenger, List<Peer> servers, RandomGenerator random) {
+  /** Evaluated on the main loop, since any thread may create a caller. */
+  private final Supplier<ClientDirectory> directory;
+
+  private final RandomGenerator random;
+  private @Nullable Peer preferredServer;
+
+  ServerCaller(
+      Environment environment, Messenger messenger, List<Peer> servers, RandomGenerator random) {
     this.random = random;
-    this.loop = loop;
     this.messenger = messenger;
-    this.servers = new ArrayList<>(servers);
+    loop = environment.getMainLoop();
+    directory = () -> ClientDirectory.getOrCreate(environment, messenger, servers);
     // All clients prefer the same server, which keeps the connections that a status needs.
     preferredServer = servers.get(0);
   }
@@ -50,7 +58,7 @@ final class ServerCaller {
         server,
         request,
         responseType,
-        CALL_TIMEOUT_NANOS + servers.size() * CALL_TIMEOUT_NANOS_PER_SERVER);
+        CALL_TIMEOUT_NANOS + directory.get().getServers().size() * CALL_TIMEOUT_NANOS_PER_SERVER);
   }
 
   /** Repeats {@code attempt} on successive servers until it succeeds or fails permanently. */
@@ -75,8 +83,12 @@ final class ServerCaller {
   }
 
   private List<Peer> selectCandidates() {
+    List<Peer> servers = new ArrayList<>(directory.get().getServers());
     Collections.shuffle(servers, new Random(random.nextLong()));
-    return Stream.concat(Stream.of(preferredServer), servers.stream())
+    servers.addAll(
+        Math.min(servers.size(), MAX_CANDIDATES - 1), directory.get().getFirstContacts());
+    return Stream.concat(
+            servers.stream().filter(server -> server.equals(preferredServer)), servers.stream())
         .distinct()
         .limit(MAX_CANDIDATES)
         .toList();
@@ -113,8 +125,10 @@ final class ServerCaller {
     }
 
     private CompletableFuture<T> runAttempt(Function<Peer, CompletableFuture<T>> attempt) {
-      return new ServerSearch(loop, messenger, selectCandidates())
-          .findServer()
+      return directory
+          .get()
+          .findCluster()
+          .thenCompose(unused -> new ServerSearch(loop, messenger, selectCandidates()).findServer())
           .thenCompose(
               server -> {
                 preferredServer = server;
@@ -129,7 +143,7 @@ final class ServerCaller {
                   // A server that was merely slow keeps its progress; the probes skip it if it is
                   // down.
                   if (!RequestException.from(cause).getCode().equals(RequestException.TIMEOUT)) {
-                    preferredServer = servers.get(random.nextInt(servers.size()));
+                    preferredServer = null;
                   }
                 }
               });

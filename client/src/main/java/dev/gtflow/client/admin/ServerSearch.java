@@ -51,7 +51,9 @@ final class ServerSearch {
 
   private void handleAnswer(Peer server, CheckHealth.@Nullable Health health, Throwable cause) {
     if (health == null) {
-      if (!RequestException.from(cause).isTransient()) {
+      // Another cluster may answer at one address, so only a refusal by the last candidate counts.
+      RequestException failure = RequestException.from(cause);
+      if (!failure.isTransient() && !failure.getCode().equals(RequestException.UNAUTHENTICATED)) {
         result.completeExceptionally(cause);
       }
     } else if (health.isConnected()) {

@@ -3,6 +3,7 @@ package dev.gtflow.client.route;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.cluster.ServerDirectory;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
@@ -10,7 +11,6 @@ import dev.gtflow.protocol.route.UnreachableOwnerReport;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -22,14 +22,14 @@ final class OwnerMonitor {
   private static final int PROBES_BEFORE_REPORT = 2;
 
   private final RouteWatcher routes;
-  private final List<Peer> servers;
+  private final ServerDirectory directory;
   private final EventLoop loop;
   private final Messenger messenger;
   private final Set<Peer> suspects = new HashSet<>();
 
-  OwnerMonitor(RouteWatcher routes, ClusterConnection connection, List<Peer> servers) {
+  OwnerMonitor(RouteWatcher routes, ClusterConnection connection) {
     this.routes = routes;
-    this.servers = servers;
+    directory = connection.getDirectory();
     loop = connection.getLoop();
     messenger = connection.getMessenger();
   }
@@ -58,7 +58,7 @@ final class OwnerMonitor {
     } else if (isCredible && probeCount >= PROBES_BEFORE_REPORT) {
       Peer server =
           Collections.max(
-              servers,
+              directory.getServers(),
               Comparator.comparing((Peer peer) -> !suspects.contains(peer))
                   .thenComparingLong(messenger::getLastReceiveNanos));
       messenger.send(server, new UnreachableOwnerReport(owner));

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.cluster.ServerDirectory;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
@@ -45,7 +46,7 @@ public final class RouteWatcher {
 
   private final ClusterConnection connection;
   private final EventLoop loop;
-  private final List<Peer> servers;
+  private final ServerDirectory directory;
   private final String jobName;
   private final OwnerMonitor ownerMonitor;
 
@@ -67,16 +68,14 @@ public final class RouteWatcher {
   private @Nullable JobEndpoints endpoints;
   private @Nullable RequestException failure;
 
-  public RouteWatcher(ClusterConnection connection, List<Peer> servers, String jobName) {
+  public RouteWatcher(ClusterConnection connection, String jobName) {
     this.connection = connection;
-    this.servers = servers;
+    directory = connection.getDirectory();
     this.jobName = jobName;
 
     loop = connection.getLoop();
-    ownerMonitor = new OwnerMonitor(this, connection, servers);
-    nextServerIndex = connection.getRandom().nextInt(servers.size());
-    loop.execute(this::startPolls);
-    loop.schedule(3 * RETRY_NANOS, this::refreshUntilResolved);
+    ownerMonitor = new OwnerMonitor(this, connection);
+    loop.execute(this::startWatching);
   }
 
   /** Calls {@code listener} after every change of the routes, and after a failure. */
@@ -177,7 +176,7 @@ public final class RouteWatcher {
 
   /** Asks further nodes, at a limited rate, until one answers. For when an owner is silent. */
   public void refreshRoutes() {
-    if (!isStopped && loop.nowNanos() >= nextRefreshNanos) {
+    if (!isStopped && loop.nowNanos() >= nextRefreshNanos && !directory.getServers().isEmpty()) {
       nextRefreshNanos = loop.nowNanos() + retryNanos;
       isRefreshPending = true;
       requestRoutes(selectServer(), 0).thenRun(() -> isRefreshPending = false);
@@ -207,7 +206,7 @@ public final class RouteWatcher {
   }
 
   int getRefusalQuorum() {
-    return Math.min(servers.size() / 2 + 1, MAX_REFUSAL_QUORUM);
+    return Math.min(directory.getServers().size() / 2 + 1, MAX_REFUSAL_QUORUM);
   }
 
   boolean isStopped() {
@@ -259,6 +258,30 @@ public final class RouteWatcher {
     scheduleSilenceCheck();
   }
 
+  private void startWatching() {
+    if (directory.getServers().isEmpty()) {
+      directory
+          .findCluster()
+          .whenComplete((unused, cause) -> loop.execute(() -> handleSearchResult(cause)));
+      return;
+    }
+    nextServerIndex = connection.getRandom().nextInt(directory.getServers().size());
+    startPolls();
+    loop.schedule(3 * RETRY_NANOS, this::refreshUntilResolved);
+  }
+
+  private void handleSearchResult(@Nullable Throwable cause) {
+    if (cause != null && !RequestException.from(cause).isTransient()) {
+      fail(RequestException.from(cause));
+    } else if (!directory.getServers().isEmpty()) {
+      startWatching();
+    } else if (listeners.isEmpty()) {
+      isStopped = true;
+    } else {
+      loop.schedule(3 * RETRY_NANOS, this::startWatching);
+    }
+  }
+
   private void refreshUntilResolved() {
     if (!isResolved() && !isStopped) {
       refreshRoutes();
@@ -267,7 +290,8 @@ public final class RouteWatcher {
   }
 
   private void startPolls() {
-    while (!isStopped && polledServers.size() < Math.min(POLL_COUNT, servers.size())) {
+    while (!isStopped
+        && polledServers.size() < Math.min(POLL_COUNT, directory.getServers().size())) {
       Peer server = selectServer();
       if (polledServers.add(server)) {
         requestRoutes(server, POLL_MILLIS)
@@ -287,6 +311,7 @@ public final class RouteWatcher {
   }
 
   Peer selectServer() {
+    List<Peer> servers = directory.getServers();
     nextServerIndex = (nextServerIndex + 1) % servers.size();
     return servers.get(nextServerIndex);
   }
@@ -341,6 +366,9 @@ public final class RouteWatcher {
 
   /** A minority's metadata may lag without bound, so a refusal needs a majority of servers. */
   private void handleFailure(Peer server, RequestException cause) {
+    if (!isStopped) {
+      directory.findPermanentFailure().ifPresent(this::fail);
+    }
     if (isStopped || cause.isTransient()) {
       return;
     }

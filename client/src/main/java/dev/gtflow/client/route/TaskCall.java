@@ -146,7 +146,8 @@ public final class TaskCall<R extends Record & TaskResponse> {
     if (failure.getCode().equals(RequestException.TIMEOUT)) {
       timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
     }
-    if (failure.isTransient()) {
+    // Another cluster may answer at a stale address. The watcher fails if most servers refuse.
+    if (failure.isTransient() || failure.getCode().equals(RequestException.UNAUTHENTICATED)) {
       scheduleRetry(target);
     } else if (target.equals(owner)) {
       result.completeExceptionally(failure);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gtflow.protocol.admin.CheckHealth;
 import dev.gtflow.protocol.admin.FlushJob;
 import dev.gtflow.protocol.admin.Operation;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.identity.Membership;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
@@ -25,7 +27,7 @@ class AdminClientTest {
     List<Peer> servers =
         IntStream.range(0, 1000).mapToObj(index -> new Peer("host-" + index, 7400)).toList();
     List<SimulatedProcess> processes =
-        servers.stream().map(server -> startServer(server, true)).toList();
+        servers.stream().map(server -> startServer(server, servers, true)).toList();
     processes.subList(0, 499).forEach(SimulatedProcess::pause);
 
     CompletableFuture<Void> flush = createClient(servers).flushJob("job", Duration.ofMinutes(1));
@@ -37,7 +39,7 @@ class AdminClientTest {
   @Test
   void incompleteOperationFailsAtItsTimeout() {
     Peer server = new Peer("host", 7400);
-    startServer(server, false);
+    startServer(server, List.of(server), false);
 
     CompletableFuture<Void> flush =
         createClient(List.of(server)).flushJob("job", Duration.ofSeconds(5));
@@ -46,9 +48,22 @@ class AdminClientTest {
         .hasMessageContaining("timed out after 5 s: the cluster is still working");
   }
 
-  private SimulatedProcess startServer(Peer address, boolean isFlushComplete) {
+  private SimulatedProcess startServer(Peer address, List<Peer> servers, boolean isFlushComplete) {
     SimulatedProcess process = simulator.startNode(address, simulator.createDisk());
     Messenger messenger = new Messenger(process);
+    messenger.serve(
+        Membership.Query.class,
+        Permission.ANY,
+        (peer, query) ->
+            CompletableFuture.completedFuture(
+                new Membership(
+                    1,
+                    true,
+                    1,
+                    servers.stream()
+                        .map(server -> new ServerAddress(server.host(), server))
+                        .toList(),
+                    List.of())));
     messenger.serve(
         CheckHealth.class,
         Permission.ANY,

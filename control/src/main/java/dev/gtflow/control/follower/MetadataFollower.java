@@ -11,6 +11,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -33,6 +34,7 @@ public final class MetadataFollower {
   private final BooleanSupplier isFedByRaft;
   private final LongSupplier clusterId;
   private final RandomGenerator random;
+  private List<Peer> knownServers = List.of();
   private Peer source;
   private boolean hasSourceAnswered;
   private int failureCount;
@@ -52,6 +54,11 @@ public final class MetadataFollower {
     this.clusterId = clusterId;
     random = context.environment().createRandom();
     source = context.seeds().get(random.nextInt(context.seeds().size())).address();
+  }
+
+  /** Sets the servers of the persisted membership, which the replica lacks after a restart. */
+  public void setKnownServers(List<Peer> servers) {
+    knownServers = servers;
   }
 
   /** Returns the server that this node follows, or would follow. */
@@ -87,8 +94,7 @@ public final class MetadataFollower {
 
   private void handleResult(MetadataFeed.Fetch fetch, MetadataFeed.@Nullable FetchResult result) {
     if (result == null
-        || context.rejectForeignCluster(
-            clusterId.getAsLong(), result.clusterId(), result.hasLeader())) {
+        || ControlContext.isForeignCluster(clusterId.getAsLong(), result.clusterId())) {
       switchSource();
       return;
     }
@@ -135,6 +141,7 @@ public final class MetadataFollower {
     if (candidates.isEmpty() || failureCount % 4 == 3 || failureCount == MAX_BACKOFF_STEPS) {
       // The replica may be too old to name any server that runs now.
       replica.getServers().forEach(server -> candidates.add(server.address()));
+      candidates.addAll(knownServers);
       context.seeds().forEach(seed -> candidates.add(seed.address()));
     }
     candidates.remove(source);

@@ -50,22 +50,11 @@ public record ControlContext(
   }
 
   /**
-   * Returns whether two cluster identifiers differ, and halts if the other cluster has a leader.
-   * That happens when a majority of servers was wiped while this node was unreachable. The new
-   * cluster reuses Raft indexes and log identifiers.
+   * Returns whether two cluster identifiers differ. The handshake refuses other clusters, but a
+   * founder states its identifier there only a moment after it has learned it.
    */
-  public boolean rejectForeignCluster(long localId, long remoteId, boolean hasRemoteLeader) {
-    boolean isForeign = localId != 0 && remoteId != 0 && localId != remoteId;
-    if (isForeign && hasRemoteLeader) {
-      environment.halt(
-          new IllegalStateException(
-              "this node belongs to cluster "
-                  + localId
-                  + ", but a majority of the servers has since formed cluster "
-                  + remoteId
-                  + "; restart it with an empty data directory to join them"));
-    }
-    return isForeign;
+  public static boolean isForeignCluster(long localId, long remoteId) {
+    return localId != 0 && remoteId != 0 && localId != remoteId;
   }
 
   /** Returns the servers that the metadata shows as running, without this node. */

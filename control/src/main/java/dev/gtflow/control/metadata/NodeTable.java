@@ -91,6 +91,9 @@ public final class NodeTable {
           && !existing.isLeaving()
           && hasRunningMajority(listOtherRecords(existing));
     }
+    if (previous.role() == NodeRole.SERVER && !previous.address().equals(node.address())) {
+      return false;
+    }
     // Two live processes with one identifier must not displace each other in turn.
     return !previous.isRunning()
         || (previous.startId() != node.startId() && previous.address().equals(node.address()));

@@ -144,7 +144,7 @@ public final class RaftGroup {
 
   private boolean acceptSender(Sender sender, RaftMessage message) {
     boolean isFromLeader = message instanceof RaftMessage.Append;
-    if (context.rejectForeignCluster(getClusterId(), sender.clusterId(), isFromLeader)) {
+    if (ControlContext.isForeignCluster(getClusterId(), sender.clusterId())) {
       return false;
     }
     witness.observeRaftPosition(sender.voter().toMember(), sender.position());

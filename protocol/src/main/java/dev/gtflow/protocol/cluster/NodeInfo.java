@@ -9,9 +9,10 @@ import java.util.Objects;
  * One process of the cluster.
  *
  * @param machine the failure domain
- * @param incarnation identifies the content of a server's disk; changes when data was lost
+ * @param incarnation identifies the content of a server's journals; changes when data was lost
  * @param startId identifies one run of the process
  * @param fault why the node fails its self-check, or empty
+ * @param voterIncarnation identifies the content of a server's Raft store
  */
 public record NodeInfo(
     String id,
@@ -25,8 +26,11 @@ public record NodeInfo(
     String dataDirectory,
     String httpUrl,
     @Since(FormatLevel.V2) NodeProfile profile,
-    @Since(FormatLevel.V2) String fault) {
+    @Since(FormatLevel.V2) String fault,
+    @Since(FormatLevel.V2) long voterIncarnation) {
   public NodeInfo {
+    // Release 0.1.0 had one incarnation for both stores.
+    voterIncarnation = voterIncarnation == 0 ? incarnation : voterIncarnation;
     profile = Objects.requireNonNullElse(profile, NodeProfile.UNKNOWN);
   }
 
@@ -54,7 +58,8 @@ public record NodeInfo(
         dataDirectory,
         httpUrl,
         NodeProfile.UNKNOWN,
-        "");
+        "",
+        incarnation);
   }
 
   public boolean isRunning() {
@@ -90,6 +95,7 @@ public record NodeInfo(
         dataDirectory,
         httpUrl,
         newProfile,
-        newFault);
+        newFault,
+        voterIncarnation);
   }
 }

@@ -4,7 +4,7 @@ package dev.gtflow.protocol.net;
 public enum DisconnectCause {
   /** The peer closed or reset an established connection, as a killed process does. */
   CLOSED,
-  /** Nothing listens at the peer's address. */
+  /** Nothing listens at the peer's address, or a process that is not accepted as that peer. */
   REFUSED,
   /** Connecting or sending timed out, or there is no route. */
   UNREACHABLE,

@@ -1,7 +1,10 @@
 package dev.gtflow.protocol.net;
 
+import dev.gtflow.protocol.identity.PeerPolicy;
+import dev.gtflow.protocol.identity.ProbeResult;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Best-effort delivery of frames between authenticated processes, connecting on demand. Main loop
@@ -14,6 +17,9 @@ public interface Network {
   /** The result of {@link #getLastReceiveNanos} for an unconnected peer; safe to subtract. */
   long NEVER = Long.MIN_VALUE / 2;
 
+  /** The first byte of a frame that the network sends for itself. No other frame starts with it. */
+  int IDENTITY_FRAME_TYPE = 2;
+
   /** Consumes inbound frames. */
   interface Receiver extends DisconnectListener {
     /** Handles one frame, and returns false if it is malformed, which ends the connection. */
@@ -23,6 +29,23 @@ public interface Network {
   Peer getLocalPeer();
 
   void setReceiver(Receiver receiver);
+
+  /** Replaces the default policy, which accepts every authenticated peer. */
+  void setPeerPolicy(PeerPolicy policy);
+
+  PeerPolicy getPeerPolicy();
+
+  /**
+   * Tells connected peers of a changed local identity, ahead of any later frame, and disconnects
+   * those that the policy now refuses.
+   */
+  void recheckPeers();
+
+  /**
+   * Finds out which process answers a new connection to {@code address}, without affecting an open
+   * one. The future fails with a {@link RequestException} if none does.
+   */
+  CompletableFuture<ProbeResult> probeAddress(Peer address);
 
   /** Queues one frame, the concatenation of {@code parts}. */
   void send(Peer peer, List<Bytes> parts, boolean isUrgent);

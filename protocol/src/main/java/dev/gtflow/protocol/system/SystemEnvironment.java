@@ -15,8 +15,11 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -32,6 +35,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
 
   private final SecureRandom seedSource = new SecureRandom();
+  private final Set<ThreadPoolExecutor> executors = ConcurrentHashMap.newKeySet();
   private final Consumer<Throwable> haltHandler;
   private final @Nullable FileDisk disk;
   private final EventLoopGroup socketLoop;
@@ -62,8 +66,14 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   /** Locks the data directory and listens. {@link #halt} exits the JVM with status 1. */
   public static SystemEnvironment createForNode(NetworkSettings settings, Path dataDirectory)
       throws IOException {
-    return new SystemEnvironment(
-        settings, new FileDisk(dataDirectory), null, SystemEnvironment::exitJvm);
+    return createForNode(settings, dataDirectory, SystemEnvironment::exitJvm);
+  }
+
+  /** Locks the data directory and listens. {@code haltHandler} may be called on any thread. */
+  public static SystemEnvironment createForNode(
+      NetworkSettings settings, Path dataDirectory, Consumer<Throwable> haltHandler)
+      throws IOException {
+    return new SystemEnvironment(settings, new FileDisk(dataDirectory), null, haltHandler);
   }
 
   /** Creates an environment without a disk. The JVM is the user's, so halting is left to them. */
@@ -102,7 +112,25 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
             });
     executor.setRemoveOnCancelPolicy(true);
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    executors.removeIf(ThreadPoolExecutor::isTerminated);
+    executors.add(executor);
     return new ExecutorLoop(executor, executor::shutdown, haltHandler);
+  }
+
+  /** Ends every loop except the main one after its present action, as a crash would. */
+  public void stopLoops() {
+    for (ThreadPoolExecutor executor : executors) {
+      executor.shutdown();
+      executor.getQueue().clear();
+    }
+  }
+
+  /** Waits until the loops that {@link #stopLoops} ended no longer use the disk. */
+  public void awaitStoppedLoops() throws InterruptedException {
+    for (ThreadPoolExecutor executor : executors) {
+      executor.shutdownNow();
+      executor.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
+    }
   }
 
   @Override
@@ -158,7 +186,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     }
   }
 
-  private static void exitJvm(Throwable cause) {
+  /** Logs {@code cause}, and exits with status 1 without running shutdown hooks. */
+  public static void exitJvm(Throwable cause) {
     try {
       LOG.error("stopping the node: {}", cause.getMessage(), cause);
     } finally {

@@ -1,6 +1,7 @@
 package dev.gtflow.protocol.transport;
 
 import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.identity.Refusal;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.wire.Bytes;
@@ -14,6 +15,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.net.ConnectException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -52,9 +54,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     close(
                         DisconnectCause.UNREACHABLE,
                         "no handshake within " + Sockets.TIMEOUT_MILLIS + " ms"));
-    handshake =
-        network.createHandshake(
-            dialedSession == null ? null : dialedSession.getPeer(), this::writeHandshakeStep);
+    handshake = network.createHandshake(dialedSession, this::writeHandshakeStep);
     handshake.start();
   }
 
@@ -130,13 +130,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     try {
       Bytes frame =
           decoder.decodeFrame(
-              input, session == null ? Handshake.MAX_STEP_BYTES : Network.MAX_FRAME_BYTES);
-      Handshake.Identity identity =
+              input, handshake == null ? Network.MAX_FRAME_BYTES : handshake.getMaxStepBytes());
+      Handshake.Result result =
           frame == null || handshake == null ? null : handshake.handleFrame(frame, mayBeNode());
-      if (identity != null) {
+      if (result != null) {
         handshakeTimer.cancel();
         handshake = null;
-        session = network.attachChannel(channel, identity);
+        completeHandshake(result);
       }
       return frame;
     } catch (MalformedDataException e) {
@@ -145,6 +145,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
       close(DisconnectCause.REJECTED, String.valueOf(e.getMessage()));
     }
     return null;
+  }
+
+  private void completeHandshake(Handshake.Result result) {
+    if (dialedSession != null && dialedSession.isProbe()) {
+      dialedSession.getProbeResult().complete(result);
+      close(DisconnectCause.CLOSED, "the probe is complete");
+      return;
+    }
+    Optional<Refusal> localRefusal = network.getAdmission().reportRefusals(result);
+    if (localRefusal.isPresent()) {
+      close(DisconnectCause.REFUSED, localRefusal.get().reason());
+    } else if (result.remoteRefusal().isPresent()) {
+      close(DisconnectCause.UNREACHABLE, result.remoteRefusal().get().reason());
+    } else {
+      session = network.attachChannel(channel, result.identity());
+      network.getAdmission().acceptPeer(session, result);
+    }
   }
 
   /** After the handshake, invalid input is corruption, which a new connection can avoid. */

@@ -1,5 +1,9 @@
 package dev.gtflow.protocol.transport;
 
+import dev.gtflow.protocol.identity.Membership;
+import dev.gtflow.protocol.identity.PeerPolicy;
+import dev.gtflow.protocol.identity.ProcessIdentity;
+import dev.gtflow.protocol.identity.Refusal;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
@@ -13,27 +17,47 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The first frames of a connection. Each side proves that it knows the token without sending it, so
- * a process that occupies a dead node's port learns nothing and is trusted with nothing.
+ * a process that occupies a dead node's port learns no secret and is trusted with nothing. Each
+ * side also states its identity, and may refuse the other's. The proofs cover both.
  *
  * <p>Every step starts with the wire version, so that any later version can refuse this one
  * clearly.
  */
 final class Handshake {
   static final int WIRE_VERSION = 4;
-  static final int MAX_STEP_BYTES = 1024;
+  private static final int MAX_STEP_BYTES = 4096;
+  private static final int MAX_PROBE_STEP_BYTES = 4 << 20;
 
   private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** An authenticated process. {@code instanceId} differs for each run at one address. */
   record Identity(Peer address, long instanceId, Permission permission) {}
+
+  /**
+   * The outcome of an authenticated handshake.
+   *
+   * @param announced the identity that this process stated
+   * @param localRefusal why this process refuses the peer
+   * @param remoteRefusal why the peer refuses this process
+   * @param membership the peer's, if the connection is a probe
+   */
+  record Result(
+      Identity identity,
+      ProcessIdentity remote,
+      ProcessIdentity announced,
+      Optional<Refusal> localRefusal,
+      Optional<Refusal> remoteRefusal,
+      Optional<Membership> membership) {}
 
   /** The peer or this process refused the connection. */
   static final class RejectedException extends Exception {
@@ -50,26 +74,43 @@ final class Handshake {
   private record Rejection(String reason) implements Step {}
 
   @Tag(1)
-  private record Hello(Peer address, long instanceId, int targetPort, Bytes nonce)
+  private record Hello(
+      ProcessIdentity process, long instanceId, int targetPort, boolean isProbe, Bytes nonce)
       implements Step {}
 
   @Tag(0)
-  private record Challenge(long instanceId, Bytes nonce) implements Step {}
+  private record Challenge(ProcessIdentity process, long instanceId, Bytes nonce) implements Step {}
 
   @Tag(2)
-  private record Proof(byte[] mac) implements Step {}
+  private record Proof(Verdict verdict, byte[] mac) implements Step {}
+
+  private record Verdict(Optional<Refusal> refusal, Optional<Membership> membership) {}
 
   private final NetworkSettings settings;
   private final long instanceId;
-  private final @Nullable Peer target;
+  private final PeerPolicy policy;
+  private final Function<Identity, Optional<Refusal>> addressCheck;
+  private final @Nullable PeerSession target;
   private final Consumer<Bytes> output;
   private @Nullable Hello hello;
   private @Nullable Challenge challenge;
+  private Optional<Refusal> localRefusal = Optional.empty();
 
-  /** Creates the connecting side, or the accepting side if {@code target} is null. */
+  /**
+   * Creates the connecting side, or the accepting side if {@code target} is null.
+   *
+   * @param addressCheck refuses an authenticated caller whose address another process uses
+   */
   Handshake(
-      NetworkSettings settings, long instanceId, @Nullable Peer target, Consumer<Bytes> output) {
+      NetworkSettings settings,
+      long instanceId,
+      PeerPolicy policy,
+      Function<Identity, Optional<Refusal>> addressCheck,
+      @Nullable PeerSession target,
+      Consumer<Bytes> output) {
     this.settings = settings;
+    this.policy = policy;
+    this.addressCheck = addressCheck;
     this.instanceId = instanceId;
     this.target = target;
     this.output = output;
@@ -81,13 +122,23 @@ final class Handshake {
 
   void start() {
     if (target != null) {
-      hello = new Hello(settings.address(), instanceId, target.port(), createNonce());
+      hello =
+          new Hello(
+              policy.getLocalIdentity(),
+              instanceId,
+              target.getPeer().port(),
+              target.isProbe(),
+              createNonce());
       sendStep(hello);
     }
   }
 
-  /** Returns the peer's identity once it is proven, and null before. */
-  @Nullable Identity handleFrame(Bytes frame, boolean mayBeNode) throws RejectedException {
+  int getMaxStepBytes() {
+    return target != null && target.isProbe() ? MAX_PROBE_STEP_BYTES : MAX_STEP_BYTES;
+  }
+
+  /** Returns the result once the peer's identity is proven, and null before. */
+  @Nullable Result handleFrame(Bytes frame, boolean mayBeNode) throws RejectedException {
     WireReader reader = new WireReader(frame);
     int version = reader.readInt();
     if (version != WIRE_VERSION) {
@@ -100,39 +151,78 @@ final class Handshake {
     return target == null ? acceptStep(step, mayBeNode) : continueConnecting(step, target);
   }
 
-  private @Nullable Identity continueConnecting(Step step, Peer node) throws RejectedException {
+  private @Nullable Result continueConnecting(Step step, PeerSession session)
+      throws RejectedException {
+    Peer node = session.getPeer();
     if (challenge == null && step instanceof Challenge received) {
       challenge = received;
-      sendStep(new Proof(computeMac(settings.token(), "connect")));
+      localRefusal =
+          session.isProbe() ? Optional.empty() : policy.findRefusal(node, received.process());
+      sendProof(settings.token(), "connect", new Verdict(localRefusal, Optional.empty()));
       return null;
     }
-    if (challenge != null && isProof(step, settings.token(), "accept")) {
-      return new Identity(node, challenge.instanceId(), Permission.NODE);
+    if (challenge != null
+        && step instanceof Proof proof
+        && isValid(proof, settings.token(), "accept")) {
+      return new Result(
+          new Identity(node, challenge.instanceId(), Permission.NODE),
+          challenge.process(),
+          Objects.requireNonNull(hello).process(),
+          localRefusal,
+          proof.verdict().refusal(),
+          proof.verdict().membership());
     }
     throw reject("the process at " + node + " does not know this cluster's token");
   }
 
-  private @Nullable Identity acceptStep(Step step, boolean mayBeNode) throws RejectedException {
+  private @Nullable Result acceptStep(Step step, boolean mayBeNode) throws RejectedException {
     if (hello == null) {
       // The port is signed too, so a process on another port cannot relay the proof.
       if (!(step instanceof Hello received) || !isLocalPort(received.targetPort())) {
         throw reject("expected a connection to " + settings.address());
       }
       hello = received;
-      challenge = new Challenge(instanceId, createNonce());
+      challenge = new Challenge(policy.getLocalIdentity(), instanceId, createNonce());
       sendStep(challenge);
       return null;
     }
     for (Map.Entry<Permission, String> accepted : settings.acceptedTokens().entrySet()) {
-      if (isProof(step, accepted.getValue(), "connect")) {
-        if (accepted.getKey() == Permission.NODE ? !mayBeNode : !hello.address().isClient()) {
+      if (step instanceof Proof proof && isValid(proof, accepted.getValue(), "connect")) {
+        if (accepted.getKey() == Permission.NODE
+            ? !mayBeNode
+            : !hello.process().address().isClient()) {
           throw reject("a node needs the node token and, with TLS, a node certificate");
         }
-        sendStep(new Proof(computeMac(accepted.getValue(), "accept")));
-        return new Identity(hello.address(), hello.instanceId(), accepted.getKey());
+        return answerProof(hello, proof, accepted.getKey(), accepted.getValue());
       }
     }
     throw reject("the token is not valid for this cluster");
+  }
+
+  /** Returns null for a probe, whose caller closes the connection. */
+  private @Nullable Result answerProof(
+      Hello caller, Proof proof, Permission permission, String token) {
+    if (caller.isProbe()) {
+      sendProof(
+          token, "accept", new Verdict(Optional.empty(), Optional.of(policy.getMembership())));
+      return null;
+    }
+    ProcessIdentity remote = caller.process();
+    Identity identity = new Identity(remote.address(), caller.instanceId(), permission);
+    localRefusal =
+        policy.findRefusal(remote.address(), remote).or(() -> addressCheck.apply(identity));
+    sendProof(token, "accept", new Verdict(localRefusal, Optional.empty()));
+    return new Result(
+        identity,
+        remote,
+        Objects.requireNonNull(challenge).process(),
+        localRefusal,
+        proof.verdict().refusal(),
+        Optional.empty());
+  }
+
+  private void sendProof(String token, String side, Verdict verdict) {
+    sendStep(new Proof(verdict, computeMac(token, side, verdict)));
   }
 
   private boolean isLocalPort(int port) {
@@ -140,14 +230,14 @@ final class Handshake {
         || port == Objects.requireNonNull(settings.bindAddress()).port();
   }
 
-  private boolean isProof(Step step, String token, String side) {
-    return step instanceof Proof proof
-        && MessageDigest.isEqual(proof.mac(), computeMac(token, side));
+  private boolean isValid(Proof proof, String token, String side) {
+    return MessageDigest.isEqual(proof.mac(), computeMac(token, side, proof.verdict()));
   }
 
-  private byte[] computeMac(String token, String side) {
+  private byte[] computeMac(String token, String side, Verdict verdict) {
     WireWriter transcript = new WireWriter();
     transcript.writeString(side);
+    WireFormat.of(Verdict.class).write(transcript, verdict);
     WireFormat.of(Step.class).write(transcript, Objects.requireNonNull(hello));
     WireFormat.of(Step.class).write(transcript, Objects.requireNonNull(challenge));
     try {

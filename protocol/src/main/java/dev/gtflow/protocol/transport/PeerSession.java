@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.transport;
 
+import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
@@ -8,6 +9,7 @@ import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +23,35 @@ final class PeerSession {
   private Handshake.@Nullable Identity identity;
   private long lastReceiveNanos = Network.NEVER;
   private boolean isClosed;
+  private @Nullable ProcessIdentity process;
+  private @Nullable CompletableFuture<Handshake.Result> probeResult;
 
   PeerSession(Peer peer) {
     this.peer = peer;
+  }
+
+  /** Creates a session that ends with its handshake, and carries no frames. */
+  static PeerSession createProbe(Peer peer) {
+    PeerSession session = new PeerSession(peer);
+    session.probeResult = new CompletableFuture<>();
+    return session;
+  }
+
+  boolean isProbe() {
+    return probeResult != null;
+  }
+
+  CompletableFuture<Handshake.Result> getProbeResult() {
+    return Objects.requireNonNull(probeResult);
+  }
+
+  /** Returns the identity that the peer stated last, or null before the handshake. */
+  @Nullable ProcessIdentity getProcess() {
+    return process;
+  }
+
+  void setProcess(ProcessIdentity process) {
+    this.process = process;
   }
 
   Peer getPeer() {

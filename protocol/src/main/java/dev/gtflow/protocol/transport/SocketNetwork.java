@@ -1,9 +1,13 @@
 package dev.gtflow.protocol.transport;
 
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.identity.Membership;
+import dev.gtflow.protocol.identity.PeerPolicy;
+import dev.gtflow.protocol.identity.ProbeResult;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -24,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -53,6 +58,7 @@ public final class SocketNetwork implements Network {
   private final long instanceId = Handshake.createInstanceId();
   private final RecvByteBufAllocator readBuffers;
   private final ClientReadThrottle clientThrottle;
+  private final PeerAdmission admission;
   private final Map<Peer, PeerSession> sessions = new HashMap<>();
   private final Set<PeerSession> unflushedNodes = new LinkedHashSet<>();
   private final Set<PeerSession> unflushedClients = new LinkedHashSet<>();
@@ -77,6 +83,7 @@ public final class SocketNetwork implements Network {
     this.haltHandler = haltHandler;
     clientTls = settings.tls() == null ? null : settings.tls().createClientContext();
     clientThrottle = new ClientReadThrottle(loop);
+    admission = new PeerAdmission(this, sessions, settings.address());
     readBuffers = Sockets.createReadBuffers(clientTls != null);
   }
 
@@ -103,8 +110,35 @@ public final class SocketNetwork implements Network {
   }
 
   @Override
+  public void setPeerPolicy(PeerPolicy policy) {
+    admission.setPolicy(policy);
+  }
+
+  @Override
+  public PeerPolicy getPeerPolicy() {
+    return admission.getPolicy();
+  }
+
+  @Override
+  public void recheckPeers() {
+    admission.recheckPeers();
+  }
+
+  @Override
+  public CompletableFuture<ProbeResult> probeAddress(Peer address) {
+    return startProbe(address)
+        .thenApply(
+            result ->
+                new ProbeResult(result.remote(), result.membership().orElse(Membership.UNKNOWN)));
+  }
+
+  CompletableFuture<Handshake.Result> startProbe(Peer address) {
+    return startDialing(PeerSession.createProbe(address)).getProbeResult();
+  }
+
+  @Override
   public void send(Peer peer, List<Bytes> parts, boolean isUrgent) {
-    PeerSession session = sessions.computeIfAbsent(peer, this::createDialedSession);
+    PeerSession session = sessions.computeIfAbsent(peer, key -> startDialing(new PeerSession(key)));
     queuedBytes += session.getQueue().add(parts, isUrgent);
     scheduleFlush(session);
   }
@@ -151,8 +185,13 @@ public final class SocketNetwork implements Network {
     receivedByteCount += byteCount;
   }
 
-  Handshake createHandshake(@Nullable Peer target, Consumer<Bytes> output) {
-    return new Handshake(settings, instanceId, target, output);
+  PeerAdmission getAdmission() {
+    return admission;
+  }
+
+  Handshake createHandshake(@Nullable PeerSession target, Consumer<Bytes> output) {
+    return new Handshake(
+        settings, instanceId, admission.getPolicy(), admission::checkAddress, target, output);
   }
 
   /** Adds an authenticated socket to its peer's session. */
@@ -172,7 +211,10 @@ public final class SocketNetwork implements Network {
   }
 
   void deliverFrame(PeerSession session, Bytes frame) {
-    if (receiver != null && !receiver.onFrame(session.getPeer(), session.getPermission(), frame)) {
+    if (frame.array()[frame.offset()] == IDENTITY_FRAME_TYPE) {
+      admission.handleIdentityFrame(session, frame);
+    } else if (receiver != null
+        && !receiver.onFrame(session.getPeer(), session.getPermission(), frame)) {
       closeSession(session, DisconnectCause.MALFORMED, "the peer sent a malformed message");
     }
   }
@@ -189,6 +231,12 @@ public final class SocketNetwork implements Network {
   }
 
   void handleDialFailure(PeerSession session, DisconnectCause cause, String detail) {
+    if (session.isProbe()) {
+      session
+          .getProbeResult()
+          .completeExceptionally(new RequestException(RequestException.DISCONNECTED, detail));
+      return;
+    }
     if (session.isEstablished()) {
       return;
     }
@@ -243,8 +291,8 @@ public final class SocketNetwork implements Network {
     }
   }
 
-  private PeerSession createDialedSession(Peer peer) {
-    PeerSession session = new PeerSession(peer);
+  private PeerSession startDialing(PeerSession session) {
+    Peer peer = session.getPeer();
     if (peer.isClient()) {
       loop.execute(
           () -> handleDialFailure(session, DisconnectCause.CLOSED, "the client is not connected"));

@@ -25,9 +25,11 @@ import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.identity.Membership;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
@@ -343,6 +345,17 @@ public final class CopyJobCluster {
     new RouteService(
             process.getMainLoop(), messenger, view, () -> !isolatedNodeIds.contains(nodeId))
         .start();
+    Membership membership =
+        new Membership(
+            1,
+            true,
+            1,
+            SERVERS.stream().map(server -> new ServerAddress(server.host(), server)).toList(),
+            List.of());
+    messenger.serve(
+        Membership.Query.class,
+        Permission.ANY,
+        (peer, query) -> CompletableFuture.completedFuture(membership));
     nodes.put(nodeId, new Node(process, view));
   }
 

@@ -69,7 +69,7 @@ class UnreachableOwnerTest {
           CopyJobCluster.TIMEOUT.toNanos());
     }
     cluster.simulator.runFor(Duration.ofSeconds(1));
-    RouteWatcher routes = new RouteWatcher(client.connection(), servers, "job");
+    RouteWatcher routes = new RouteWatcher(client.connection(), "job");
     routes.addListener(() -> {});
     cluster.simulator.runFor(Duration.ofSeconds(3));
 

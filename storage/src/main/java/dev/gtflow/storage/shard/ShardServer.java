@@ -306,7 +306,7 @@ public final class ShardServer {
 
   private ServerPosition publishPosition() {
     ServerPosition position =
-        new ServerPosition(Objects.requireNonNull(identity), getJournalPositions(), 0);
+        new ServerPosition(Objects.requireNonNull(identity), getJournalPositions());
     witness.observePosition(position);
     return position;
   }

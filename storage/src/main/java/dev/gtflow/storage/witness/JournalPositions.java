@@ -3,11 +3,4 @@ package dev.gtflow.storage.witness;
 /**
  * The batch counts of a server's journals. In a sum, writes to one could hide a loss in the other.
  */
-public record JournalPositions(long checkpoint, long output) {
-  static final JournalPositions NONE = new JournalPositions(0, 0);
-
-  JournalPositions mergeWith(JournalPositions other) {
-    return new JournalPositions(
-        Math.max(checkpoint, other.checkpoint), Math.max(output, other.output));
-  }
-}
+public record JournalPositions(long checkpoint, long output) {}

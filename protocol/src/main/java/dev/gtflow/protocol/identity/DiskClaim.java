@@ -1,0 +1,92 @@
+package dev.gtflow.protocol.identity;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * The incarnations for which a server speaks, with the recent starts of its disk as evidence. From
+ * those, a peer can tell whether the disk has every write that the peer has observed.
+ *
+ * @param starts oldest first
+ */
+public record DiskClaim(Incarnations incarnations, List<Start> starts) {
+  public static final DiskClaim NONE = new DiskClaim(Incarnations.NONE, List.of());
+
+  private static final int MAX_START_COUNT = 16;
+
+  /**
+   * One start of a server.
+   *
+   * @param token a start count in the high half, and random bits in the low half
+   * @param counts no earlier start has confirmed more writes to this disk
+   */
+  public record Start(long token, WriteCounts counts) {}
+
+  /** Returns the token of the latest start, or 0. */
+  public long getStartToken() {
+    return starts.isEmpty() ? 0 : starts.get(starts.size() - 1).token();
+  }
+
+  public DiskClaim withIncarnations(Incarnations newIncarnations) {
+    return new DiskClaim(newIncarnations, starts);
+  }
+
+  /** Returns the claim after one more start, which found {@code counts} on the disk. */
+  public DiskClaim withStart(WriteCounts counts, int randomBits) {
+    long token =
+        (getStartCount(getStartToken()) + 1) << Integer.SIZE | Integer.toUnsignedLong(randomBits);
+    return new DiskClaim(
+        incarnations,
+        Stream.concat(starts.stream(), Stream.of(new Start(token, counts)))
+            .skip(Math.max(0, starts.size() + 1 - MAX_START_COUNT))
+            .toList());
+  }
+
+  /** Returns why the journals lack something that {@code seen} records of their incarnation. */
+  public Optional<String> findJournalLoss(Observation seen) {
+    if (!sharesJournal(seen)) {
+      return Optional.empty();
+    }
+    return findLoss(seen, "checkpoint journal", WriteCounts::checkpoint)
+        .or(() -> findLoss(seen, "output journal", WriteCounts::output));
+  }
+
+  /** Returns why the Raft store lacks something that {@code seen} records of its incarnation. */
+  public Optional<String> findVoterLoss(Observation seen) {
+    return sharesVoter(seen) ? findLoss(seen, "Raft store", WriteCounts::raft) : Optional.empty();
+  }
+
+  private boolean sharesJournal(Observation seen) {
+    return incarnations.hasJournal() && incarnations.journal() == seen.incarnations().journal();
+  }
+
+  private boolean sharesVoter(Observation seen) {
+    return incarnations.hasVoter() && incarnations.voter() == seen.incarnations().voter();
+  }
+
+  private Optional<String> findLoss(
+      Observation seen, String storeName, ToLongFunction<WriteCounts> selector) {
+    long seenStartCount = getStartCount(seen.startToken());
+    long firstStartCount = starts.isEmpty() ? 1 : getStartCount(starts.get(0).token());
+    if (seenStartCount >= firstStartCount
+        && starts.stream().noneMatch(start -> start.token() == seen.startToken())) {
+      return Optional.of("the disk is old: start " + seenStartCount + " used another copy of it");
+    }
+    long seenCount = selector.applyAsLong(seen.counts());
+    return starts.stream()
+        .filter(start -> getStartCount(start.token()) > seenStartCount)
+        .map(start -> selector.applyAsLong(start.counts()))
+        .filter(count -> count < seenCount)
+        .findFirst()
+        .map(
+            count ->
+                "the disk is old or truncated: its %s has %d writes, but had %d"
+                    .formatted(storeName, count, seenCount));
+  }
+
+  private static long getStartCount(long token) {
+    return token >>> Integer.SIZE;
+  }
+}

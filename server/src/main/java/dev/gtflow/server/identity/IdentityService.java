@@ -1,0 +1,261 @@
+package dev.gtflow.server.identity;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.client.cluster.ServerDirectory;
+import dev.gtflow.control.ControlPlane;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.identity.ClusterSearch;
+import dev.gtflow.protocol.identity.Incarnations;
+import dev.gtflow.protocol.identity.Membership;
+import dev.gtflow.protocol.identity.ProcessIdentity;
+import dev.gtflow.protocol.identity.SupersededException;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.storage.Storage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Joins a node to its cluster, keeps its membership current, and ends it when another process has
+ * taken its place. docs/identity.md describes the protocol. Main loop only.
+ */
+public final class IdentityService implements ServerDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(IdentityService.class);
+  private static final long STALL_LOG_INTERVAL_NANOS = SECONDS.toNanos(10);
+  private static final long SEARCH_RETRY_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Environment environment;
+  private final EventLoop loop;
+  private final EventLoop diskLoop;
+  private final Messenger messenger;
+  private final ControlPlane control;
+  private final List<ServerAddress> configuredServers;
+  private final RandomGenerator random;
+  private final LocalIdentity identity;
+  private final WitnessService witness;
+  private final NodePeerPolicy policy;
+  private Optional<ServerStartup> serverStartup = Optional.empty();
+  private Optional<String> searchFailure = Optional.empty();
+  private List<Peer> routeServers;
+  private long startIdSum;
+  private boolean isReady;
+
+  public IdentityService(
+      Environment environment,
+      Messenger messenger,
+      ControlPlane control,
+      List<ServerAddress> configuredServers) {
+    this.environment = environment;
+    this.messenger = messenger;
+    this.control = control;
+    this.configuredServers = configuredServers;
+    loop = environment.getMainLoop();
+    diskLoop = environment.createLoop("identity-disk");
+    random = environment.createRandom();
+    routeServers = List.of(messenger.getLocalPeer());
+    ClusterView view = control.getClusterView();
+    identity =
+        new LocalIdentity(environment, diskLoop, view.getLocalNodeId(), view.getLocalStartId());
+    witness = new WitnessService(environment, messenger, diskLoop, identity);
+    policy =
+        new NodePeerPolicy(
+            environment,
+            identity,
+            witness,
+            control,
+            configuredServers,
+            () -> isReady,
+            this::handlePeer);
+    environment.getNetwork().setPeerPolicy(policy);
+    messenger.serve(
+        Membership.Query.class,
+        Permission.ANY,
+        (peer, query) ->
+            CompletableFuture.completedFuture(identity.getMembership().answerQuery(query)));
+    identity.addMembershipListener(this::distributeMembership);
+    view.addListener(this::handleMetadataChange);
+  }
+
+  /** Completes once the server is registered and serves shards. */
+  public CompletableFuture<Void> startServer(Storage storage) {
+    ServerStartup startup =
+        new ServerStartup(environment, messenger, identity, witness, control, storage);
+    serverStartup = Optional.of(startup);
+    return monitorStart(startup.startServer(configuredServers, diskLoop));
+  }
+
+  /** Completes once the worker is registered. */
+  public CompletableFuture<Void> startWorker() {
+    CompletableFuture<Void> hasCluster = new CompletableFuture<>();
+    return monitorStart(
+        identity
+            .readFile()
+            .thenCompose(
+                stored -> {
+                  identity.restoreIdentity(stored.orElse(StoredIdentity.EMPTY));
+                  identity.enablePersistence();
+                  searchCluster(hasCluster);
+                  return hasCluster;
+                })
+            .thenCompose(unused -> control.joinCluster(Incarnations.NONE)));
+  }
+
+  public WitnessService getWitness() {
+    return witness;
+  }
+
+  /** Returns this node and the servers of its membership. */
+  @Override
+  public List<Peer> getServers() {
+    return routeServers;
+  }
+
+  /** Describes what the start is waiting for, or afterwards the lost data that awaits repair. */
+  public Optional<String> findProblem() {
+    if (isReady) {
+      return serverStartup.flatMap(ServerStartup::findUnrepairedLoss);
+    }
+    String refusal = policy.findRecentRefusal().map(reason -> "; " + reason).orElse("");
+    return identity
+        .findSaveFailure()
+        .or(() -> serverStartup.flatMap(ServerStartup::findStallCause))
+        .or(() -> searchFailure)
+        .or(() -> policy.findRecentRefusal().map(reason -> "waiting for the controller"))
+        .map(cause -> "starting: " + cause + refusal);
+  }
+
+  private CompletableFuture<Void> monitorStart(CompletableFuture<Void> start) {
+    loop.schedule(STALL_LOG_INTERVAL_NANOS, this::logStall);
+    return start.thenRun(() -> isReady = true);
+  }
+
+  private void logStall() {
+    if (!isReady) {
+      findProblem().ifPresent(problem -> LOG.warn("{}", problem));
+      loop.schedule(STALL_LOG_INTERVAL_NANOS, this::logStall);
+    }
+  }
+
+  private void handlePeer(ProcessIdentity peer) {
+    if (!isReady) {
+      loop.execute(() -> serverStartup.ifPresent(startup -> startup.handleCaller(peer)));
+    }
+  }
+
+  private void searchCluster(CompletableFuture<Void> hasCluster) {
+    if (identity.getClusterId() != 0) {
+      hasCluster.complete(null);
+      return;
+    }
+    ClusterSearch.findCluster(
+            loop,
+            messenger,
+            configuredServers.stream().map(ServerAddress::address).toList(),
+            random)
+        .whenComplete(
+            (result, failure) -> {
+              searchFailure =
+                  Optional.ofNullable(failure)
+                      .map(cause -> RequestException.from(cause).getMessage());
+              if (result != null) {
+                identity.adoptMembership(result.membership());
+              }
+              loop.schedule(
+                  identity.getClusterId() == 0 ? SEARCH_RETRY_NANOS : 0,
+                  () -> searchCluster(hasCluster));
+            });
+  }
+
+  private void handleMetadataChange() {
+    ClusterView view = control.getClusterView();
+    if (view.getClusterId() == 0) {
+      return;
+    }
+    adoptCommittedMembership(view);
+    if (view.getClusterId() != identity.getClusterId()) {
+      throw new IllegalStateException(
+          "the metadata is of cluster %d, but this node belongs to cluster %d"
+              .formatted(view.getClusterId(), identity.getClusterId()));
+    }
+    if (identity.getProcess().registeredIndex() == 0
+        && view.findNode(view.getLocalNodeId())
+            .filter(node -> node.startId() == view.getLocalStartId())
+            .isPresent()) {
+      identity.publishRegistration(control.getMetadataIndex());
+    }
+    policy
+        .findLaterRun(identity.getProcess())
+        .ifPresent(
+            cause ->
+                environment.halt(
+                    new SupersededException(
+                        "this process is superseded: " + cause, /* isRestartable= */ false)));
+    long sum = view.getNodes().stream().mapToLong(NodeInfo::startId).sum();
+    if (sum != startIdSum) {
+      startIdSum = sum;
+      environment.getNetwork().recheckPeers();
+    }
+  }
+
+  private void adoptCommittedMembership(ClusterView view) {
+    Membership known = identity.getMembership();
+    List<ServerAddress> servers =
+        view.getServers().stream().map(IdentityService::toAddress).toList();
+    Set<ServerAddress> staying = new HashSet<>(servers);
+    List<ServerAddress> leaving =
+        view.getNodes().stream()
+            .filter(node -> node.role() == NodeRole.SERVER)
+            .map(IdentityService::toAddress)
+            .filter(server -> !staying.contains(server))
+            .toList();
+    boolean isUnchanged =
+        known.index() > 0
+            && servers.equals(known.servers())
+            && leaving.equals(known.leavingServers());
+    identity.adoptMembership(
+        new Membership(
+            view.getClusterId(),
+            control.hasEverHadJob(),
+            isUnchanged ? known.index() : control.getMetadataIndex(),
+            servers,
+            leaving));
+  }
+
+  private void distributeMembership() {
+    Membership membership = identity.getMembership();
+    control.setKnownServers(List.copyOf(membership.listAddresses()));
+    List<ServerAddress> servers =
+        membership.servers().isEmpty() ? configuredServers : membership.servers();
+    List<Peer> peers =
+        Stream.concat(
+                Stream.of(messenger.getLocalPeer()), servers.stream().map(ServerAddress::address))
+            .distinct()
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(peers, new Random(random.nextLong()));
+    routeServers = peers;
+  }
+
+  private static ServerAddress toAddress(NodeInfo node) {
+    return new ServerAddress(node.id(), node.address());
+  }
+}

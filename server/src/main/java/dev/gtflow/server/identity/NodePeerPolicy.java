@@ -1,0 +1,180 @@
+package dev.gtflow.server.identity;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.control.ControlPlane;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.identity.Membership;
+import dev.gtflow.protocol.identity.PeerPolicy;
+import dev.gtflow.protocol.identity.ProcessIdentity;
+import dev.gtflow.protocol.identity.Refusal;
+import dev.gtflow.protocol.identity.SupersededException;
+import dev.gtflow.protocol.net.Peer;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which processes a node talks to, and ends this one when peers show it to be redundant.
+ */
+final class NodePeerPolicy implements PeerPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(NodePeerPolicy.class);
+  private static final long REFUSAL_LIFETIME_NANOS = SECONDS.toNanos(10);
+
+  private final Environment environment;
+  private final LocalIdentity identity;
+  private final WitnessService witness;
+  private final ControlPlane control;
+  private final List<ServerAddress> configuredServers;
+  private final BooleanSupplier isReady;
+  private final Consumer<ProcessIdentity> peerListener;
+  private boolean isProbing;
+  private Optional<String> recentRefusal = Optional.empty();
+
+  NodePeerPolicy(
+      Environment environment,
+      LocalIdentity identity,
+      WitnessService witness,
+      ControlPlane control,
+      List<ServerAddress> configuredServers,
+      BooleanSupplier isReady,
+      Consumer<ProcessIdentity> peerListener) {
+    this.peerListener = peerListener;
+    this.environment = environment;
+    this.identity = identity;
+    this.witness = witness;
+    this.control = control;
+    this.configuredServers = configuredServers;
+    this.isReady = isReady;
+  }
+
+  @Override
+  public ProcessIdentity getLocalIdentity() {
+    return identity.getProcess();
+  }
+
+  @Override
+  public Membership getMembership() {
+    return identity.getMembership();
+  }
+
+  @Override
+  public Optional<Refusal> findRefusal(Peer address, ProcessIdentity remote) {
+    Optional<Refusal> mismatch = getLocalIdentity().findClusterMismatch(remote);
+    if (mismatch.isPresent() || address.isClient()) {
+      return mismatch;
+    }
+    if (!remote.address().equals(address) && !isAlias(address)) {
+      return Optional.of(remote.createWrongNodeRefusal(address));
+    }
+    if (remote.nodeId().equals(getLocalIdentity().nodeId()) && !remote.claim().starts().isEmpty()) {
+      return Optional.of(
+          new Refusal(
+              Refusal.Kind.WRONG_NODE, "the process at " + address + " has this node's node.id"));
+    }
+    return findLaterRun(remote)
+        .or(() -> witness.findLoss(remote))
+        .map(
+            cause ->
+                new Refusal(
+                    Refusal.Kind.SUPERSEDED,
+                    "node " + remote.nodeId() + " is superseded: " + cause));
+  }
+
+  @Override
+  public void onPeerAccepted(Peer address, ProcessIdentity remote) {
+    witness.trackPeer(remote);
+    peerListener.accept(remote);
+  }
+
+  @Override
+  public void onPeerRefused(Peer address, ProcessIdentity remote, Refusal refusal) {
+    // A misconfigured peer keeps retrying.
+    if (recentRefusal.isEmpty()) {
+      recentRefusal = Optional.of(refusal.reason());
+      environment
+          .getMainLoop()
+          .schedule(REFUSAL_LIFETIME_NANOS, () -> recentRefusal = Optional.empty());
+      LOG.warn("refused a peer: {}", refusal.reason());
+    }
+    if (refusal.kind() == Refusal.Kind.FOREIGN_CLUSTER
+        && remote.isEstablished()
+        && !getMembership().isEstablished()
+        && !address.isClient()
+        && !isProbing) {
+      isProbing = true;
+      environment
+          .getNetwork()
+          .probeAddress(address)
+          .whenComplete(
+              (result, failure) ->
+                  isProbing = result != null && trySwitchCluster(result.membership()));
+    }
+  }
+
+  @Override
+  public void onRefusedByPeer(ProcessIdentity remote, Refusal refusal) {
+    String message = "node " + remote.nodeId() + " refuses this process: " + refusal.reason();
+    if (refusal.kind() == Refusal.Kind.SUPERSEDED) {
+      environment.halt(
+          new SupersededException(message, /* isRestartable= */ !isReady.getAsBoolean()));
+    } else if (refusal.kind() == Refusal.Kind.DUPLICATE
+        && getLocalIdentity().registeredIndex() == 0) {
+      environment.halt(new SupersededException(message, /* isRestartable= */ false));
+    }
+  }
+
+  /** Returns the reason of a refusal in the last seconds. */
+  Optional<String> findRecentRefusal() {
+    return recentRefusal;
+  }
+
+  /** Describes the run that the controller has registered in place of {@code process}, if any. */
+  Optional<String> findLaterRun(ProcessIdentity process) {
+    if (process.registeredIndex() == 0 || control.getMetadataIndex() < process.registeredIndex()) {
+      return Optional.empty();
+    }
+    return control
+        .getClusterView()
+        .findNode(process.nodeId())
+        .filter(node -> node.startId() != process.startId())
+        .map(
+            node ->
+                "the cluster has since registered process %d at %s under its node.id"
+                    .formatted(node.pid(), node.address()));
+  }
+
+  /** The configured list may name a server by another host name than the server's own. */
+  private boolean isAlias(Peer address) {
+    return configuredServers.stream().anyMatch(server -> server.address().equals(address))
+        && !getMembership().listAddresses().contains(address);
+  }
+
+  /**
+   * Servers with empty disks found a new cluster if they reach no other. Such a cluster has nothing
+   * to lose until its first job, so it yields to the one that its servers belong to.
+   */
+  private boolean trySwitchCluster(Membership other) {
+    Membership own = getMembership();
+    List<ServerAddress> ownServers =
+        own.clusterId() == 0 ? List.of(identity.getLocalNode()) : own.servers();
+    if (own.isEstablished()
+        || !other.isEstablished()
+        || own.clusterId() == other.clusterId()
+        || !Set.copyOf(other.listAllServers()).containsAll(ownServers)) {
+      return false;
+    }
+    identity.switchCluster(
+        other,
+        new SupersededException(
+            "this node's cluster never had a job, and its servers belong to cluster "
+                + other.clusterId(),
+            /* isRestartable= */ true));
+    return true;
+  }
+}

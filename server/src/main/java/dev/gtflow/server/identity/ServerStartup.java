@@ -1,0 +1,200 @@
+package dev.gtflow.server.identity;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.control.ControlPlane;
+import dev.gtflow.control.raft.RaftStoreState;
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.identity.DiskClaim;
+import dev.gtflow.protocol.identity.Incarnations;
+import dev.gtflow.protocol.identity.ProcessIdentity;
+import dev.gtflow.protocol.identity.WriteCounts;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.server.identity.DiskState.Verdict;
+import dev.gtflow.server.identity.WitnessMessages.Registration;
+import dev.gtflow.storage.JournalState;
+import dev.gtflow.storage.Storage;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The order in which a server starts. It reads its disk without changing it, and checks it with its
+ * witnesses. With an intact Raft store it votes at once, or no bare majority could restart. It
+ * writes to a store in doubt, and serves shards, only after the controller has registered it.
+ */
+final class ServerStartup {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerStartup.class);
+  private static final long INCARNATION_BOUND = 1L << Integer.SIZE;
+
+  private final Environment environment;
+  private final Messenger messenger;
+  private final LocalIdentity identity;
+  private final WitnessService witness;
+  private final ControlPlane control;
+  private final Storage storage;
+  private final RandomGenerator random;
+  private final String nodeId;
+  private @Nullable StartupCheck check;
+  private Optional<String> doubt = Optional.empty();
+
+  ServerStartup(
+      Environment environment,
+      Messenger messenger,
+      LocalIdentity identity,
+      WitnessService witness,
+      ControlPlane control,
+      Storage storage) {
+    this.environment = environment;
+    this.messenger = messenger;
+    this.identity = identity;
+    this.witness = witness;
+    this.control = control;
+    this.storage = storage;
+    random = environment.createRandom();
+    nodeId = identity.getLocalNode().nodeId();
+  }
+
+  /** Completes once the server is registered, votes or may be made a voter, and serves shards. */
+  CompletableFuture<Void> startServer(List<ServerAddress> configuredServers, Executor diskLoop) {
+    CompletableFuture<Optional<StoredIdentity>> stored = identity.readFile();
+    CompletableFuture<WitnessFile.Loaded> positions =
+        CompletableFuture.supplyAsync(() -> WitnessFile.readFrom(environment.getDisk()), diskLoop);
+    CompletableFuture<RaftStoreState> raft = control.openStore();
+    CompletableFuture<JournalState> journals = storage.openJournals();
+    return CompletableFuture.allOf(stored, positions, raft)
+        .thenRunAsync(
+            () -> startCheck(configuredServers, stored.join(), positions.join(), raft.join()),
+            environment.getMainLoop())
+        .thenCompose(unused -> journals)
+        .thenCompose(journalState -> verifyAndJoin(new DiskState(raft.join(), journalState)));
+  }
+
+  void handleCaller(ProcessIdentity caller) {
+    if (check != null) {
+      check.addCaller(caller);
+    }
+  }
+
+  /** Returns what the start is waiting for, if that is more than a controller. */
+  Optional<String> findStallCause() {
+    return Optional.ofNullable(check)
+        .flatMap(StartupCheck::findStallCause)
+        .or(
+            () ->
+                doubt.map(
+                    cause ->
+                        cause
+                            + "; waiting to be admitted by a majority of the servers with their current disks"));
+  }
+
+  /** Returns why this run has a new incarnation, while segments still name an earlier one. */
+  Optional<String> findUnrepairedLoss() {
+    return doubt
+        .filter(cause -> storage.isFormerIncarnationInUse())
+        .map(cause -> "repairing lost data: " + cause);
+  }
+
+  private void startCheck(
+      List<ServerAddress> configuredServers,
+      Optional<StoredIdentity> stored,
+      WitnessFile.Loaded positions,
+      RaftStoreState raft) {
+    StoredIdentity resolved =
+        DirectoryCheck.resolveIdentity(identity.getLocalNode(), stored, raft, positions.original());
+    long clusterId = resolved.membership().clusterId();
+    boolean hasObservations =
+        clusterId != 0
+            && (positions.original().isPresent() || positions.content().clusterId() == clusterId);
+    witness.startRecording(hasObservations ? positions.content().observations() : Map.of());
+    identity.restoreIdentity(resolved);
+    check =
+        new StartupCheck(
+            environment, messenger, identity, configuredServers, witness.listObservations(nodeId));
+  }
+
+  private CompletableFuture<Void> verifyAndJoin(DiskState disk) {
+    // Not earlier: peers that wait for this server need its journals as well as its observations.
+    witness.startAnswering(this::getRegistration);
+    return requireNonNull(check)
+        .verifyDisk(disk)
+        .thenCompose(verdict -> joinCluster(disk, verdict));
+  }
+
+  private CompletableFuture<Void> joinCluster(DiskState disk, Verdict verdict) {
+    DirectoryCheck.requireCluster("journal", disk.journals().clusterId(), identity.getClusterId());
+    doubt = verdict.doubt();
+    doubt.ifPresent(cause -> LOG.warn("starting as a new incarnation: {}", cause));
+    Incarnations intact = verdict.incarnations();
+    Incarnations proposed =
+        new Incarnations(
+            intact.hasJournal() ? intact.journal() : createIncarnation(),
+            intact.hasVoter() ? intact.voter() : createIncarnation());
+    // Journals in doubt confirm nothing under their old incarnation, so they bound nothing.
+    WriteCounts counts =
+        intact.hasJournal()
+            ? disk.getCounts()
+            : new WriteCounts(Long.MAX_VALUE, Long.MAX_VALUE, disk.raft().position());
+    DiskClaim claim = identity.getStoredClaim().withStart(counts, random.nextInt());
+    DiskClaim admitted = claim.withIncarnations(proposed);
+    CompletableFuture<Void> joined;
+    if (intact.equals(proposed)) {
+      joined =
+          commitClaim(admitted, admitted)
+              .thenRun(() -> startVoter(proposed))
+              .thenCompose(unused -> control.joinCluster(proposed));
+    } else if (intact.hasVoter()) {
+      joined =
+          commitClaim(claim, claim.withIncarnations(intact))
+              .thenRun(() -> startVoter(proposed))
+              .thenCompose(unused -> control.joinCluster(proposed))
+              .thenCompose(unused -> commitClaim(admitted, admitted));
+    } else {
+      joined =
+          control
+              .joinCluster(proposed)
+              .thenCompose(unused -> commitClaim(admitted, admitted))
+              .thenRun(() -> startVoter(proposed));
+    }
+    return joined.thenCompose(
+        unused ->
+            storage.startServing(new Member(nodeId, proposed.journal()), identity.getClusterId()));
+  }
+
+  /** Makes a claim durable here, and then at every reachable witness. */
+  private CompletableFuture<Void> commitClaim(DiskClaim stored, DiskClaim published) {
+    return identity
+        .saveClaim(stored)
+        .thenCompose(
+            unused -> {
+              witness.trackLocalClaim(published);
+              identity.publishClaim(published);
+              return requireNonNull(check).announceClaim();
+            });
+  }
+
+  private void startVoter(Incarnations incarnations) {
+    control.startVoter(incarnations.voter(), witness);
+  }
+
+  private long createIncarnation() {
+    return random.nextLong(Member.FIRST_INCARNATION + 1, INCARNATION_BOUND);
+  }
+
+  private Registration getRegistration(String serverId) {
+    if (!control.isConnected()) {
+      return Registration.UNKNOWN;
+    }
+    boolean isListedOnly =
+        control.getClusterView().findNode(serverId).filter(node -> node.startId() == 0).isPresent();
+    return isListedOnly ? Registration.NEVER_REGISTERED : Registration.REGISTERED;
+  }
+}

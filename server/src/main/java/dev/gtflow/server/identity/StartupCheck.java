@@ -1,0 +1,248 @@
+package dev.gtflow.server.identity;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.identity.ClusterSelector;
+import dev.gtflow.protocol.identity.Incarnations;
+import dev.gtflow.protocol.identity.Observation;
+import dev.gtflow.protocol.identity.ProcessIdentity;
+import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.server.identity.DiskState.Verdict;
+import dev.gtflow.server.identity.WitnessMessages.Registration;
+import dev.gtflow.server.identity.WitnessMessages.WitnessReply;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a starting server's cluster, and decides which of its stores are intact. It changes no
+ * file, here or at a witness, and it needs no majority: a witness that answers later still refuses
+ * the process if it knows better.
+ */
+final class StartupCheck {
+  /** After a power loss, the only server with the latest writes may be the last one to boot. */
+  private static final long MISSING_WITNESS_TIMEOUT_NANOS = SECONDS.toNanos(12);
+
+  /** Long enough for the controller of an existing cluster to call a server that it lists. */
+  private static final long SOLE_FOUNDER_DELAY_NANOS = MILLISECONDS.toNanos(1200);
+
+  private static final int MAX_FOUNDING_QUORUM = 4;
+
+  private static final Verdict FOUNDER =
+      new Verdict(
+          new Incarnations(Member.FIRST_INCARNATION, Member.FIRST_INCARNATION), Optional.empty());
+
+  private final EventLoop loop;
+  private final LocalIdentity identity;
+  private final List<ServerAddress> configuredServers;
+  private final List<Observation> ownObservations;
+  private final WitnessPoll poll;
+  private final long startNanos;
+  private final boolean wasInCluster;
+  private final CompletableFuture<Verdict> result = new CompletableFuture<>();
+  private List<ServerAddress> witnesses = List.of();
+  private @Nullable DiskState disk;
+  private String progress = "reading the journals";
+
+  /** Starts to ask the witnesses, while the journals are still being read. */
+  StartupCheck(
+      Environment environment,
+      Messenger messenger,
+      LocalIdentity identity,
+      List<ServerAddress> configuredServers,
+      List<Observation> ownObservations) {
+    this.identity = identity;
+    this.configuredServers = configuredServers;
+    this.ownObservations = ownObservations;
+    loop = environment.getMainLoop();
+    startNanos = loop.nowNanos();
+    wasInCluster = identity.getClusterId() != 0;
+    poll = new WitnessPoll(environment, messenger, identity, this::advanceCheck);
+    identity.addMembershipListener(this::updateWitnesses);
+    updateWitnesses();
+    loop.schedule(SOLE_FOUNDER_DELAY_NANOS, this::advanceCheck);
+    loop.schedule(MISSING_WITNESS_TIMEOUT_NANOS, this::advanceCheck);
+  }
+
+  CompletableFuture<Verdict> verifyDisk(DiskState state) {
+    disk = state;
+    advanceCheck();
+    return result;
+  }
+
+  /** Also asks a server that has called this one, since the known lists may be outdated. */
+  void addCaller(ProcessIdentity caller) {
+    boolean isListIncomplete =
+        identity.getClusterId() == 0
+            || identity.getMembership().servers().size()
+                <= WitnessSelector.MAX_COMPLETE_SERVER_COUNT;
+    if (isListIncomplete && caller.clusterId() != 0 && !caller.claim().starts().isEmpty()) {
+      poll.addWitness(caller.address());
+    }
+  }
+
+  /** See {@link WitnessPoll#announceClaim}. */
+  CompletableFuture<Void> announceClaim() {
+    return poll.announceClaim();
+  }
+
+  /** Returns what the check is waiting for, while it runs. */
+  Optional<String> findStallCause() {
+    return result.isDone() ? Optional.empty() : Optional.of(progress);
+  }
+
+  private void updateWitnesses() {
+    if (!result.isDone()) {
+      List<ServerAddress> servers = identity.getMembership().listAllServers();
+      witnesses =
+          WitnessSelector.selectWitnesses(
+              identity.getLocalNode(), servers.isEmpty() ? configuredServers : servers);
+      witnesses.forEach(witness -> poll.addWitness(witness.address()));
+    }
+  }
+
+  private void advanceCheck() {
+    DiskState state = disk;
+    if (result.isDone() || state == null) {
+      return;
+    }
+    ClusterSelector selector =
+        new ClusterSelector(configuredServers.stream().map(ServerAddress::address).toList());
+    if (identity.getClusterId() != 0) {
+      listReplies().forEach(reply -> identity.adoptMembership(reply.membership()));
+    } else if (poll.hasTriedAll()) {
+      poll.getReplies().forEach((peer, reply) -> selector.putAnswer(peer, reply.membership()));
+      selector.findBestCluster().ifPresent(identity::adoptMembership);
+    }
+    if (poll.hasTriedAll() && poll.getReplies().isEmpty()) {
+      // Every server of the stored membership may have been replaced.
+      WitnessSelector.selectWitnesses(identity.getLocalNode(), configuredServers)
+          .forEach(server -> poll.addWitness(server.address()));
+    }
+    Optional<String> conflict = findAddressConflict();
+    if (conflict.isPresent()) {
+      poll.stopPolling();
+      result.completeExceptionally(new IllegalStateException(conflict.get()));
+    } else if (poll.hasTriedAll()) {
+      Optional<Verdict> verdict =
+          identity.getClusterId() == 0 ? decideFounding(selector) : decideJoining(state);
+      if (verdict.isPresent()) {
+        poll.stopPolling();
+        result.complete(verdict.get());
+      }
+    }
+  }
+
+  private Optional<String> findAddressConflict() {
+    ServerAddress local = identity.getLocalNode();
+    return identity.getMembership().listAllServers().stream()
+        .filter(server -> server.nodeId().equals(local.nodeId()) && !server.equals(local))
+        .findFirst()
+        .map(
+            server ->
+                "cluster %d has server \"%s\" at %s, not at %s; correct servers, choose another node.id, or first run \"gtflow cluster remove %s\""
+                    .formatted(
+                        identity.getClusterId(),
+                        local.nodeId(),
+                        server.address(),
+                        local.address(),
+                        local.nodeId()));
+  }
+
+  private Optional<Verdict> decideFounding(ClusterSelector selector) {
+    int quorum = Math.min(configuredServers.size() / 2, MAX_FOUNDING_QUORUM);
+    if (selector.hasAnyCluster()) {
+      return deferVerdict(selector.describeAmbiguity());
+    } else if (!configuredServers.contains(identity.getLocalNode())) {
+      return deferVerdict("waiting for a configured server that belongs to a cluster");
+    } else if (poll.getReplies().size() < quorum
+        || (witnesses.isEmpty() && !hasElapsed(SOLE_FOUNDER_DELAY_NANOS))) {
+      return deferVerdict(
+          "waiting for a majority of the configured servers; " + describeMissingWitnesses());
+    }
+    return Optional.of(FOUNDER);
+  }
+
+  private Optional<Verdict> decideJoining(DiskState state) {
+    List<WitnessReply> replies = listReplies();
+    boolean hasController =
+        replies.stream().anyMatch(reply -> reply.registration() != Registration.UNKNOWN);
+    if (!listMissingWitnesses().isEmpty()
+        && !hasController
+        && replies.stream().noneMatch(WitnessReply::hasSeenExit)
+        && !hasElapsed(MISSING_WITNESS_TIMEOUT_NANOS)) {
+      return deferVerdict(
+          "waiting for other servers to verify the disk; " + describeMissingWitnesses());
+    }
+    // With one other server listed, this one may still be the only voter.
+    boolean mayStartAlone = replies.isEmpty() && identity.getMembership().servers().size() <= 2;
+    if (poll.findAddressProblem().isPresent() && !mayStartAlone) {
+      return deferVerdict(poll.findAddressProblem().get());
+    }
+    List<Observation> observations =
+        Stream.concat(
+                ownObservations.stream(),
+                replies.stream().flatMap(reply -> reply.observations().stream()))
+            .toList();
+    if (!wasInCluster && observations.isEmpty() && isFounder()) {
+      // Only the controller can tell a founder that is late from one that has lost its disk.
+      boolean isInterrupted =
+          state.raft().voter().isPresent()
+              && !state.raft().isDamaged()
+              && !identity.getMembership().isEstablished();
+      if (isInterrupted
+          || replies.stream()
+              .anyMatch(reply -> reply.registration() == Registration.NEVER_REGISTERED)) {
+        return Optional.of(FOUNDER);
+      } else if (!hasController) {
+        return deferVerdict(
+            "the disk is empty, and the other servers have no controller that could admit it");
+      }
+    }
+    return Optional.of(state.verifyClaim(identity.getStoredClaim(), observations));
+  }
+
+  private Optional<Verdict> deferVerdict(String reason) {
+    progress = reason;
+    return Optional.empty();
+  }
+
+  private boolean isFounder() {
+    return configuredServers.contains(identity.getLocalNode())
+        && Set.copyOf(configuredServers).equals(Set.copyOf(identity.getMembership().servers()));
+  }
+
+  /** Omits the replies that other clusters gave before this server had chosen its own. */
+  private List<WitnessReply> listReplies() {
+    return poll.getReplies().values().stream()
+        .filter(
+            reply ->
+                reply.membership().clusterId() == 0
+                    || reply.membership().clusterId() == identity.getClusterId())
+        .toList();
+  }
+
+  private List<String> listMissingWitnesses() {
+    return witnesses.stream()
+        .filter(witness -> !poll.getReplies().containsKey(witness.address()))
+        .map(ServerAddress::nodeId)
+        .sorted()
+        .toList();
+  }
+
+  private String describeMissingWitnesses() {
+    return "no answer from " + listMissingWitnesses();
+  }
+
+  private boolean hasElapsed(long durationNanos) {
+    return loop.nowNanos() - startNanos >= durationNanos;
+  }
+}
