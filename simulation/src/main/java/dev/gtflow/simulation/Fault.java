@@ -62,13 +62,9 @@ enum Fault {
   /** The faults that find known defects. A run draws them only on request. */
   private static final Set<Fault> FAILING =
       EnumSet.of(
-          MAJORITY_SWITCH,
-          IDLE_PERIOD,
-          TRIGGERED_FAULTS,
           DAMAGED_TAIL,
           LATENT_CORRUPTION,
           LASTING_DISK_FAULT,
-          LASTING_SILENCE,
           UNMOUNTED_VOLUMES,
           OLD_VOLUMES,
           FOREIGN_VOLUMES,
@@ -77,14 +73,10 @@ enum Fault {
           ROTATED_ADDRESSES,
           CLONED_SERVER,
           REPLACED_SERVER,
-          WRONG_CLOCK,
-          RETENTION,
           CODE_CHANGE,
           RESIZE,
           ROLE_CHANGE,
-          RESTART_OF_SURVIVORS,
-          TOLERATED_FAILURES,
-          CLUSTER_RESTORE);
+          TOLERATED_FAILURES);
 
   static List<Fault> listDefaults() {
     return Stream.of(values()).filter(fault -> !FAILING.contains(fault)).toList();
