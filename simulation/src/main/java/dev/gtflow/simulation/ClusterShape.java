@@ -82,6 +82,20 @@ record ClusterShape(
         random.nextInt(4) == 3);
   }
 
+  ClusterShape withStorage(StorageSettings newStorage) {
+    return new ClusterShape(
+        machineCount,
+        workerCount,
+        partitionCount,
+        isFusionEnabled,
+        failureTimeout,
+        newStorage,
+        tasks,
+        source,
+        sink,
+        hasHotStandbys);
+  }
+
   DeployOptions createDeployOptions(RandomGenerator random) {
     return createDeployOptions(random, Map.of());
   }

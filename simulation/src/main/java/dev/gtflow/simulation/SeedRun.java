@@ -37,6 +37,9 @@ final class SeedRun {
         faults.contains(Fault.RESIZE)
             ? ClusterShape.drawShape(random, random.nextInt(1, 7))
             : ClusterShape.drawShape(random);
+    if (random.nextBoolean()) {
+      shape = shape.withStorage(shape.storage().withIndexedShardCount(random.nextInt(4)));
+    }
     LOG.info("{} with {}", shape, faults);
     workload = new Workload(simulator, shape, new Workload.Options("", isTimed(faults)));
     injector = new FaultInjector(simulator, workload);
