@@ -12,6 +12,7 @@ import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,22 @@ public final class Producer implements AutoCloseable {
   /** Returns how many records after the resume point earlier instances had stored. */
   public long getPreviouslyStoredCount() {
     return previouslyStoredCount;
+  }
+
+  /** Returns the hash that selects the partition of an encoded record. */
+  public int computeRoutingHash(byte[] record) {
+    return RecordBuffer.computeRoutingHash(source.keyRule(), record, 0, record.length);
+  }
+
+  /**
+   * For a caller that cannot repeat its input, but has saved the {@linkplain #computeRoutingHash
+   * routing hash} of each record before sending it. Call it before sending anything.
+   *
+   * @param routingHashes of the records after the resume token, in order
+   * @return empty if other records are stored too
+   */
+  public Optional<StoredRecords> findStoredRecords(int[] routingHashes) {
+    return bridge.compute(loop, () -> producer.findStoredRecords(routingHashes));
   }
 
   /**

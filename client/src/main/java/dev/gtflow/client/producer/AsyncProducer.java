@@ -9,6 +9,9 @@ import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
+import dev.gtflow.client.StoredRecords;
+import java.util.Arrays;
+import java.util.Optional;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
@@ -205,6 +208,15 @@ public final class AsyncProducer {
     return sequence.getCurrentStreams().isEmpty()
         ? options.resumeToken().orElseGet(sequence::createResumeToken)
         : sequence.createResumeToken();
+  }
+
+  public Optional<StoredRecords> findStoredRecords(int[] routingHashes) {
+    int[] hashes = routingHashes.clone();
+    if (getSource().keyRule().kind() == SourceKeyRule.Kind.NONE) {
+      int seed = session.producerId.hashCode();
+      Arrays.setAll(hashes, index -> RecordBuffer.computeUnkeyedHash(sequence.getAppendedCount() + index, seed));
+    }
+    return sequence.findStoredRecords(hashes);
   }
 
   /** Stops without flushing. Unacknowledged records may or may not be stored. */

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
+import dev.gtflow.client.StoredRecords;
+import java.util.BitSet;
+import java.util.Optional;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
@@ -98,13 +101,37 @@ final class ProducerSequence {
   }
 
   ResumeToken createResumeToken() {
+    return createResumeToken(acknowledgedCount, acknowledgedPositions);
+  }
+
+  Optional<StoredRecords> findStoredRecords(int[] routingHashes) {
+    BitSet indexes = new BitSet();
+    Map<TaskId, StreamPosition> positions = new HashMap<>();
+    for (StreamGroup generation : generations) {
+      List<PartitionStream> streams = generation.getStreams();
+      long[] overlapCounts = streams.stream().mapToLong(PartitionStream::getOverlapCount).toArray();
+      for (int index = 0; index < routingHashes.length; index++) {
+        if (!indexes.get(index)
+            && overlapCounts[generation.selectPartition(routingHashes[index])]-- > 0) {
+          indexes.set(index);
+        }
+      }
+      streams.forEach(stream -> positions.put(stream.task, stream.getStoredPosition()));
+    }
+    positions.values().removeIf(StreamPosition.START::equals);
+    ResumeToken token = createResumeToken(appendedCount + indexes.cardinality(), positions);
+    return indexes.cardinality() == getOverlapCount()
+        ? Optional.of(new StoredRecords(indexes, token))
+        : Optional.empty();
+  }
+
+  private ResumeToken createResumeToken(long recordCount, Map<TaskId, StreamPosition> positions) {
     return new ResumeToken(
         session.routes.getClusterId(),
         session.routes.getJobId(),
         session.sourceName,
         session.producerId,
-        acknowledgedCount,
-        acknowledgedPositions);
+        recordCount, positions);
   }
 
   /** Adds the generations that a handshake found, and moves unstored records to the newest. */

@@ -89,9 +89,13 @@ public final class RecordBuffer {
   /** Spreads unkeyed records by their index, so that a restarted producer routes them alike. */
   void assignRoutingHashes(long firstSequence, int seed) {
     for (int index = 0; index < recordCount; index++) {
-      // Runs of 16 keep a slow producer's batches together; the golden ratio spreads runs evenly.
-      routingHashes[index] = ((int) ((firstSequence + index) >>> 4) + seed) * 0x9E3779B9;
+      routingHashes[index] = computeUnkeyedHash(firstSequence + index, seed);
     }
+  }
+
+  static int computeUnkeyedHash(long sequence, int seed) {
+    // Runs of 16 keep a slow producer's batches together; the golden ratio spreads runs evenly.
+    return ((int) (sequence >>> 4) + seed) * 0x9E3779B9;
   }
 
   byte[] getArray() {

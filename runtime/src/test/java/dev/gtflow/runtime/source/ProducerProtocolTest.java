@@ -24,6 +24,9 @@ import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import dev.gtflow.client.StoredRecords;
+import dev.gtflow.client.producer.RecordBuffer;
+import dev.gtflow.protocol.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -59,6 +62,36 @@ class ProducerProtocolTest {
         createLines(100, 1_100));
 
     cluster.verifyOutput(createLines(0, 1_100));
+  }
+
+  @Test
+  void routingHashesIdentifyTheStoredRecords() {
+    CopyJobCluster.Client client = cluster.startClient();
+    AsyncProducer killed = client.createProducer("keyed", GATEWAY);
+    cluster.await(killed.whenOpen());
+    cluster
+        .simulator
+        .getNetwork()
+        .blockLink(client.process().getAddress(), cluster.getOwner(0).getAddress());
+    List<String> lines = createLines(0, 100);
+    appendLines(killed, lines);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    client.process().kill();
+
+    int[] hashes =
+        lines.stream()
+            .map(line -> Bytes.encodeUtf8(line).toArray())
+            .mapToInt(record -> RecordBuffer.computeRoutingHash(killed.getSource().keyRule(), record, 0, record.length))
+            .toArray();
+    AsyncProducer successor = cluster.openProducer(GATEWAY);
+    assertThat(successor.findStoredRecords(new int[0])).isEmpty();
+    StoredRecords stored = successor.findStoredRecords(hashes).orElseThrow();
+    List<String> unstored =
+        IntStream.range(0, 100).filter(index -> !stored.indexes().get(index)).mapToObj(lines::get).toList();
+    assertThat(unstored).hasSizeBetween(1, 99);
+    cluster.sendLines(cluster.openProducer(GATEWAY.withResumeToken(stored.token())), unstored);
+
+    cluster.verifyOutput(lines);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.gtflow.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
@@ -10,12 +12,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -29,10 +33,14 @@ import picocli.CommandLine.Parameters;
         "Sends each committed record value of a Kafka topic to a source as one line, exactly once.")
 final class KafkaSourceCommand extends ConnectorCommand {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
-  private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Each poll with records costs a Kafka transaction. */
+  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(25);
 
   private final KafkaInstance instance = new KafkaInstance();
   private final Map<TopicPartition, PartitionForwarder> forwarders = new HashMap<>();
+  private final Map<TopicPartition, Long> endOffsets = new HashMap<>();
+  private List<Integer> offlinePartitions = List.of();
 
   @Parameters(index = "1", paramLabel = "SOURCE", description = "The name of a source of text.")
   private String sourceName;
@@ -42,8 +50,14 @@ final class KafkaSourceCommand extends ConnectorCommand {
   @Option(
       names = "--skip-deleted",
       description =
-          "Starts after the records that Kafka deleted before they were sent, instead of stopping.")
+          "Continues after the records that Kafka deleted before they were sent, instead of stopping.")
   private boolean skipsDeletedRecords;
+
+  @Option(
+      names = "--accept-truncation",
+      description =
+          "Continues where Kafka truncated a log whose lost records the job has, instead of stopping.")
+  private boolean acceptsTruncation;
 
   @Override
   protected void copyRecords(GtflowClient client) throws IOException {
@@ -53,91 +67,160 @@ final class KafkaSourceCommand extends ConnectorCommand {
   private void readTopic(GtflowClient client, KafkaSession session) throws IOException {
     try (KafkaConsumer<String, byte[]> consumer =
         kafka.createConsumer(IsolationLevel.READ_COMMITTED)) {
-      addNewPartitions(client, session, consumer);
-      Map<TopicPartition, Long> endOffsets = consumer.endOffsets(forwarders.keySet());
-      long saveNanos = System.nanoTime();
-      while (!isBounded
-          || endOffsets.entrySet().stream()
-              .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
-        ConsumerRecords<String, byte[]> records = consumer.poll(POLL_TIMEOUT);
+      while (!assignOnlinePartitions(client, session, consumer) || !isAtEnd()) {
+        long startNanos = System.nanoTime();
+        ConsumerRecords<String, byte[]> records = pollRecords(session, consumer);
         session.requireSameTopic();
-        forwarders.forEach(
-            (partition, forwarder) ->
-                forwarder.sendRecords(records.records(partition), consumer.position(partition)));
-        if (System.nanoTime() - saveNanos >= SAVE_INTERVAL_NANOS) {
-          addNewPartitions(client, session, consumer);
-          saveNanos = System.nanoTime();
-        }
+        records
+            .nextOffsets()
+            .forEach(
+                (partition, endOffset) ->
+                    getForwarder(partition).prepareRecords(records.records(partition), endOffset));
+        saveState(session);
+        forwarders.values().forEach(PartitionForwarder::sendPreparedRecords);
+        LockSupport.parkNanos(startNanos + MIN_POLL_INTERVAL.toNanos() - System.nanoTime());
       }
       forwarders.values().forEach(PartitionForwarder::flushRecords);
-      savePositions(session);
-    } catch (OffsetOutOfRangeException e) {
-      session.requireSameTopic();
-      throw new ConnectorException(
-          "Kafka no longer has the records at %s; if they expired or were deleted, --skip-deleted accepts their loss"
-              .formatted(e.offsetOutOfRangePartitions()),
-          e,
-          ConnectorException.Kind.PERMANENT);
+      saveState(session);
     } finally {
       forwarders.values().forEach(PartitionForwarder::abortProducer);
       forwarders.clear();
+      endOffsets.clear();
     }
   }
 
-  // Positions are saved before a new partition sends anything, which fixes its first offset.
-  private void addNewPartitions(
+  private boolean isAtEnd() {
+    return isBounded
+        && endOffsets.entrySet().stream()
+            .allMatch(end -> getForwarder(end.getKey()).getNextOffset().offset() >= end.getValue());
+  }
+
+  /** Starts the new partitions that have a leader, and returns whether all have been started. */
+  private boolean assignOnlinePartitions(
       GtflowClient client, KafkaSession session, KafkaConsumer<String, byte[]> consumer) {
+    List<PartitionInfo> partitions = consumer.partitionsFor(kafka.getTopic());
+    reportOfflinePartitions(partitions);
     List<TopicPartition> added =
-        consumer.partitionsFor(kafka.getTopic()).stream()
+        partitions.stream()
+            .filter(info -> !offlinePartitions.contains(info.partition()))
             .map(info -> new TopicPartition(info.topic(), info.partition()))
             .filter(partition -> !forwarders.containsKey(partition))
             .toList();
     if (!added.isEmpty()) {
-      long bufferBytes = ProducerOptions.DEFAULT.bufferBytes() / (forwarders.size() + added.size());
+      long bufferBytes = ProducerOptions.DEFAULT.bufferBytes() / partitions.size();
+      endOffsets.putAll(consumer.endOffsets(added));
       consumer
           .beginningOffsets(added)
           .forEach(
               (partition, firstOffset) ->
                   forwarders.put(
                       partition,
-                      openForwarder(client, session, partition, firstOffset, bufferBytes)));
+                      new PartitionForwarder(
+                          session,
+                          formatStateKey(session, partition),
+                          firstOffset,
+                          options -> openProducer(client, options.withBufferBytes(bufferBytes)))));
       consumer.assign(forwarders.keySet());
-      forwarders.forEach(
-          (partition, forwarder) -> consumer.seek(partition, forwarder.getNextOffset()));
+      added.forEach(partition -> consumer.seek(partition, getForwarder(partition).getNextOffset().offset()));
+      for (TopicPartition partition : added) {
+        validateOffset(session, consumer, partition);
+      }
     }
-    savePositions(session);
+    return forwarders.size() == partitions.size();
   }
 
-  private PartitionForwarder openForwarder(
-      GtflowClient client,
+  /** Detects a truncation, also of a partition that seems to be at its end. */
+  private void validateOffset(
+      KafkaSession session, KafkaConsumer<String, byte[]> consumer, TopicPartition partition) {
+    try {
+      consumer.seek(partition, getForwarder(partition).getNextOffset());
+      consumer.position(partition);
+    } catch (OffsetOutOfRangeException e) {
+      replaceInvalidOffsets(session, consumer, e);
+    }
+    OffsetAndMetadata next = getForwarder(partition).getNextOffset();
+    if (next.leaderEpoch().isEmpty() && next.offset() > requireNonNull(endOffsets.get(partition))) {
+      throw createBeyondEndError(partition, next.offset());
+    }
+  }
+
+  private void reportOfflinePartitions(List<PartitionInfo> partitions) {
+    List<Integer> previous = offlinePartitions;
+    offlinePartitions =
+        partitions.stream()
+            .filter(info -> info.leader() == null || info.leader().isEmpty())
+            .map(PartitionInfo::partition)
+            .sorted()
+            .toList();
+    if (!previous.containsAll(offlinePartitions)) {
+      System.err.println("gtflow: waiting for a leader of Kafka partitions " + offlinePartitions);
+    }
+  }
+
+  private ConsumerRecords<String, byte[]> pollRecords(
+      KafkaSession session, KafkaConsumer<String, byte[]> consumer) {
+    try {
+      return forwarders.isEmpty() ? ConsumerRecords.empty() : consumer.poll(POLL_TIMEOUT);
+    } catch (OffsetOutOfRangeException e) {
+      replaceInvalidOffsets(session, consumer, e);
+      return ConsumerRecords.empty();
+    }
+  }
+
+  private void replaceInvalidOffsets(
       KafkaSession session,
-      TopicPartition partition,
-      long firstOffset,
-      long bufferBytes) {
-    String stateKey = formatStateKey(session, partition);
-    ProducerOptions options = ProducerOptions.DEFAULT.withBufferBytes(bufferBytes);
-    SourcePosition saved = session.findState(stateKey).map(SourcePosition::decode).orElse(null);
-    if (saved == null) {
-      return new PartitionForwarder(
-          openProducer(client, options.withProducerId(stateKey)), 0, firstOffset);
+      KafkaConsumer<String, byte[]> consumer,
+      OffsetOutOfRangeException failure) {
+    session.requireSameTopic();
+    failure
+        .offsetOutOfRangePartitions()
+        .forEach(
+            (partition, offset) -> {
+              OffsetAndMetadata divergence =
+                  failure instanceof LogTruncationException truncation
+                      ? truncation.divergentOffsets().get(partition)
+                      : null;
+              OffsetAndMetadata replacement =
+                  divergence == null
+                      ? skipDeletedRecords(consumer, partition, offset)
+                      : acceptTruncation(partition, offset, divergence);
+              getForwarder(partition).moveToOffset(replacement);
+              consumer.seek(partition, replacement);
+            });
+  }
+
+  private OffsetAndMetadata skipDeletedRecords(
+      KafkaConsumer<String, byte[]> consumer, TopicPartition partition, long offset) {
+    long firstOffset = requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+    if (offset >= firstOffset) {
+      throw createBeyondEndError(partition, offset);
     }
-    Producer producer = openProducer(client, options.withResumeToken(saved.token()));
-    if (saved.offset() >= firstOffset || !skipsDeletedRecords) {
-      return new PartitionForwarder(producer, saved.token().recordCount(), saved.offset());
+    String range = "offsets %d to %d of %s".formatted(offset, firstOffset - 1, partition);
+    if (!skipsDeletedRecords) {
+      throw new ConnectorException(
+          "Kafka no longer has the records at " + range + "; --skip-deleted accepts their loss");
     }
-    System.err.printf(
-        "gtflow: skipping the deleted offsets %d to %d of %s%n",
-        saved.offset(), firstOffset - 1, partition);
-    if (producer.getPreviouslyStoredCount() == 0) {
-      return new PartitionForwarder(producer, saved.token().recordCount(), firstOffset);
+    System.err.println("gtflow: skipping the deleted " + range);
+    return new OffsetAndMetadata(firstOffset);
+  }
+
+  private OffsetAndMetadata acceptTruncation(
+      TopicPartition partition, long offset, OffsetAndMetadata divergence) {
+    String cause =
+        "Kafka has truncated %s at offset %d, but the job has its records before offset %d"
+            .formatted(partition, divergence.offset(), offset);
+    if (!acceptsTruncation) {
+      throw new ConnectorException(
+          cause + "; --accept-truncation sends the records that have replaced them");
     }
-    // The old producer id could continue only by repeating the deleted records.
-    System.err.printf(
-        "gtflow: the job already has %d records from offset %d on; any that Kafka still has are sent twice%n",
-        producer.getPreviouslyStoredCount(), saved.offset());
-    producer.abort();
-    return new PartitionForwarder(
-        openProducer(client, options.withProducerId(stateKey + "/" + firstOffset)), 0, firstOffset);
+    System.err.println("gtflow: " + cause);
+    return divergence;
+  }
+
+  private static ConnectorException createBeyondEndError(TopicPartition partition, long offset) {
+    return new ConnectorException(
+          "the saved offset %d is beyond the end of %s, so Kafka has lost records; a new --name sends all that it has"
+              .formatted(offset, partition));
   }
 
   private Producer openProducer(GtflowClient client, ProducerOptions options) {
@@ -148,17 +231,18 @@ final class KafkaSourceCommand extends ConnectorCommand {
     return producer;
   }
 
+  private PartitionForwarder getForwarder(TopicPartition partition) {
+    return requireNonNull(forwarders.get(partition));
+  }
+
   /** A topic that is deleted and created again has a new id, so it is read from its start. */
   private String formatStateKey(KafkaSession session, TopicPartition partition) {
     return connectorName + "/" + session.getTopic().topicId() + "/" + partition.partition();
   }
 
-  private void savePositions(KafkaSession session) {
-    session.commitState(
-        forwarders.entrySet().stream()
-            .collect(
-                Collectors.toMap(
-                    entry -> formatStateKey(session, entry.getKey()),
-                    entry -> entry.getValue().takeAcknowledgedPosition().encode())));
+  private void saveState(KafkaSession session) {
+    Map<String, String> state = new HashMap<>();
+    forwarders.values().forEach(forwarder -> forwarder.collectState(state));
+    session.commitState(state);
   }
 }

@@ -1,69 +1,118 @@
 package dev.gtflow.connectors.kafka;
 
 import dev.gtflow.client.Producer;
+import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
+import dev.gtflow.client.StoredRecords;
 import dev.gtflow.connectors.common.ConnectorException;
+import dev.gtflow.connectors.kafka.SendIntent.Entry;
 import dev.gtflow.protocol.net.RequestException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one Kafka partition through a producer of its own. A partition replays in the same order,
- * so the source recognizes what was sent after the last saved position.
+ * Sends one Kafka partition through a producer of its own. For each poll, the caller prepares the
+ * records, commits the {@linkplain #collectState state} that names them, and then sends them.
  */
 final class PartitionForwarder {
-  private final Producer producer;
+  private final String stateKey;
+  private final Function<ProducerOptions, Producer> producerFactory;
+  private final IntentLog intents;
 
-  /**
-   * The start of each run of consecutive offsets. Markers, aborted records and tombstones end one.
-   */
-  private final NavigableMap<Long, Long> offsetByRecordIndex = new TreeMap<>();
+  /** Records after the saved position that an earlier instance has stored. */
+  private final Set<Entry> storedEntries;
 
-  private long sentCount;
-  private long nextOffset;
+  /** The records from index {@code acknowledgedCount} of the producer's sequence on. */
+  private final Deque<Entry> unacknowledgedEntries = new ArrayDeque<>();
 
-  PartitionForwarder(Producer producer, long sentCount, long nextOffset) {
-    this.producer = producer;
-    this.sentCount = sentCount;
-    this.nextOffset = nextOffset;
-    offsetByRecordIndex.put(sentCount, nextOffset);
+  private final List<ConsumerRecord<String, byte[]>> preparedRecords = new ArrayList<>();
+  private Producer producer;
+  private long acknowledgedCount;
+  private OffsetAndMetadata acknowledgedOffset;
+  private OffsetAndMetadata nextOffset;
+
+  PartitionForwarder(
+      KafkaSession session, String stateKey, long firstOffset, Function<ProducerOptions, Producer> producerFactory) {
+    this.stateKey = stateKey;
+    this.producerFactory = producerFactory;
+    intents = new IntentLog(session, stateKey);
+    SourcePosition saved = session.findState(stateKey).map(SourcePosition::decode).orElse(null);
+    if (saved == null) {
+      producer = producerFactory.apply(ProducerOptions.DEFAULT.withProducerId(stateKey));
+      acknowledgedOffset = new OffsetAndMetadata(firstOffset);
+    } else {
+      producer = producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(saved.token()));
+      acknowledgedOffset = resolveIntents(saved.offset());
+    }
+    nextOffset = acknowledgedOffset;
+    acknowledgedCount = producer.getAcknowledgedCount();
+    storedEntries = new HashSet<>(intents.listEntries(true, 0));
   }
 
-  long getNextOffset() {
+  OffsetAndMetadata getNextOffset() {
     return nextOffset;
   }
 
-  /** Sends the records of one poll, after which the consumer is at {@code endOffset}. */
-  void sendRecords(List<ConsumerRecord<String, byte[]>> records, long endOffset) {
-    for (ConsumerRecord<String, byte[]> record : records) {
-      byte[] value = record.value();
-      if (value != null) {
-        skipTo(record.offset());
-        try {
-          producer.send(value, 0, value.length);
-        } catch (RequestException | IllegalArgumentException e) {
-          throw new ConnectorException(
-              "cannot send offset %d of Kafka partition %d: %s"
-                  .formatted(record.offset(), record.partition(), e.getMessage()),
-              e,
-              ConnectorException.Kind.PERMANENT);
-        }
-        sentCount++;
-        nextOffset++;
-      }
+  /** Continues at an offset that need not follow the records read so far. */
+  void moveToOffset(OffsetAndMetadata offset) {
+    if (!unacknowledgedEntries.isEmpty()) {
+      producer.flush();
+      removeAcknowledgedEntries();
     }
-    skipTo(endOffset);
+    acknowledgedOffset = offset;
+    nextOffset = offset;
   }
 
-  /** Returns the position after the acknowledged records, and forgets earlier offsets. */
-  SourcePosition takeAcknowledgedPosition() {
-    ResumeToken token = producer.getResumeToken();
-    Map.Entry<Long, Long> run = offsetByRecordIndex.floorEntry(token.recordCount());
-    offsetByRecordIndex.headMap(run.getKey()).clear();
-    return new SourcePosition(run.getValue() + token.recordCount() - run.getKey(), token);
+  /** Takes the records of one poll, after which the consumer is at {@code endOffset}. */
+  void prepareRecords(List<ConsumerRecord<String, byte[]>> records, OffsetAndMetadata endOffset) {
+    List<Entry> entries = new ArrayList<>();
+    for (ConsumerRecord<String, byte[]> record : records) {
+      if (record.value() != null) {
+        int leaderEpoch = record.leaderEpoch().orElse(SourcePosition.NO_EPOCH);
+        Entry entry =
+            new Entry(record.offset(), leaderEpoch, producer.computeRoutingHash(record.value()));
+        if (storedEntries.isEmpty() || !storedEntries.remove(entry)) {
+          entries.add(entry);
+          preparedRecords.add(record);
+        }
+      }
+    }
+    intents.addEntries(false, entries);
+    unacknowledgedEntries.addAll(entries);
+    nextOffset = endOffset;
+  }
+
+  /** Adds the acknowledged position, and the intents after it, to {@code state}. */
+  void collectState(Map<String, String> state) {
+    ResumeToken token = removeAcknowledgedEntries();
+      state.put(stateKey, new SourcePosition(acknowledgedOffset, token).encode());
+      intents.removeIntentsBefore(acknowledgedOffset.offset());
+      intents.collectState(state);
+  }
+
+  void sendPreparedRecords() {
+    for (ConsumerRecord<String, byte[]> record : preparedRecords) {
+      try {
+        producer.send(record.value(), 0, record.value().length);
+      } catch (RequestException | IllegalArgumentException e) {
+        throw new ConnectorException(
+            "cannot send offset %d of Kafka partition %d: %s"
+                .formatted(record.offset(), record.partition(), e.getMessage()),
+            e,
+            ConnectorException.Kind.PERMANENT);
+      }
+    }
+    preparedRecords.clear();
   }
 
   void flushRecords() {
@@ -74,10 +123,36 @@ final class PartitionForwarder {
     producer.abort();
   }
 
-  private void skipTo(long offset) {
-    if (offset != nextOffset) {
-      nextOffset = offset;
-      offsetByRecordIndex.put(sentCount, offset);
+  /** Finds which intended records were stored, and returns the offset of the first other one. */
+  private OffsetAndMetadata resolveIntents(OffsetAndMetadata savedOffset) {
+    List<Entry> entries = intents.listEntries(false, savedOffset.offset());
+    intents.removeUnresolvedIntents();
+    // The result is empty if Kafka has lost intents. The producer then verifies a replay.
+    StoredRecords stored =
+        producer
+            .findStoredRecords(entries.stream().mapToInt(Entry::routingHash).toArray())
+            .orElse(null);
+    if (stored == null || stored.indexes().isEmpty()) {
+      return savedOffset;
     }
+    intents.addEntries(true, stored.indexes().stream().mapToObj(entries::get).toList());
+    producer.abort();
+    producer = producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(stored.token()));
+    int prefixLength = stored.indexes().nextClearBit(0);
+    return prefixLength == 0 ? savedOffset : entries.get(prefixLength - 1).getNextOffset();
+  }
+
+  private ResumeToken removeAcknowledgedEntries() {
+    ResumeToken token = producer.getResumeToken();
+    Entry lastEntry = null;
+    for (; acknowledgedCount < token.recordCount(); acknowledgedCount++) {
+      lastEntry = unacknowledgedEntries.remove();
+    }
+    if (unacknowledgedEntries.isEmpty()) {
+      acknowledgedOffset = nextOffset;
+    } else if (lastEntry != null) {
+      acknowledgedOffset = lastEntry.getNextOffset();
+    }
+    return token;
   }
 }

@@ -4,6 +4,8 @@ import dev.gtflow.connectors.ChildProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -85,6 +87,19 @@ final class KafkaBroker implements AutoCloseable {
 
   void pauseProcess() throws Exception {
     process.sendSignal("STOP");
+  }
+
+  /** Kills the broker, and cuts a partition's log as a power loss would. */
+  void truncateLog(String topicPartition, long sizeBytes) throws Exception {
+    process.close();
+    try (FileChannel log = FileChannel.open(getLogFile(topicPartition), StandardOpenOption.WRITE)) {
+      log.truncate(sizeBytes);
+    }
+    restartAfterKill();
+  }
+
+  Path getLogFile(String topicPartition) {
+    return directory.resolve("kafka-data/" + topicPartition + "/" + "0".repeat(20) + ".log");
   }
 
   void restartAfterKill() throws Exception {

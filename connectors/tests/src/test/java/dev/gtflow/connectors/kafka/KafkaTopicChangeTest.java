@@ -11,12 +11,18 @@ import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.connectors.WordCountCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.Optional;
+import picocli.CommandLine;
+import org.apache.kafka.common.IsolationLevel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -112,29 +118,103 @@ class KafkaTopicChangeTest {
     startConnector(source).awaitExit(0);
     sendValues("expiring", 0, "exlost", "ex2");
     sendValues("expiring", 1, "ex3", "ex4");
-    // As if the connector had sent this record, and crashed before it saved its position.
-    ProducerOptions options = ProducerOptions.DEFAULT.withProducerId("expiring/" + topicId + "/1");
-    try (GtflowClient client = cluster.connectClient();
-        Producer producer = client.openProducer("words", "lines", options);
-        Admin admin = Admin.create(config)) {
-      producer.sendLine("ex3");
-      admin
-          .deleteRecords(
-              Map.of(
-                  new TopicPartition("expiring", 0), RecordsToDelete.beforeOffset(2),
-                  new TopicPartition("expiring", 1), RecordsToDelete.beforeOffset(1)))
-          .all()
-          .get();
-    }
+    crashAfterSending("expiring", topicId, 1, "ex3", "ex4");
+    deleteRecords("expiring", 0, 2);
+    deleteRecords("expiring", 1, 1);
 
     assertThat(startConnector(source).awaitExit(1)).contains("--skip-deleted");
     assertThat(startConnector(source + " --skip-deleted").awaitExit(0))
-        .contains("offsets 1 to 1 of expiring-0", "already has 1 records");
+        .contains("offsets 1 to 1 of expiring-0")
+        .doesNotContain("expiring-1");
     sendValues("expiring", 1, "ex5");
     startConnector(source).awaitExit(0);
     cluster.flushJob();
 
     assertThat(readCounts("ex")).isEqualTo(formatCounts("ex0", "ex1", "ex2", "ex3", "ex4", "ex5"));
+  }
+
+  @Test
+  void sourceStopsAtATruncatedLog() throws Exception {
+    createTopic("truncated", 1);
+    String source = "kafka-source words lines --name=truncated --topic=truncated --until-end";
+    sendValues("truncated", 0, "tr0");
+    long sizeBytes = Files.size(broker.getLogFile("truncated-0"));
+    sendValues("truncated", 0, "tr1", "tr2");
+    startConnector(source).awaitExit(0);
+
+    broker.truncateLog("truncated-0", sizeBytes);
+    sendValues("truncated", 0, "tr3", "tr4");
+
+    assertThat(startConnector(source).awaitExit(1)).contains("truncated-0 at offset 1");
+    startConnector(source + " --accept-truncation").awaitExit(0);
+    cluster.flushJob();
+    assertThat(readCounts("tr")).isEqualTo(formatCounts("tr0", "tr1", "tr2", "tr3", "tr4"));
+  }
+
+  @Test
+  void sourceCopiesOtherPartitionsWhileOneIsOffline() throws Exception {
+    // Creates the state topic and Kafka's transaction log on the first broker.
+    createTopic("partial", 1);
+    String source = "kafka-source words lines --name=partial --topic=partial";
+    startConnector(source + " --until-end").awaitExit(0);
+    Path secondDirectory = Files.createDirectory(directory.resolve("second"));
+    try (KafkaBroker second = new KafkaBroker(secondDirectory, Optional.of(broker));
+        Admin admin = Admin.create(config)) {
+      second.awaitStart();
+      admin
+          .createPartitions(Map.of("partial", NewPartitions.increaseTo(2, List.of(List.of(2)))))
+          .all()
+          .get();
+    }
+    sendValues("partial", 0, "pa0");
+
+    try (ChildProcess connector = startConnector(source)) {
+      connector.waitForOutput("waiting for a leader of Kafka partitions [1]");
+      connector.waitUntil(() -> readCounts("pa").equals(formatCounts("pa0")));
+    }
+  }
+
+  /** Sends a partition's first records as a connector does, but saves no position after them. */
+  private static void crashAfterSending(String topic, Uuid topicId, int partition, String... values)
+      throws IOException {
+    KafkaOptions options =
+        CommandLine.populateCommand(
+            new KafkaOptions(), "--bootstrap-servers=" + broker.getAddress(), "--topic=" + topic);
+    TopicPartition topicPartition = new TopicPartition(topic, partition);
+    try (GtflowClient client = cluster.connectClient();
+        var consumer = options.createConsumer(IsolationLevel.READ_COMMITTED)) {
+      consumer.assign(List.of(topicPartition));
+      consumer.seek(topicPartition, 0);
+      var records = consumer.poll(ChildProcess.TIMEOUT);
+      assertThat(records.count()).isEqualTo(values.length);
+      KafkaInstance.SessionBody body =
+          session -> {
+            PartitionForwarder forwarder =
+                new PartitionForwarder(
+                    session,
+                    topic + "/" + topicId + "/" + partition,
+                    0,
+                    producerOptions -> client.openProducer("words", "lines", producerOptions));
+            forwarder.prepareRecords(
+                records.records(topicPartition), records.nextOffsets().get(topicPartition));
+            Map<String, String> state = new HashMap<>();
+            forwarder.collectState(state);
+            session.commitState(state);
+            forwarder.sendPreparedRecords();
+            forwarder.flushRecords();
+          };
+      new KafkaInstance().runSession(options, topic, body);
+    }
+  }
+
+  private static void deleteRecords(String topic, int partition, long endOffset) throws Exception {
+    try (Admin admin = Admin.create(config)) {
+      admin
+          .deleteRecords(
+              Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(endOffset)))
+          .all()
+          .get();
+    }
   }
 
   private static ChildProcess startConnector(String arguments) throws IOException {

@@ -1,0 +1,61 @@
+package dev.gtflow.connectors.kafka;
+
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
+/**
+ * Names Kafka records before they are sent. After a crash it tells which of them the job has, even
+ * if Kafka has since compacted or deleted some.
+ *
+ * @param isStored whether a later instance has found that the job has these records
+ * @param text the encoded form
+ */
+record SendIntent(boolean isStored, List<Entry> entries, String text) {
+  /** Keeps the encoded form below Kafka's default limit of 1 MiB. */
+  static final int MAX_ENTRY_COUNT = 40_000;
+
+  record Entry(long offset, int leaderEpoch, int routingHash) {
+    OffsetAndMetadata getNextOffset() {
+      return SourcePosition.createOffset(offset + 1, leaderEpoch);
+    }
+  }
+
+  static SendIntent create(boolean isStored, List<Entry> entries) {
+    WireWriter writer = new WireWriter();
+    writer.writeBoolean(isStored);
+    Entry previous = new Entry(0, 0, 0);
+    for (Entry entry : entries) {
+      writer.writeVarLong(entry.offset - previous.offset);
+      writer.writeSignedVarLong(entry.leaderEpoch - previous.leaderEpoch);
+      writer.writeInt(entry.routingHash);
+      previous = entry;
+    }
+    return new SendIntent(
+        isStored, entries, Base64.getEncoder().encodeToString(writer.toBytes().toArray()));
+  }
+
+  static SendIntent decode(String text) {
+    WireReader reader = new WireReader(Bytes.wrap(Base64.getDecoder().decode(text)));
+    boolean isStored = reader.readBoolean();
+    List<Entry> entries = new ArrayList<>();
+    Entry entry = new Entry(0, 0, 0);
+    while (reader.hasRemaining()) {
+      entry =
+          new Entry(
+              entry.offset + reader.readVarLong(),
+              entry.leaderEpoch + (int) reader.readSignedVarLong(),
+              reader.readInt());
+      entries.add(entry);
+    }
+    return new SendIntent(isStored, entries, text);
+  }
+
+  long getLastOffset() {
+    return entries.get(entries.size() - 1).offset;
+  }
+}

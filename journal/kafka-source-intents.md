@@ -1,0 +1,26 @@
+# Resuming the Kafka source without a replay
+
+## Problem
+
+The connector saved its position once a second. After a restart it sent the same records again, and the source recognized them by count
+and hash. That assumes that Kafka replays the same records, which three ordinary events break:
+
+| Event | Effect |
+|---|---|
+| Compaction | The hash differed, and the connector stopped for good |
+| Retention, with `--skip-deleted` | It took a new producer id, and sent the surviving records twice |
+| Truncation of a log | The saved offset pointed into new records, of which the earlier ones were skipped |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Flush and save at SIGTERM | Does nothing for a crash. Not built |
+| Save an upper bound of the offsets sent, and skip to it | No duplicates, but loses records that Kafka still has. Not built |
+| Store the Kafka offset with each batch at the source | A checkpoint can fall inside a batch, so every record would need its offset on the wire. Not built |
+| Save each record's offset, leader epoch and routing hash before sending it | Chosen |
+
+What a source has stored is a prefix for each of its partitions, not of the producer's sequence. The routing hashes and the partitions' counts
+therefore identify the stored records exactly. The cost is 8 bytes a record in the state topic, and one Kafka transaction for each poll.
+
+The first version failed its test on a source without keys, which routes by sequence number instead of content.
