@@ -19,9 +19,13 @@ final class InstalledProduct {
 
   InstalledProduct(Path directory) throws IOException, InterruptedException {
     this.directory = Files.createDirectories(directory);
-    Path archive =
-        Path.of(System.getProperty("gtflow.projectDirectory"), "distribution/target/gtflow.tar.gz");
-    Result result = runProcess(List.of("tar", "-xzf", archive.toString()));
+    extractArchive(
+        Path.of(
+            System.getProperty("gtflow.projectDirectory"), "distribution/target/gtflow.tar.gz"));
+  }
+
+  void extractArchive(Path archive) throws IOException, InterruptedException {
+    Result result = runProcess(List.of("tar", "-xzf", archive.toAbsolutePath().toString()));
     assertThat(result.exitCode()).as(result.errors()).isZero();
   }
 

@@ -10,8 +10,6 @@ import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.StoredRecords;
-import java.util.Arrays;
-import java.util.Optional;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
@@ -22,9 +20,11 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -214,7 +214,9 @@ public final class AsyncProducer {
     int[] hashes = routingHashes.clone();
     if (getSource().keyRule().kind() == SourceKeyRule.Kind.NONE) {
       int seed = session.producerId.hashCode();
-      Arrays.setAll(hashes, index -> RecordBuffer.computeUnkeyedHash(sequence.getAppendedCount() + index, seed));
+      Arrays.setAll(
+          hashes,
+          index -> RecordBuffer.computeUnkeyedHash(sequence.getAppendedCount() + index, seed));
     }
     return sequence.findStoredRecords(hashes);
   }

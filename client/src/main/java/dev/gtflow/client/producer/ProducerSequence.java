@@ -6,8 +6,6 @@ import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.StoredRecords;
-import java.util.BitSet;
-import java.util.Optional;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
@@ -16,6 +14,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.RecordCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -131,7 +130,8 @@ final class ProducerSequence {
         session.routes.getJobId(),
         session.sourceName,
         session.producerId,
-        recordCount, positions);
+        recordCount,
+        positions);
   }
 
   /** Adds the generations that a handshake found, and moves unstored records to the newest. */

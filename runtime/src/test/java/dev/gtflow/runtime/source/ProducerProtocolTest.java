@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
+import dev.gtflow.client.StoredRecords;
 import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.LogId;
@@ -24,9 +26,6 @@ import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import dev.gtflow.client.StoredRecords;
-import dev.gtflow.client.producer.RecordBuffer;
-import dev.gtflow.protocol.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -81,13 +80,19 @@ class ProducerProtocolTest {
     int[] hashes =
         lines.stream()
             .map(line -> Bytes.encodeUtf8(line).toArray())
-            .mapToInt(record -> RecordBuffer.computeRoutingHash(killed.getSource().keyRule(), record, 0, record.length))
+            .mapToInt(
+                record ->
+                    RecordBuffer.computeRoutingHash(
+                        killed.getSource().keyRule(), record, 0, record.length))
             .toArray();
     AsyncProducer successor = cluster.openProducer(GATEWAY);
     assertThat(successor.findStoredRecords(new int[0])).isEmpty();
     StoredRecords stored = successor.findStoredRecords(hashes).orElseThrow();
     List<String> unstored =
-        IntStream.range(0, 100).filter(index -> !stored.indexes().get(index)).mapToObj(lines::get).toList();
+        IntStream.range(0, 100)
+            .filter(index -> !stored.indexes().get(index))
+            .mapToObj(lines::get)
+            .toList();
     assertThat(unstored).hasSizeBetween(1, 99);
     cluster.sendLines(cluster.openProducer(GATEWAY.withResumeToken(stored.token())), unstored);
 

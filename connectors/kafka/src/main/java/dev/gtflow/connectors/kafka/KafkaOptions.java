@@ -68,7 +68,9 @@ final class KafkaOptions {
         mergeProperties(
             Map.of(
                 "max.poll.records",
-                "100000", "max.partition.fetch.bytes", "8388608",
+                "100000",
+                "max.partition.fetch.bytes",
+                "8388608",
                 "metadata.max.age.ms",
                 "5000",
                 "fetch.max.wait.ms",

@@ -121,7 +121,8 @@ final class KafkaSourceCommand extends ConnectorCommand {
                           firstOffset,
                           options -> openProducer(client, options.withBufferBytes(bufferBytes)))));
       consumer.assign(forwarders.keySet());
-      added.forEach(partition -> consumer.seek(partition, getForwarder(partition).getNextOffset().offset()));
+      added.forEach(
+          partition -> consumer.seek(partition, getForwarder(partition).getNextOffset().offset()));
       for (TopicPartition partition : added) {
         validateOffset(session, consumer, partition);
       }
@@ -219,8 +220,8 @@ final class KafkaSourceCommand extends ConnectorCommand {
 
   private static ConnectorException createBeyondEndError(TopicPartition partition, long offset) {
     return new ConnectorException(
-          "the saved offset %d is beyond the end of %s, so Kafka has lost records; a new --name sends all that it has"
-              .formatted(offset, partition));
+        "the saved offset %d is beyond the end of %s, so Kafka has lost records; a new --name sends all that it has"
+            .formatted(offset, partition));
   }
 
   private Producer openProducer(GtflowClient client, ProducerOptions options) {

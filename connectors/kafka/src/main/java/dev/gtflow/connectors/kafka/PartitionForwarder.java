@@ -13,12 +13,10 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one Kafka partition through a producer of its own. For each poll, the caller prepares the
@@ -42,7 +40,10 @@ final class PartitionForwarder {
   private OffsetAndMetadata nextOffset;
 
   PartitionForwarder(
-      KafkaSession session, String stateKey, long firstOffset, Function<ProducerOptions, Producer> producerFactory) {
+      KafkaSession session,
+      String stateKey,
+      long firstOffset,
+      Function<ProducerOptions, Producer> producerFactory) {
     this.stateKey = stateKey;
     this.producerFactory = producerFactory;
     intents = new IntentLog(session, stateKey);
@@ -95,9 +96,9 @@ final class PartitionForwarder {
   /** Adds the acknowledged position, and the intents after it, to {@code state}. */
   void collectState(Map<String, String> state) {
     ResumeToken token = removeAcknowledgedEntries();
-      state.put(stateKey, new SourcePosition(acknowledgedOffset, token).encode());
-      intents.removeIntentsBefore(acknowledgedOffset.offset());
-      intents.collectState(state);
+    state.put(stateKey, new SourcePosition(acknowledgedOffset, token).encode());
+    intents.removeIntentsBefore(acknowledgedOffset.offset());
+    intents.collectState(state);
   }
 
   void sendPreparedRecords() {

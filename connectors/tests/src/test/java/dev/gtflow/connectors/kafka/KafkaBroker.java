@@ -2,10 +2,10 @@ package dev.gtflow.connectors.kafka;
 
 import dev.gtflow.connectors.ChildProcess;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

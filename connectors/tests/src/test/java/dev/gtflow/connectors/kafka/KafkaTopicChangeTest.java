@@ -3,23 +3,19 @@ package dev.gtflow.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.client.GtflowClient;
-import dev.gtflow.client.Producer;
-import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkReader;
 import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.connectors.WordCountCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.Optional;
-import picocli.CommandLine;
-import org.apache.kafka.common.IsolationLevel;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -28,6 +24,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -36,6 +33,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Replaces and truncates the topics of connectors that have a saved position. */
 class KafkaTopicChangeTest {
