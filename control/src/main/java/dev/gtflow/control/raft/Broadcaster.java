@@ -28,6 +28,7 @@ final class Broadcaster {
   private final Map<Voter, Long> replyNanosByMember = new HashMap<>();
   private RelayGrid grid;
   private int nextNeighborIndex;
+  private int detourRound;
 
   Broadcaster(
       EventLoop loop,
@@ -97,7 +98,15 @@ final class Broadcaster {
 
   /** Repeats the latest broadcast over other routes to the expected members that do not reply. */
   void sendDetours(Predicate<Voter> isExpected) {
-    rows.forEach(row -> row.sendDetour(member -> isOverdue(member) && isExpected.test(member)));
+    // Few detours are direct, because each of those may open a connection.
+    int directInterval = Math.max(2, rows.size() / CONNECTS_PER_HEARTBEAT);
+    detourRound++;
+    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+      rows.get(rowIndex)
+          .sendDetour(
+              member -> isOverdue(member) && isExpected.test(member),
+              (detourRound + rowIndex) % directInterval == 0);
+    }
   }
 
   void cancelBroadcast() {

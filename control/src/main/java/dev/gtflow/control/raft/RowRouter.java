@@ -32,7 +32,8 @@ final class RowRouter {
   private @Nullable RaftMessage lastBroadcast;
   private @Nullable Search search;
   private long roundTripNanos = RaftSettings.RELAY_LINGER_NANOS;
-  private int detourCount;
+  private int gridDetourCount;
+  private int directDetourCount;
 
   /** Lasts from a broadcast until the next reply from the row. */
   private static final class Search {
@@ -81,19 +82,18 @@ final class RowRouter {
 
   /**
    * Repeats the latest broadcast to overdue members over one other route, in case the present one
-   * reaches only part of the row. Every second detour goes straight to one of them, so that a
-   * member is reached even if all its neighbors have failed.
+   * reaches only part of the row. A direct detour goes straight to one of them, which is thus
+   * reached even if all its neighbors have failed.
    */
-  void sendDetour(Predicate<Voter> isOverdue) {
+  void sendDetour(Predicate<Voter> isOverdue, boolean isDirect) {
     List<Voter> overdue = targets.stream().filter(isOverdue).toList();
     if (lastBroadcast == null || overdue.isEmpty()) {
       return;
     }
-    int rotation = detourCount / 2;
     List<Voter> hops =
-        detourCount++ % 2 == 0
-            ? gridRoutes.get((rotation + 1) % gridRoutes.size())
-            : List.of(overdue.get(rotation % overdue.size()));
+        isDirect
+            ? List.of(overdue.get(directDetourCount++ % overdue.size()))
+            : gridRoutes.get(++gridDetourCount % gridRoutes.size());
     network.sendRequest(toAddresses(hops), overdue, lastBroadcast);
   }
 
