@@ -8,6 +8,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.server.artifact.JobBuilder;
 import dev.gtflow.server.artifact.JobClassLoader;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,10 +36,11 @@ final class CheckCommand implements Callable<Integer> {
             partitions.getStageCounts(),
             !isFusionDisabled,
             0);
+    Map<String, String> parameters = jar.getParameters();
     Bytes content = jar.readJar();
     try {
       ExecutionPlan plan =
-          Planner.createPlan(JobClassLoader.loadJob(content, jar.getParameters()).graph(), options);
+          Planner.createPlan(JobClassLoader.loadJob(content, parameters).graph(), options);
       command.commandLine().getOut().append(PlanReport.format(plan)).flush();
     } catch (RuntimeException e) {
       throw JobBuilder.convertFailure(e);

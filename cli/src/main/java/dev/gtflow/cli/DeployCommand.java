@@ -34,7 +34,7 @@ final class DeployCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Bytes content = jar.readJar();
+
     DeployOptions options =
         new DeployOptions(
             jar.getParameters(),
@@ -42,6 +42,7 @@ final class DeployCommand implements Callable<Integer> {
             partitions.getStageCounts(),
             !isFusionDisabled,
             retention.getRetentionMillis());
+    Bytes content = jar.readJar();
     client.callAdmin(admin -> admin.deployJob(name, content, options));
     command.commandLine().getErr().println("Job " + name + " is running.");
     return 0;

@@ -5,21 +5,40 @@ import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The jar of a job, and the parameters with which it builds its graph. */
 final class JarOptions {
-  @Parameters(index = "0", paramLabel = "JAR", description = "The job's jar.")
-  private Path jar;
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  @Parameters(
+      index = "0",
+      arity = "0..1",
+      paramLabel = "JAR",
+      description = "The job's jar. Only an upgrade may omit it.")
+  private @Nullable Path jar;
 
   @Option(names = "--param", paramLabel = "KEY=VALUE", description = "A parameter of the job.")
-  private Map<String, String> parameters = new TreeMap<>();
+  private List<String> parameters = new ArrayList<>();
 
-  /** Returns the jar's path, if it is a file of a size that the cluster accepts. */
-  Path getJarFile() throws IOException {
+  boolean hasJar() {
+    return jar != null;
+  }
+
+  /** Returns the jar, if it is a file of a size that the cluster accepts. */
+  Bytes readJar() throws IOException {
+    if (jar == null) {
+      throw new ParameterException(command.commandLine(), "Missing required parameter: 'JAR'");
+    }
     long size = Files.size(jar);
     if (Files.isDirectory(jar)) {
       throw new IOException(jar + " is a directory, not a jar");
@@ -28,14 +47,10 @@ final class JarOptions {
       throw new IOException(
           jar + " has " + size + " bytes; the limit is " + UploadChunk.MAX_JAR_BYTES);
     }
-    return jar;
-  }
-
-  Bytes readJar() throws IOException {
-    return Bytes.wrap(Files.readAllBytes(getJarFile()));
+    return Bytes.wrap(Files.readAllBytes(jar));
   }
 
   Map<String, String> getParameters() {
-    return parameters;
+    return OptionMap.parseEntries(command, "--param", parameters, (key, value) -> value);
   }
 }

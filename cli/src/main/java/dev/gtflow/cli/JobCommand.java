@@ -1,12 +1,16 @@
 package dev.gtflow.cli;
 
 import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -50,20 +54,64 @@ final class JobCommand {
 
   @Command(
       name = "upgrade",
-      description = "Replaces a job's code, and keeps its state, parameters and retention.")
+      description =
+          "Changes a job's code, parameters or retention, and keeps the rest and its state.")
   void upgradeJob(
       @Mixin JarOptions jar,
       @Option(names = "--name", required = true, paramLabel = "JOB") String name,
       @Option(names = "--reset", description = "Drops the deployed parameters and retention.")
           boolean isReset,
+      @Option(names = "--dry-run", description = "Checks the upgrade, and changes nothing.")
+          boolean isDryRun,
+      @Option(
+              names = "--allow-data-loss",
+              description = "Allows a shorter retention for a sink that has records.")
+          boolean allowsDataLoss,
+      @Option(
+              names = "--allow-mixed-versions",
+              description = "Passes the records of channels that cannot drain to the new code.")
+          boolean allowsMixedVersions,
       @Mixin RetentionOptions retention,
       @Mixin ClientOptions client)
       throws IOException {
-    Bytes content = jar.readJar();
     UpgradeOptions options =
-        new UpgradeOptions(jar.getParameters(), retention.getRetentionMillis(), isReset);
-    client.callAdmin(admin -> admin.upgradeJob(name, content, options));
-    command.commandLine().getErr().println("Job " + name + " is upgraded.");
+        new UpgradeOptions(
+            jar.getParameters(),
+            retention.getRetentionMillis(),
+            isReset,
+            allowsDataLoss,
+            allowsMixedVersions,
+            isDryRun);
+    if (!jar.hasJar()
+        && !isReset
+        && options.parameters().isEmpty()
+        && options.retentionMillis().isEmpty()) {
+      throw new ParameterException(
+          command.subcommands().get("upgrade"),
+          "upgrade needs JAR, --param, --retention or --reset");
+    }
+    Optional<Bytes> content = jar.hasJar() ? Optional.of(jar.readJar()) : Optional.empty();
+    try {
+      requestUpgrade(client, name, content, options);
+    } catch (CompletionException e) {
+      if (isDryRun || !confirmDataLoss(RequestException.from(e))) {
+        throw e;
+      }
+      requestUpgrade(client, name, content, options.withDataLoss());
+    }
+    command
+        .commandLine()
+        .getErr()
+        .println(
+            "Job "
+                + name
+                + (isDryRun ? " accepts this upgrade; nothing was changed." : " is upgraded."));
+  }
+
+  @Command(name = "abort", description = "Cancels an unfinished upgrade or repartitioning.")
+  void abortChange(@Parameters(paramLabel = "JOB") String name, @Mixin ClientOptions client)
+      throws IOException {
+    changeJob(client, name, ChangeJob.Action.ABORT, "unchanged");
   }
 
   @Command(
@@ -90,6 +138,25 @@ final class JobCommand {
   void deleteJob(@Parameters(paramLabel = "JOB") String name, @Mixin ClientOptions client)
       throws IOException {
     changeJob(client, name, ChangeJob.Action.DELETE, "deleted");
+  }
+
+  private static void requestUpgrade(
+      ClientOptions client, String name, Optional<Bytes> jar, UpgradeOptions options)
+      throws IOException {
+    client.callAdmin(
+        admin ->
+            jar.isPresent()
+                ? admin.upgradeJob(name, jar.get(), options)
+                : admin.upgradeJob(name, options));
+  }
+
+  private static boolean confirmDataLoss(RequestException refusal) {
+    return Optional.ofNullable(System.console())
+        .filter(console -> refusal.getCode().equals(AdminErrors.DATA_LOSS))
+        .map(
+            console -> console.readLine("%s%nType \"yes\" to allow it now: ", refusal.getMessage()))
+        .filter(answer -> answer.strip().equalsIgnoreCase("yes"))
+        .isPresent();
   }
 
   private void changeJob(ClientOptions client, String name, ChangeJob.Action action, String outcome)

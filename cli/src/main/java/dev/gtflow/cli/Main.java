@@ -15,7 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -47,7 +47,7 @@ import picocli.CommandLine.Option;
       "  demo, bench      Run the fleet job under load, and check every record.",
       "  kafka-source, kafka-sink, postgresql-sink",
       "",
-      "Exit codes: 0 success, 1 failure, 2 bad usage, 3 job rejected by the type checker."
+      "Exit codes: 0 success, 1 failure, 2 bad usage, 3 job or upgrade rejected."
     })
 public final class Main {
   static final int EXIT_JOB_REJECTED = 3;
@@ -81,7 +81,6 @@ public final class Main {
   public static CommandLine createCommandLine() {
     return new CommandLine(new Main())
         .setExpandAtFiles(false)
-        .registerConverter(Duration.class, RetentionOptions::parseAge)
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> reportFailure(failure, command.getErr()));
@@ -106,7 +105,9 @@ public final class Main {
     } else {
       failure.printStackTrace(errors);
     }
-    boolean isRejection = RequestException.from(failure).getCode().equals(AdminErrors.JOB_REJECTED);
+    boolean isRejection =
+        List.of(AdminErrors.JOB_REJECTED, AdminErrors.DATA_LOSS)
+            .contains(RequestException.from(failure).getCode());
     return isRejection ? EXIT_JOB_REJECTED : CommandLine.ExitCode.SOFTWARE;
   }
 }

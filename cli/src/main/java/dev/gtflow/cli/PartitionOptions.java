@@ -1,10 +1,10 @@
 package dev.gtflow.cli;
 
 import dev.gtflow.api.plan.PlanOptions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -12,8 +12,7 @@ import picocli.CommandLine.Spec;
 
 /** The partition counts of a job's stages. */
 final class PartitionOptions {
-  private final Map<String, Integer> stageCounts = new TreeMap<>();
-  private Optional<Integer> defaultCount = Optional.empty();
+  private static final String ALL_STAGES = "";
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
@@ -22,30 +21,36 @@ final class PartitionOptions {
       names = "--partitions",
       paramLabel = "[STAGE=]N",
       description = "The partition count of one stage, or of all others.")
-  void setPartitionCounts(List<String> values) {
-    for (String value : values) {
-      int separator = value.lastIndexOf('=');
-      String digits = value.substring(separator + 1);
-      int count = digits.matches("[0-9]{1,9}") ? Integer.parseInt(digits) : 0;
-      if (count < 1 || count > PlanOptions.MAX_PARTITION_COUNT) {
-        throw new ParameterException(
-            command.commandLine(),
-            "--partitions takes N or STAGE=N with N from 1 to %d, not \"%s\""
-                .formatted(PlanOptions.MAX_PARTITION_COUNT, value));
-      }
-      if (separator < 0) {
-        defaultCount = Optional.of(count);
-      } else {
-        stageCounts.put(value.substring(0, separator), count);
-      }
-    }
-  }
+  private List<String> arguments = new ArrayList<>();
 
   Optional<Integer> findDefaultCount() {
-    return defaultCount;
+    return Optional.ofNullable(parseCounts().get(ALL_STAGES));
   }
 
   Map<String, Integer> getStageCounts() {
-    return stageCounts;
+    Map<String, Integer> counts = parseCounts();
+    counts.remove(ALL_STAGES);
+    return counts;
+  }
+
+  private Map<String, Integer> parseCounts() {
+    List<String> entries =
+        arguments.stream()
+            .map(argument -> argument.contains("=") ? argument : ALL_STAGES + "=" + argument)
+            .toList();
+    return OptionMap.parseEntries(command, "--partitions", entries, this::parseCount);
+  }
+
+  private int parseCount(String stage, String digits) {
+    int count = digits.matches("[0-9]{1,9}") ? Integer.parseInt(digits) : 0;
+    if (count < 1 || count > PlanOptions.MAX_PARTITION_COUNT) {
+      throw new ParameterException(
+          command.commandLine(),
+          "--partitions takes N or STAGE=N with N from 1 to %d, not \"%s\""
+              .formatted(
+                  PlanOptions.MAX_PARTITION_COUNT,
+                  stage.equals(ALL_STAGES) ? digits : stage + "=" + digits));
+    }
+    return count;
   }
 }

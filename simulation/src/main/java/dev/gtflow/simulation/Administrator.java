@@ -89,10 +89,13 @@ final class Administrator {
     startCommand(
         "upgrade",
         () ->
-            admin.upgradeJob(
-                ChannelTypesJob.NAME,
-                ChannelTypesJob.createJar(changesCode ? ++codeVersion : codeVersion),
-                UpgradeOptions.DEFAULT));
+            admin
+                .upgradeJob(
+                    ChannelTypesJob.NAME,
+                    ChannelTypesJob.createJar(changesCode ? ++codeVersion : codeVersion),
+                    UpgradeOptions.DEFAULT)
+                // Faults may keep the channels from draining.
+                .exceptionally(cause -> tolerateRefusal(cause, AdminErrors.JOB_REJECTED)));
   }
 
   /** Faults may make the cluster abandon the change, which must leave the job as it was. */

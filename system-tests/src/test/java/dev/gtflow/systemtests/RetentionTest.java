@@ -71,7 +71,8 @@ class RetentionTest {
     assertThatThrownBy(() -> readRecords(Optional.of(firstCursor)))
         .hasFieldOrPropertyWithValue("code", ReadRequest.CURSOR_TRIMMED);
 
-    UpgradeOptions retention = new UpgradeOptions(Map.of(), Map.of("counts", 1000L), false);
+    UpgradeOptions retention =
+        new UpgradeOptions(Map.of(), Map.of("counts", 1000L), false).withDataLoss();
     scenario.job.getAdmin().upgradeJob("count", jar, retention).join();
     scenario.waitUntil(
         "the deletion of expired records",

@@ -54,4 +54,27 @@ public record JobGraph(List<Stage> stages, List<Channel> channels) {
         && IntStream.range(0, stages.size())
             .allMatch(index -> stages.get(index).implementsStage(deployed.stages.get(index)));
   }
+
+  /**
+   * Names a channel by its ends, because an upgrade may change its index. Checkpoints store this
+   * name.
+   */
+  public String getStableChannelName(int channelId) {
+    Channel channel = channels.get(channelId);
+    String output = getStage(channel.fromStage()).outputs().get(channel.outputIndex()).name();
+    return "%s/%s>%s/%s#%s"
+        .formatted(
+            channel.fromStage(),
+            output,
+            channel.toStage(),
+            channel.inputIndex(),
+            countEarlierParallelChannels(channelId));
+  }
+
+  public Optional<Integer> findChannelId(String stableName) {
+    return IntStream.range(0, channels.size())
+        .filter(id -> getStableChannelName(id).equals(stableName))
+        .boxed()
+        .findFirst();
+  }
 }

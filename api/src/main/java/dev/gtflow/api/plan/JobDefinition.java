@@ -1,18 +1,19 @@
 package dev.gtflow.api.plan;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * What the cluster's metadata records about a deployed job.
  *
  * @param deploymentId identifies the deploy or upgrade that supplied the jar and the parameters
  * @param retentionMillis by sink name, the age at which records are deleted; other sinks keep all
- * @param retiredPlans earlier plans, oldest first, whose task groups still serve their sink records
+ * @param retiredPlans the sources and sinks of earlier plans, oldest first, whose tasks still serve
+ *     their positions and records
  */
 public record JobDefinition(
     int formatVersion,
@@ -22,7 +23,7 @@ public record JobDefinition(
     Map<String, Long> retentionMillis,
     Artifact artifact,
     List<ExecutionPlan> retiredPlans,
-    Optional<Repartition> repartition) {
+    Optional<Reconfiguration> reconfiguration) {
 
   public static final int FORMAT_VERSION = 2;
 
@@ -54,15 +55,31 @@ public record JobDefinition(
 
   /** Returns an id above that of every chain that the job has ever had. */
   public int computeNextGroupId() {
-    return 1
-        + Stream.concat(Stream.of(plan), repartition.map(Repartition::plan).stream())
-            .flatMap(usedPlan -> usedPlan.chains().stream())
-            .mapToInt(ChainPlan::groupId)
-            .max()
-            .orElseThrow();
+    int pendingId =
+        reconfiguration
+            .map(change -> Math.max(change.nextGroupId(), change.plan().computeNextGroupId()))
+            .orElse(0);
+    return Math.max(plan.computeNextGroupId(), pendingId);
   }
 
-  public JobDefinition withRepartition(Repartition change) {
+  /** Returns whether the unfinished change moves the state to new tasks. */
+  public boolean isReplacingTasks() {
+    return reconfiguration.orElseThrow().plan().findChain(plan.chains().get(0).groupId()).isEmpty();
+  }
+
+  public JobDefinition withRetention(Map<String, Long> newRetentionMillis) {
+    return new JobDefinition(
+        formatVersion,
+        deploymentId,
+        plan,
+        parameters,
+        newRetentionMillis,
+        artifact,
+        retiredPlans,
+        reconfiguration);
+  }
+
+  public JobDefinition withReconfiguration(Reconfiguration change) {
     return new JobDefinition(
         formatVersion,
         deploymentId,
@@ -74,17 +91,43 @@ public record JobDefinition(
         Optional.of(change));
   }
 
-  /** Retires the plan in favour of that of {@link #repartition}. */
-  public JobDefinition withRepartitionedPlan() {
-    List<ExecutionPlan> retired = Stream.concat(retiredPlans.stream(), Stream.of(plan)).toList();
+  /** Returns the definition after the unfinished change has succeeded. */
+  public JobDefinition commitReconfiguration() {
+    Reconfiguration change = reconfiguration.orElseThrow();
+    Reconfiguration.Upgrade code =
+        change
+            .upgrade()
+            .orElseGet(
+                () ->
+                    Reconfiguration.Upgrade.of(this, parameters, retentionMillis, artifact, false));
+    List<ExecutionPlan> retired = new ArrayList<>(retiredPlans);
+    if (isReplacingTasks()) {
+      retired.add(plan);
+    }
     return new JobDefinition(
-        formatVersion,
-        deploymentId,
-        repartition.orElseThrow().plan(),
-        parameters,
-        retentionMillis,
-        artifact,
-        retired,
-        repartition);
+            formatVersion,
+            change.upgrade().isPresent() ? change.operationId() : deploymentId,
+            change.plan(),
+            code.applyToParameters(parameters),
+            code.retentionMillis(),
+            code.artifact(),
+            retired.stream().map(ExecutionPlan::retainEndpoints).toList(),
+            reconfiguration)
+        .finishReconfiguration(change.operationId(), "", Optional.empty());
+  }
+
+  /** Replaces any unfinished change with the outcome of operation {@code operationId}. */
+  public JobDefinition finishReconfiguration(
+      long operationId, String failureCode, Optional<String> failure) {
+    return withReconfiguration(
+        new Reconfiguration(
+            operationId,
+            ExecutionPlan.EMPTY,
+            failure,
+            failureCode,
+            Optional.empty(),
+            false,
+            0,
+            computeNextGroupId()));
   }
 }

@@ -109,15 +109,8 @@ public final class Planner {
         channel,
         getGroupId(channel.fromStage()),
         toGroupId,
-        chooseRouting(channel),
+        Routing.of(graph, channel),
         exactlyOnce);
-  }
-
-  private Routing chooseRouting(Channel channel) {
-    if (graph.getStage(channel.toStage()).key().isPresent()) {
-      return Routing.HASH;
-    }
-    return channel.type().ordering().isOrdered() ? Routing.FORWARD : Routing.ANY;
   }
 
   private int getGroupId(String stageName) {

@@ -1,5 +1,8 @@
 package dev.gtflow.api.plan;
 
+import dev.gtflow.api.graph.Channel;
+import dev.gtflow.api.graph.JobGraph;
+
 /** How a sender chooses the receiving partition of a record. */
 public enum Routing {
   /** By {@link dev.gtflow.api.codec.Partitioner}, on the key of the receiving stage. */
@@ -7,5 +10,13 @@ public enum Routing {
   /** The sender's partition modulo the receiver count, which is a fixed route for every key. */
   FORWARD,
   /** Any receiver with credit. */
-  ANY
+  ANY;
+
+  /** Returns the routing that {@code channel} has whenever it is not fused. */
+  public static Routing of(JobGraph graph, Channel channel) {
+    if (graph.getStage(channel.toStage()).key().isPresent()) {
+      return HASH;
+    }
+    return channel.type().ordering().isOrdered() ? FORWARD : ANY;
+  }
 }

@@ -88,7 +88,17 @@ public final class AdminClient {
   public CompletableFuture<Void> upgradeJob(String name, Bytes jar, UpgradeOptions options) {
     return findJob(name)
         .thenCompose(
-            job -> runWithJar(jar, operationId -> new UpgradeJob(operationId, job, options)));
+            job -> runWithJar(jar, operationId -> new UpgradeJob(operationId, job, true, options)));
+  }
+
+  /** Changes a job's parameters or retention, and keeps its jar. */
+  public CompletableFuture<Void> upgradeJob(String name, UpgradeOptions options) {
+    return findJob(name)
+        .thenCompose(
+            job ->
+                runOperation(
+                    CHANGE_TIMEOUT,
+                    operationId -> new UpgradeJob(operationId, job, false, options)));
   }
 
   /** Completes when the job has committed the output of all input acknowledged so far. */

@@ -22,5 +22,11 @@ public final class AdminErrors {
   /** A repartitioning was abandoned; the job runs as before. */
   public static final String REPARTITION_FAILED = "repartition_failed";
 
+  /** An upgrade was abandoned; the job runs as before. */
+  public static final String UPGRADE_FAILED = "upgrade_failed";
+
+  /** The request would delete data, and does not allow that. */
+  public static final String DATA_LOSS = "data_loss";
+
   private AdminErrors() {}
 }

@@ -13,6 +13,8 @@ public record ChangeJob(long operationId, FindJob.JobVersion job, Action action)
     /** Runs a stopped job, or restarts the suspended and blocked tasks of a running one. */
     RESUME,
     /** Deletes the job with its state and its sinks' records. */
-    DELETE
+    DELETE,
+    /** Cancels an unfinished upgrade or repartitioning. */
+    ABORT
   }
 }

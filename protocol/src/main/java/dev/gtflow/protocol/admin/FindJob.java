@@ -7,5 +7,5 @@ import dev.gtflow.protocol.net.MessageType;
 @MessageType(id = 504)
 public record FindJob(String name) implements Message {
   /** The response. */
-  public record JobVersion(long jobId, long version, long deploymentId) {}
+  public record JobVersion(long jobId, long version, int definitionChecksum) {}
 }

@@ -3,8 +3,11 @@ package dev.gtflow.protocol.admin;
 import dev.gtflow.protocol.net.MessageType;
 
 /**
- * Replaces a job's code with the uploaded jar and keeps its state. Complete when every task runs.
+ * Replaces a job's code or settings and keeps its state. Complete when every task runs.
+ *
+ * @param hasJar whether a jar was uploaded; otherwise the job keeps its jar
  */
 @MessageType(id = 507)
-public record UpgradeJob(long operationId, FindJob.JobVersion job, UpgradeOptions options)
+public record UpgradeJob(
+    long operationId, FindJob.JobVersion job, boolean hasJar, UpgradeOptions options)
     implements Operation {}

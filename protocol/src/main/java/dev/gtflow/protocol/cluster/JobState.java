@@ -7,13 +7,12 @@ public enum JobState {
   RUNNING,
   /** Tasks process nothing; sinks stay readable. */
   STOPPED,
-  /** A repartitioning has closed the sources and stopped the timers; the channels are draining. */
+  /** A reconfiguration has paused the sources and timers; the channels are draining. */
   QUIESCING,
-  /** The old tasks of a repartitioning are read-only, and the new ones are copying their state. */
+  /** The tasks of a reconfiguration are restoring the state, and process nothing yet. */
   IMPORTING;
 
-  /** Returns whether the tasks of the job's plan process records. */
-  public boolean isProcessing() {
-    return this == RUNNING || this == QUIESCING;
+  public boolean isReconfiguring() {
+    return this == QUIESCING || this == IMPORTING;
   }
 }

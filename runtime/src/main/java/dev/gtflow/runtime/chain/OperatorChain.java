@@ -2,6 +2,10 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.graph.Channel;
 import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.graph.StageKind;
@@ -13,6 +17,7 @@ import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.api.plan.StageCode;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,14 +71,7 @@ public final class OperatorChain {
     for (int index = chain.stages().size() - 1; index >= 0; index--) {
       addStage(chain.stages().get(index));
     }
-    for (ChannelPlan inbound : chain.inboundChannels()) {
-      Channel channel = inbound.channel();
-      // Merged channels share an input and a schema, but each has its sender's codec.
-      Codec<Object> codec =
-          job.getCode(channel.fromStage()).outputCodecs().get(channel.outputIndex());
-      channelInputs.put(
-          inbound.id(), createInput(channel.toStage(), codec, createReceiver(channel)));
-    }
+    chain.inboundChannels().forEach(inbound -> getChannelInput(inbound.id()));
     store.open();
     skipStatesOfOtherChains(store);
   }
@@ -82,8 +80,42 @@ public final class OperatorChain {
     return Objects.requireNonNull(sourceInputs.get(sourceName), sourceName);
   }
 
+  /** Also serves a fused channel, for the records that waited in it before a repartitioning. */
   public ChainInput getChannelInput(int channelId) {
-    return Objects.requireNonNull(channelInputs.get(channelId));
+    Channel channel = plan.graph().channels().get(channelId);
+    return channelInputs.computeIfAbsent(
+        channelId,
+        id -> createInput(channel.toStage(), getCodec(channel), createReceiver(channel)));
+  }
+
+  /**
+   * Returns the routing hash of a keyed channel's encoded records, or 0 where the stage will fail.
+   */
+  public ToIntFunction<Bytes> createRoutingHasher(int channelId) {
+    Channel channel = plan.graph().channels().get(channelId);
+    Codec<Object> codec = getCodec(channel);
+    StageCode code = job.getCode(channel.toStage());
+    Decoder decoder = new Decoder();
+    Encoder encoder = new Encoder();
+    return bytes -> {
+      try {
+        Object record =
+            codec.readRecord(decoder.reset(bytes.array(), bytes.offset(), bytes.length()));
+        Text key =
+            Invocation.encodeKey(
+                code.keySelectors().get(channel.inputIndex()).apply(record),
+                Objects.requireNonNull(code.keyCodec()),
+                encoder);
+        return Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength());
+      } catch (RuntimeException e) {
+        return 0;
+      }
+    };
+  }
+
+  /** Merged channels share an input and a schema, but each has its sender's codec. */
+  private Codec<Object> getCodec(Channel channel) {
+    return job.getCode(channel.fromStage()).outputCodecs().get(channel.outputIndex());
   }
 
   public long getProcessedRecordCount() {
@@ -250,8 +282,7 @@ public final class OperatorChain {
         sinkOutputs.containsKey(channel.toStage())
             || (plan.graph().getStage(channel.fromStage()).kind() == StageKind.SOURCE
                 && plan.graph().getChannelsFrom(channel.fromStage()).size() == 1);
-    Codec<Object> codec =
-        job.getCode(channel.fromStage()).outputCodecs().get(channel.outputIndex());
+    Codec<Object> codec = getCodec(channel);
     return isUnshared
         ? createReceiver(channel)
         : CopyingEmitter.wrapIfMutable(codec, createReceiver(channel));

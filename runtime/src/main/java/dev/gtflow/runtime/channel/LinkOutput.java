@@ -5,6 +5,7 @@ import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the records emitted to one link into chunks, and checkpoints those chunks. */
@@ -96,14 +97,23 @@ final class LinkOutput {
   }
 
   void restoreCheckpoint(WireReader reader, OutputBatch batch) {
+    buffer.discardBelow(
+        readCheckpoint(
+            reader,
+            (records, sequence) ->
+                buffer.insert(
+                    new ReplayBuffer.Chunk(sequence, Bytes.wrap(records.toArray()), batch))));
+    markCheckpointed();
+  }
+
+  /** Passes each chunk and its sequence number on, and returns the acknowledged position. */
+  static long readCheckpoint(WireReader reader, ObjLongConsumer<Bytes> chunkConsumer) {
     long start = reader.readVarLong();
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       long sequence = reader.readVarLong();
-      Bytes records = Bytes.wrap(reader.readBytes().toArray());
-      buffer.insert(new ReplayBuffer.Chunk(sequence, records, batch));
+      chunkConsumer.accept(reader.readBytes(), sequence);
     }
-    buffer.discardBelow(start);
-    markCheckpointed();
+    return start;
   }
 
   private void markCheckpointed() {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutboundChannel implements CheckpointParticipant {
   private static final long MIN_PROBE_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int SNAPSHOT_BYTES_PER_SECTION = 4 << 20;
+  static final int SNAPSHOT_BYTES_PER_SECTION = 4 << 20;
   private static final int UNKEYED_RUN_BYTES = 32 << 10;
 
   /** Leaves the remote receivers together at most 0.4% of the unkeyed records. */
@@ -57,6 +57,7 @@ public final class OutboundChannel implements CheckpointParticipant {
   private long uncountedRecords;
   private boolean isSnapshotComplete = true;
   private int pendingFlushCount;
+  private boolean areAcknowledgmentsDue;
   private boolean isUnkeyed;
   private int unkeyedPartition;
   private int unkeyedRunRemainder;
@@ -155,6 +156,20 @@ public final class OutboundChannel implements CheckpointParticipant {
     return awaitAcknowledgment().thenRun(() -> pendingFlushCount--);
   }
 
+  /** Makes the next checkpoint end every replay that a receiver would process again. */
+  public void checkpointAcknowledgments() {
+    areAcknowledgmentsDue =
+        !channel.isExactlyOnce()
+            && !links.stream().allMatch(link -> link.output().isCheckpointCurrent());
+  }
+
+  /** Counts the committed records that are not acknowledged. */
+  public long countReleasedRecords() {
+    return links.stream()
+        .mapToLong(link -> link.getBuffer().countRecords(link.sender().getReleased()))
+        .sum();
+  }
+
   /**
    * Sends the emitted records with no checkpoint, for a task that can compute them again.
    *
@@ -169,11 +184,12 @@ public final class OutboundChannel implements CheckpointParticipant {
   @Override
   public boolean hasChanges() {
     // Acknowledged positions only shorten a replay, so they wait for a section with records.
-    return openBatchBytes > 0;
+    return openBatchBytes > 0 || areAcknowledgmentsDue;
   }
 
   @Override
   public CheckpointSection writeSection() {
+    areAcknowledgmentsDue = false;
     Runnable release = sealBatch(retainedBytes > retentionLimitBytes / 2);
     List<Bytes> parts = WireWriter.collectParts(this::writeLinks);
     metrics.checkpointBytes.add(Bytes.sumLengths(parts));

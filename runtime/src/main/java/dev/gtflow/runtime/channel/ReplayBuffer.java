@@ -1,9 +1,11 @@
 package dev.gtflow.runtime.channel;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -51,6 +53,17 @@ final class ReplayBuffer {
   /** Returns the chunks that start at {@code sequence} or later. */
   Collection<Chunk> getChunksFrom(long sequence) {
     return chunks.tailMap(sequence, true).values();
+  }
+
+  List<Bytes> listRecords() {
+    return chunks.keySet().stream().map(sequence -> sliceChunk(Math.max(sequence, start))).toList();
+  }
+
+  /** Counts the records before {@code limit}, which is the end of a chunk. */
+  long countRecords(long limit) {
+    return chunks.headMap(limit).keySet().stream()
+        .mapToLong(sequence -> RecordCursor.countRecords(sliceChunk(Math.max(sequence, start))))
+        .sum();
   }
 
   boolean isContiguous() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Reads a checkpoint log once, and hands each whole checkpoint's sections to their owners. */
 public final class CheckpointReplay {
@@ -14,9 +15,13 @@ public final class CheckpointReplay {
   private final Map<String, CheckpointParticipant> participants;
   private final SnapshotPolicy replayedCosts = new SnapshotPolicy(0);
   private final CheckpointDecoder decoder;
+  private final Predicate<String> isUnused;
   private long nextIndex;
 
-  public CheckpointReplay(Map<String, CheckpointParticipant> participants) {
+  /** A section without a participant is an error, unless {@code isUnused} accepts its name. */
+  public CheckpointReplay(
+      Map<String, CheckpointParticipant> participants, Predicate<String> isUnused) {
+    this.isUnused = isUnused;
     this.participants = participants;
     decoder = new CheckpointDecoder(this::applySection, replayedCosts);
   }
@@ -59,9 +64,10 @@ public final class CheckpointReplay {
 
   private void applySection(String name, Bytes section) {
     CheckpointParticipant participant = participants.get(name);
-    // A section has no owner after an upgrade that removed its channel or sink.
     if (participant != null) {
       participant.restoreSection(section);
+    } else if (!isUnused.test(name)) {
+      throw CheckpointDecoder.createUnknownSectionError(name);
     }
   }
 }

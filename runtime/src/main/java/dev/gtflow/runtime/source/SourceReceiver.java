@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.source;
 
-import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.ProduceStatus.Code;
@@ -71,9 +70,8 @@ final class SourceReceiver {
   void handleBatch(Peer sender, ProduceBatch message) {
     ProducerEntry entry = table.findEntry(message.producerId());
     // A superseded task does not know later grants, so it must not declare them fenced.
-    if (!context.isProcessing()
-        || context.getJob().state() == JobState.QUIESCING
-        || message.grantId() >>> Integer.SIZE > context.getEpoch()) {
+    if (!context.isProcessing() || message.grantId() >>> Integer.SIZE > context.getEpoch()) {
+
       refuseBatch(sender, message, Code.UNAVAILABLE);
       return;
     }

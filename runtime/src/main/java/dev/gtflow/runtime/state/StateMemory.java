@@ -32,7 +32,7 @@ public final class StateMemory {
         + "; add nodes or raise the heap size";
   }
 
-  void addBytes(long byteCount) {
+  public void addBytes(long byteCount) {
     usedBytes.addAndGet(byteCount);
   }
 }

@@ -1,20 +1,16 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.graph.Stage;
-import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.protocol.admin.RecordCount;
-import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.runtime.chain.ChainInput;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
-import java.util.ArrayList;
+import dev.gtflow.runtime.task.InputSelector.Input;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,16 +41,14 @@ final class ChainDriver implements TaskComponent {
 
   private static final long NO_TIMER = Long.MAX_VALUE;
 
-  private record Input(BatchQueue queue, ChainInput port) {}
-
   private final EventLoop loop;
   private final ChainPorts ports;
   private final StateMemory memory;
   private final KeyedStore store;
   private final OperatorChain chain;
-  private final boolean areTimersEnabled;
+
   private final Counter recordCounter;
-  private final List<Input> inputs = new ArrayList<>();
+  private final InputSelector selector;
 
   private @Nullable CompletableFuture<Void> deferredWorkDone;
   private boolean isContinuationScheduled;
@@ -65,6 +59,7 @@ final class ChainDriver implements TaskComponent {
 
   ChainDriver(
       TaskSpec spec,
+      TaskPhase phase,
       LoadedJob code,
       ChainPorts ports,
       StateMemory memory,
@@ -85,21 +80,21 @@ final class ChainDriver implements TaskComponent {
     chain =
         new OperatorChain(
             spec.plan(), spec.group().id(), spec.id().partition(), code, ports, store);
-    areTimersEnabled = spec.job().state() == JobState.RUNNING;
+
     recordCounter =
         services
             .metrics()
             .counter(
                 "gtflow_task_records_total", "Input records processed.", spec.getMetricLabels());
-    for (Stage source : spec.plan().getChain(spec.group().id()).getSources()) {
-      inputs.add(
-          new Input(
-              ports.getSourceQueue(source.name()).getBatches(),
-              chain.getSourceInput(source.name())));
-    }
-    for (ChannelPlan channel : spec.getInboundChannels()) {
-      inputs.add(new Input(ports.getChannelQueue(channel), chain.getChannelInput(channel.id())));
-    }
+    selector = new InputSelector(spec, phase, chain, ports, memory);
+  }
+
+  InputSelector getInputs() {
+    return selector;
+  }
+
+  OperatorChain getOperators() {
+    return chain;
   }
 
   KeyedStore getStore() {
@@ -116,7 +111,7 @@ final class ChainDriver implements TaskComponent {
   }
 
   boolean hasDeferredWork() {
-    return chain.hasResumptions();
+    return chain.hasResumptions() || selector.getBacklogBytes() > 0;
   }
 
   /** Works until nothing is ready or the time slice ends, and arranges to be called again. */
@@ -146,6 +141,7 @@ final class ChainDriver implements TaskComponent {
   @Override
   public CompletableFuture<Void> finishRestore() {
     store.finishReplay();
+    selector.finishRestore();
     return CompletableFuture.completedFuture(null);
   }
 
@@ -157,17 +153,18 @@ final class ChainDriver implements TaskComponent {
   @Override
   public void close() {
     store.close();
+    selector.close();
   }
 
   /** Gives each kind of work one turn, and returns whether any made progress. */
   private boolean runRound() {
     boolean hasProgress = chain.runResumptions();
-    if (deferredWorkDone != null && !chain.hasResumptions()) {
+    if (deferredWorkDone != null && !hasDeferredWork()) {
       CompletableFuture<Void> done = deferredWorkDone;
       deferredWorkDone = null;
       done.complete(null);
     }
-    if (areTimersEnabled && chain.runTimers()) {
+    if (selector.getPhase().isOpen() && chain.runTimers()) {
       hasProgress = true;
       if (++roundsWithoutInput < MAX_ROUNDS_WITHOUT_INPUT
           && loop.nowNanos() - lastInputTurnNanos < MAX_INPUT_DELAY_NANOS) {
@@ -176,6 +173,7 @@ final class ChainDriver implements TaskComponent {
     }
     roundsWithoutInput = 0;
     lastInputTurnNanos = loop.nowNanos();
+    List<Input> inputs = selector.selectInputs();
     for (int remaining = inputs.size(), index = 0; remaining > 0; remaining--) {
       if (processBatch(inputs.get(index))) {
         // Inputs that share a full output must take turns at the capacity that returns.
@@ -205,7 +203,7 @@ final class ChainDriver implements TaskComponent {
   }
 
   private boolean isBlockedByState() {
-    for (Input input : inputs) {
+    for (Input input : selector.getOpenInputs()) {
       if (!input.queue().isEmpty() && input.port().isBlockedByState()) {
         return true;
       }
@@ -225,7 +223,7 @@ final class ChainDriver implements TaskComponent {
    */
   private void scheduleWakeUp() {
     long nowMillis = ports.getCurrentTimeMillis();
-    long timerMillis = areTimersEnabled ? getNextTimerMillis(nowMillis) : NO_TIMER;
+    long timerMillis = selector.getPhase().isOpen() ? getNextTimerMillis(nowMillis) : NO_TIMER;
     // Other tasks free state memory without notifying this one.
     long targetMillis =
         isBlockedByState()

@@ -143,7 +143,7 @@ final class InputWatermark implements TaskComponent {
   private void finishPoll(long startNanos, List<WatermarkAges> answers) {
 
     checkDelay(startNanos);
-    if (answers.size() < requests.size()) {
+    if (answers.size() < requests.size() || task.isInputDelayed()) {
       recordInterruption();
     }
     Watermark watermark = new Watermark(startNanos, interruptionNanos);

@@ -3,7 +3,6 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.protocol.cluster.JobInfo;
-import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -52,6 +51,12 @@ final class JobFlusher {
     services
         .messenger()
         .serve(
+            DrainTask.class,
+            Permission.NODE,
+            (peer, request) -> tasks.callTask(request.task(), task -> task.drain(request)));
+    services
+        .messenger()
+        .serve(
             FlushTask.class,
             Permission.NODE,
             (peer, request) -> flushLocalTask(request).thenApply(ignored -> new TaskFlushed()));
@@ -62,8 +67,7 @@ final class JobFlusher {
     Flush flush = new Flush(random.nextLong(), deadlineNanos, new CompletableFuture<>());
     Stream<Integer> relayGroupIds =
         job.groups().stream()
-            .filter(
-                group -> group.kind() == TaskGroup.Kind.RELAY && job.state() == JobState.RUNNING)
+            .filter(group -> group.kind() == TaskGroup.Kind.RELAY)
             .map(TaskGroup::id);
     Stream<Integer> chainGroupIds = plan.chains().stream().map(ChainPlan::groupId);
     CompletableFuture<Void> flushed = CompletableFuture.completedFuture(null);

@@ -82,7 +82,7 @@ final class LogFollower {
     long deadlineNanos = loop.nowNanos() + RETRY_TIMEOUT_NANOS;
     StateTransfer.fetchPage(
             services,
-            new ReadCheckpoints(spec.id(), spec.job().version(), nextIndex),
+            new ReadCheckpoints(spec.id(), spec.epoch() - 1, nextIndex),
             () -> !isStopped && loop.nowNanos() < deadlineNanos)
         // A future would swallow an exception of the handlers.
         .whenComplete(

@@ -1,74 +1,152 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.graph.StageKind;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.plan.Routing;
+import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.channel.BacklogImport;
+import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.checkpoint.CheckpointDecoder;
 import dev.gtflow.runtime.checkpoint.PageLoop;
-import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.StateMemory;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /**
- * Replays, on a new task's loop, the keyed state of the old partitions whose hash ranges overlap
- * its own. Their keys or their states are disjoint, so their histories can follow one another.
+ * Replays, on a new task's loop, the keyed state and the backlog of the old partitions whose hash
+ * ranges overlap its own. Their keys or their states are disjoint, so their histories can follow
+ * one another.
  */
 final class StateImport {
+  private final TaskHandle handle;
   private final TaskSpec spec;
   private final TaskLoop loop;
-  private final Function<
-          StateTransfer.ReadCheckpoints, CompletableFuture<StateTransfer.CheckpointPage>>
-      fetcher;
-  private final KeyedStore store;
+  private final ChainDriver chain;
+  private final StateMemory memory;
+  private final ChainPlan newChain;
 
-  StateImport(TaskHandle handle, NodeServices services, TaskLoop loop, KeyedStore store) {
-    this.spec = handle.getSpec();
+  StateImport(TaskHandle handle, TaskLoop loop, ChainDriver chain, StateMemory memory) {
+    this.handle = handle;
     this.loop = loop;
-    this.fetcher = request -> StateTransfer.fetchPage(services, request, () -> !handle.isStopped());
-    this.store = store;
+    this.chain = chain;
+    this.memory = memory;
+    spec = handle.getSpec();
+    newChain = spec.plan().getChain(spec.id().groupId());
   }
 
   CompletableFuture<Void> importState() {
-    ChainPlan newChain = spec.plan().getChain(spec.id().groupId());
-    ExecutionPlan oldPlan = JobDefinitions.decodeDefinition(spec.job()).plan();
+    JobDefinition definition = JobDefinitions.decodeDefinition(spec.job());
+    // New key selectors may route the backlog of any partition here.
+    boolean hasNewCode = definition.reconfiguration().orElseThrow().upgrade().isPresent();
     CompletableFuture<Void> imported = CompletableFuture.completedFuture(null);
-    for (ChainPlan oldChain : listStateSources(oldPlan, newChain)) {
-
+    for (ChainPlan oldChain : listStateSources(definition.plan())) {
       int oldCount = oldChain.partitionCount();
-      int firstPartition = spec.id().partition() * oldCount / newChain.partitionCount();
-      int lastPartition = ((spec.id().partition() + 1) * oldCount - 1) / newChain.partitionCount();
-      for (int partition = firstPartition; partition <= lastPartition; partition++) {
+      boolean isRerouted =
+          hasNewCode
+              && oldChain.inboundChannels().stream()
+                  .anyMatch(channel -> channel.routing() == Routing.HASH);
+      for (int partition :
+          isRerouted
+              ? listOverlaps(0, 1, oldCount)
+              : listOverlaps(spec.id().partition(), newChain.partitionCount(), oldCount)) {
         TaskId source = new TaskId(spec.id().jobId(), oldChain.groupId(), partition);
         imported = imported.thenCompose(previous -> importPartition(source, oldCount));
       }
     }
-    return imported.thenRun(store::finishReplay);
+    return imported.thenRun(chain.getStore()::finishReplay);
   }
 
-  /** Returns the chains of {@code oldPlan} that hold keyed state of the stages of {@code chain}. */
-  private static List<ChainPlan> listStateSources(ExecutionPlan oldPlan, ChainPlan chain) {
-    return chain.stages().stream()
-        .filter(stage -> stage.kind() != StageKind.SOURCE && stage.key().isPresent())
+  /**
+   * Returns the chains of {@code oldPlan} that may hold keyed state or input of this task's stages.
+   */
+  private List<ChainPlan> listStateSources(ExecutionPlan oldPlan) {
+    return newChain.stages().stream()
+        .filter(
+            stage ->
+                stage.kind() != StageKind.SOURCE
+                    && oldPlan.graph().findStage(stage.name()).isPresent())
         .map(stage -> oldPlan.getChainOf(stage.name()))
         .filter(ChainPlan::checkpointed)
         .distinct()
         .toList();
   }
 
+  /**
+   * Returns the partitions of {@code otherCount} whose hash ranges overlap that of {@code
+   * partition}.
+   */
+  private static List<Integer> listOverlaps(int partition, int count, int otherCount) {
+    return IntStream.rangeClosed(
+            partition * otherCount / count, ((partition + 1) * otherCount - 1) / count)
+        .boxed()
+        .toList();
+  }
+
   private CompletableFuture<Void> importPartition(TaskId source, int oldCount) {
+    BacklogImport backlog = new BacklogImport(name -> findRecordFilter(name, source, oldCount));
     CheckpointDecoder decoder =
         new CheckpointDecoder(
             (name, section) -> {
               if (name.equals(ChainDriver.SECTION_NAME)) {
-                store.importSection(
-                    section, routingHash -> isOwnKey(routingHash, source, oldCount));
+                chain
+                    .getStore()
+                    .importSection(section, routingHash -> isOwnKey(routingHash, source, oldCount));
+              } else if (name.equals(InputBacklog.SECTION_NAME)) {
+                backlog.importSection(section);
+              } else if (!TaskChannels.isChannelSection(name) && !isEndpointSection(name)) {
+                throw CheckpointDecoder.createUnknownSectionError(name);
               }
+              checkMemory();
             });
-    return PageLoop.forEachPage(0L, index -> importPage(source, index, decoder));
+    return PageLoop.forEachPage(0L, index -> importPage(source, index, decoder))
+        .thenRun(() -> backlog.finishImport(chain.getInputs().getBacklog()));
+  }
+
+  /** These sections stay with the retired task. */
+  private static boolean isEndpointSection(String name) {
+    return name.startsWith("source/") || name.startsWith("sink/");
+  }
+
+  /** Running tasks may exceed the limit slightly, and their state must still be able to move. */
+  private void checkMemory() {
+    if (memory.getUsedBytes() > memory.getLimitBytes() + memory.getLimitBytes() / 8) {
+      throw new RequestException(
+          AdminErrors.INVALID_REQUEST, "the new task does not fit: " + memory.describeLimit());
+    }
+  }
+
+  private Optional<BacklogImport.RecordFilter> findRecordFilter(
+      String channelName, TaskId source, int oldCount) {
+    JobGraph graph = spec.plan().graph();
+    return graph
+        .findChannelId(channelName)
+        .filter(id -> newChain.getStageNames().contains(graph.channels().get(id).toStage()))
+        .map(id -> createRecordFilter(id, source, oldCount));
+  }
+
+  private BacklogImport.RecordFilter createRecordFilter(
+      int channelId, TaskId source, int oldCount) {
+    JobGraph graph = spec.plan().graph();
+    if (Routing.of(graph, graph.channels().get(channelId)) == Routing.HASH) {
+      ToIntFunction<Bytes> hasher = chain.getOperators().createRoutingHasher(channelId);
+      return (sequence, record) -> isOwnHash(hasher.applyAsInt(record));
+    }
+    List<Integer> importers = listOverlaps(source.partition(), oldCount, newChain.partitionCount());
+    return (sequence, record) ->
+        importers.get(new SplittableRandom(sequence).nextInt(importers.size()))
+            == spec.id().partition();
   }
 
   private boolean isOwnKey(int routingHash, TaskId source, int oldCount) {
@@ -79,21 +157,32 @@ final class StateImport {
               + source
               + " has state for a key of another partition; a stage's key must encode to the same bytes as its source's key");
     }
-    return Partitioner.selectPartition(routingHash, spec.group().partitionCount())
+    return isOwnHash(routingHash);
+  }
+
+  private boolean isOwnHash(int routingHash) {
+    return Partitioner.selectPartition(routingHash, newChain.partitionCount())
         == spec.id().partition();
   }
 
   /** Returns the index of the next page, or empty after the last. */
   private CompletableFuture<Optional<Long>> importPage(
       TaskId source, long fromIndex, CheckpointDecoder decoder) {
-    return loop.callMainLoop(
-            () ->
-                fetcher.apply(
-                    new StateTransfer.ReadCheckpoints(source, spec.job().version(), fromIndex)))
+    return loop.callMainLoop(() -> fetchPage(source, fromIndex))
         .thenApply(
             page -> {
               page.entries().forEach(decoder::decodeEntry);
               return Optional.of(page.nextIndex()).filter(index -> index < page.endIndex());
             });
+  }
+
+  private CompletableFuture<StateTransfer.CheckpointPage> fetchPage(TaskId source, long fromIndex) {
+    NodeServices services = handle.getServices();
+    long epoch =
+        services.cluster().findAssignment(source).map(TaskAssignment::epoch).orElse(Long.MAX_VALUE);
+    return StateTransfer.fetchPage(
+        services,
+        new StateTransfer.ReadCheckpoints(source, epoch, fromIndex),
+        () -> !handle.isStopped());
   }
 }

@@ -2,8 +2,6 @@ package dev.gtflow.runtime.task;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.protocol.cluster.ClusterView;
-import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
@@ -26,9 +24,9 @@ final class StateTransfer {
   private static final long FIRST_CALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long MAX_CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
-  /** {@code jobVersion} excludes an owner that has not yet become read-only. */
+  /** {@code minEpoch} excludes an owner that has not yet become read-only. */
   @MessageType(id = 390)
-  record ReadCheckpoints(TaskId task, long jobVersion, long fromIndex) implements Message {}
+  record ReadCheckpoints(TaskId task, long minEpoch, long fromIndex) implements Message {}
 
   /** Entries from the requested index, or the log's first if that is higher; none at its end. */
   record CheckpointPage(List<Bytes> entries, long nextIndex, long endIndex) {
@@ -45,14 +43,13 @@ final class StateTransfer {
         .serve(
             ReadCheckpoints.class,
             Permission.NODE,
-            (peer, request) ->
-                readPage(services.cluster(), tasks.findLive(request.task()), request));
+            (peer, request) -> readPage(tasks.findLive(request.task()), request));
   }
 
   private static CompletableFuture<CheckpointPage> readPage(
-      ClusterView cluster, @Nullable TaskHandle task, ReadCheckpoints request) {
+      @Nullable TaskHandle task, ReadCheckpoints request) {
     Log log =
-        task == null || !matchesVersion(cluster, task.getSpec().job(), request.jobVersion())
+        task == null || task.getSpec().epoch() < request.minEpoch()
             ? null
             : task.findCheckpointLog();
     if (log == null) {
@@ -65,19 +62,6 @@ final class StateTransfer {
             .thenApply(
                 entries ->
                     new CheckpointPage(entries, index + entries.size(), log.getDurableIndex()));
-  }
-
-  /** Staging an upgrade raises the job's version without a restart of its tasks. */
-  private static boolean matchesVersion(ClusterView cluster, JobInfo taskJob, long version) {
-    return taskJob.version() == version
-        || cluster
-            .findJob(taskJob.id())
-            .filter(
-                job ->
-                    job.version() == version
-                        && job.state() == taskJob.state()
-                        && job.definition().equals(taskJob.definition()))
-            .isPresent();
   }
 
   /** Repeats {@code request} at the task's present owner for as long as {@code isActive}. */

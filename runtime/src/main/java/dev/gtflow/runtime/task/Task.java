@@ -13,6 +13,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.channel.ChannelContext;
 import dev.gtflow.runtime.channel.ForwardingCommitter;
+import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.Committer;
@@ -56,12 +57,15 @@ final class Task implements TaskContext, ChannelContext {
   private @Nullable ChainDriver chain;
   private @Nullable CommitScheduler commits;
   private @Nullable String suspensionCause;
+  private @Nullable TaskDrain drain;
+  private TaskPhase phase;
 
   Task(TaskSpec spec, NodeServices services, StateMemory stateMemory, TaskHandle handle) {
     this.spec = spec;
     this.services = services;
     this.stateMemory = stateMemory;
     this.handle = handle;
+    phase = handle.getPhase();
     EventLoop thread = services.environment().createLoop(spec.getLoopName());
     loop = new TaskLoop(thread, services.getMainLoop(), this::makeProgress);
     spillFile =
@@ -114,6 +118,36 @@ final class Task implements TaskContext, ChannelContext {
 
   <C extends TaskComponent> Optional<C> findComponent(Class<C> type) {
     return Optional.ofNullable(components.get(type)).map(type::cast);
+  }
+
+  void setPhase(TaskPhase newPhase) {
+    if (!phase.isOpen()) {
+      ports.getWatermark().recordInterruption();
+    }
+    phase = newPhase;
+    drain = null;
+    if (chain != null) {
+      chain.getInputs().setPhase(newPhase);
+    }
+  }
+
+  /** Returns whether a reconfiguration keeps input from the stages. */
+  boolean isInputDelayed() {
+    return !phase.isOpen() || (chain != null && chain.getInputs().getBacklogBytes() > 0);
+  }
+
+  CompletableFuture<DrainTask.Response> drain(DrainTask request) {
+    if (request.jobVersion() != phase.jobVersion() || request.epoch() != spec.epoch()) {
+      throw LocalTasks.createUnavailableError(spec.id(), "has another epoch or job version");
+    }
+    if (!request.areSendersDrained()) {
+      drain = drain != null && drain.getRound() >= request.round() ? drain : null;
+      return CompletableFuture.completedFuture(DrainTask.Response.UNKNOWN);
+    }
+    if (drain == null) {
+      drain = new TaskDrain(this);
+    }
+    return drain.awaitResponse(request.round());
   }
 
   /** Completes when the output of all input processed so far is committed and acknowledged. */
@@ -271,9 +305,11 @@ final class Task implements TaskContext, ChannelContext {
           // Libraries in the job's jar find their services and resources through this loader.
           Thread.currentThread().setContextClassLoader(code.join().classLoader());
           ChainDriver driver =
-              new ChainDriver(spec, code.join(), ports, stateMemory, spillFile, loop, services);
+              new ChainDriver(
+                  spec, phase, code.join(), ports, stateMemory, spillFile, loop, services);
           addComponent(driver);
           addParticipant(ChainDriver.SECTION_NAME, driver.getStore());
+          addParticipant(InputBacklog.SECTION_NAME, driver.getInputs().getBacklog());
           chain = driver;
           monitor.setRecordCounts(driver::getRecordCounts);
           executeOnMainLoop(() -> handle.getGauges().addListGauges(driver.getStore()));
@@ -289,7 +325,7 @@ final class Task implements TaskContext, ChannelContext {
               new ForwardingCommitter(
                   channels.getInboundChannels(), channels.getOutboundChannels()));
     }
-    TaskRestorer restorer = new TaskRestorer(handle, loop, participants);
+    TaskRestorer restorer = new TaskRestorer(handle, loop, participants, stateMemory);
     CompletableFuture<Void> copied =
         chainCreated.thenCompose(ignored -> restorer.copyCheckpoints());
     return openLog(new LogId(spec.id(), LogId.Kind.CHECKPOINT))
@@ -329,7 +365,7 @@ final class Task implements TaskContext, ChannelContext {
             getState(),
             findStallCause(),
             chain == null ? 0 : chain.getProcessedRecordCount(),
-            ports.getQueuedBytes(),
+            ports.getQueuedBytes() + (chain == null ? 0 : chain.getInputs().getBacklogBytes()),
             channels.getRetainedBytes(),
             commits == null || !spec.isCheckpointed() ? 0 : commits.getCommitCount(),
             commits == null ? CommitScheduler.NO_CHANGE : commits.getOldestChangeNanos()));
@@ -339,8 +375,11 @@ final class Task implements TaskContext, ChannelContext {
     if (scheduler.getOldestChangeNanos() != CommitScheduler.NO_CHANGE) {
       ports.getWatermark().checkDelay(scheduler.getOldestChangeNanos());
     }
-    if (chain != null) {
+    if (chain != null && (drain == null || drain.isProcessing())) {
       chain.processInput();
+    }
+    if (drain != null) {
+      drain.makeProgress(scheduler, checkpointLog != null);
     }
     if (checkpointLog == null || channels.isCheckpointNeeded()) {
       scheduler.requestCommit();
@@ -351,7 +390,7 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   private boolean mayCommit() {
-    return isProcessing() || (suspensionCause == null && isRetired());
+    return phase.mayCommit() && (isProcessing() || (suspensionCause == null && isRetired()));
   }
 
   /** After a failure the state in memory is undefined, so it is never committed. */

@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.graph.Channel;
 import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
@@ -62,12 +61,18 @@ final class TaskChannels {
     return outboundChannels;
   }
 
+  static boolean isChannelSection(String name) {
+    return name.startsWith("in/") || name.startsWith("out/");
+  }
+
   void addParticipants(TaskContext context, JobGraph graph) {
     for (InboundChannel channel : inboundChannels) {
-      context.addParticipant("in/" + getStableName(graph, channel.getDescriptor().id()), channel);
+      context.addParticipant(
+          "in/" + graph.getStableChannelName(channel.getDescriptor().id()), channel);
     }
     for (OutboundChannel channel : outboundChannels) {
-      context.addParticipant("out/" + getStableName(graph, channel.getDescriptor().id()), channel);
+      context.addParticipant(
+          "out/" + graph.getStableChannelName(channel.getDescriptor().id()), channel);
     }
   }
 
@@ -124,21 +129,6 @@ final class TaskChannels {
       total += channel.getRetainedBytes();
     }
     return total;
-  }
-
-  /** Names a channel by its ends, because an upgrade may change its identifier. */
-  private static String getStableName(JobGraph graph, int channelId) {
-    Channel channel = graph.channels().get(channelId);
-    String output = graph.getStage(channel.fromStage()).outputs().get(channel.outputIndex()).name();
-    return channel.fromStage()
-        + "/"
-        + output
-        + ">"
-        + channel.toStage()
-        + "/"
-        + channel.inputIndex()
-        + "#"
-        + graph.countEarlierParallelChannels(channelId);
   }
 
   private static ChannelDescriptor describeChannel(

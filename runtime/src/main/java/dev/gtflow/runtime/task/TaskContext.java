@@ -18,7 +18,7 @@ public interface TaskContext {
 
   TaskGroup getGroup();
 
-  /** Returns the job as of this epoch's start. A changed definition or state takes a new epoch. */
+  /** Returns the job as of this epoch's start. New code or a new plan takes a new epoch. */
   JobInfo getJob();
 
   /**

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Peer;
@@ -44,6 +45,7 @@ final class TaskHandle {
 
   private @Nullable Log checkpointLog;
   private long nextCallId;
+  private TaskPhase phase;
   private @Nullable String stopReason;
 
   TaskHandle(
@@ -57,6 +59,7 @@ final class TaskHandle {
     this.follower = follower;
     this.spec = spec;
     this.services = services;
+    phase = TaskPhase.of(services.cluster().findJob(spec.id().jobId()).orElseThrow());
     gauges = new TaskGauges(services.metrics(), spec);
     task = new Task(spec, services, stateMemory, this);
     mailbox =
@@ -111,7 +114,7 @@ final class TaskHandle {
       LOG.info("copying the state of task {} for epoch {}", spec.id(), spec.epoch());
     }
     Optional<CompletableFuture<LoadedJob>> code =
-        spec.findActiveChain().map(chain -> codeLoader.loadJob(spec.job()));
+        spec.findActiveChain().map(chain -> codeLoader.loadJob(spec.getJobWithCode()));
     task.getLoop().execute(() -> task.start(plugins, code));
   }
 
@@ -199,6 +202,20 @@ final class TaskHandle {
           }
           return new LogBridge(log, task.getLoop());
         });
+  }
+
+  TaskPhase getPhase() {
+    return phase;
+  }
+
+  /** Tells the task of a change of its job that took no new epoch. */
+  void updatePhase() {
+    JobInfo job = services.cluster().findJob(spec.id().jobId()).orElseThrow();
+    if (job.version() != phase.jobVersion()) {
+      TaskPhase next = TaskPhase.of(job);
+      phase = next;
+      task.getLoop().execute(() -> task.setPhase(next));
+    }
   }
 
   /** Tells the task of each receiving group in which an owner has changed. */

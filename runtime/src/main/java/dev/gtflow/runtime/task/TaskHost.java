@@ -1,7 +1,5 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.PrepareMove;
@@ -106,11 +104,12 @@ public final class TaskHost {
    */
   public CompletableFuture<Void> flushJob(long jobId, long timeoutNanos) {
     Optional<JobInfo> job = services.cluster().findJob(jobId);
-    if (job.isEmpty() || !job.get().state().isProcessing()) {
+    if (job.isEmpty() || job.get().state() != JobState.RUNNING) {
       return CompletableFuture.failedFuture(
           new RequestException(TASK_NOT_PROCESSING, "the job is not running"));
     }
-    return flusher.flushJob(job.get(), decodePlan(job.get()), timeoutNanos);
+    return flusher.flushJob(
+        job.get(), JobDefinitions.decodeDefinition(job.get()).plan(), timeoutNanos);
   }
 
   /** Spill files only cache what the checkpoint logs hold, so an earlier run's are useless. */
@@ -146,6 +145,7 @@ public final class TaskHost {
     if (hasHotStandbys) {
       standbys.updateHotStandbys();
     }
+    tasks.getAll().forEach(TaskHandle::updatePhase);
     tasks.getAll().forEach(TaskHandle::updateReceivers);
     frameDispatcher.retryEarlyFrames();
   }
@@ -171,7 +171,7 @@ public final class TaskHost {
     if (group.kind() == TaskGroup.Kind.ARTIFACT || job.state() == JobState.DEPLOYING) {
       return Optional.empty();
     }
-    return Optional.of(new TaskSpec(task, epoch, job, group, decodePlan(job), settings));
+    return Optional.of(TaskSpec.create(task, epoch, job, group, settings));
   }
 
   private TaskHandle startTask(TaskSpec spec, @Nullable LogFollower follower) {
@@ -192,12 +192,5 @@ public final class TaskHost {
         new TaskHandle(spec, services, stateMemory, ticks, startedTaskCount++, follower);
     handle.start(codeLoader, plugins);
     return handle;
-  }
-
-  private static ExecutionPlan decodePlan(JobInfo job) {
-    JobDefinition definition = JobDefinitions.decodeDefinition(job);
-    return job.state() == JobState.IMPORTING
-        ? definition.repartition().orElseThrow().plan()
-        : definition.plan();
   }
 }

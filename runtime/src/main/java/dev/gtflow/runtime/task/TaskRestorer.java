@@ -1,11 +1,13 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointReplay;
 import dev.gtflow.runtime.checkpoint.Checkpointer;
 import dev.gtflow.runtime.checkpoint.Committer;
 import dev.gtflow.runtime.checkpoint.PageLoop;
 import dev.gtflow.runtime.checkpoint.TaskLog;
+import dev.gtflow.runtime.state.StateMemory;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,14 +24,20 @@ final class TaskRestorer {
   private final TaskLoop loop;
   private final Map<String, CheckpointParticipant> participants;
   private final CheckpointReplay replay;
+  private final StateMemory memory;
 
-  TaskRestorer(TaskHandle handle, TaskLoop loop, Map<String, CheckpointParticipant> participants) {
+  TaskRestorer(
+      TaskHandle handle,
+      TaskLoop loop,
+      Map<String, CheckpointParticipant> participants,
+      StateMemory memory) {
+    this.memory = memory;
     this.handle = handle;
     this.loop = loop;
     this.participants = participants;
     spec = handle.getSpec();
     services = handle.getServices();
-    replay = new CheckpointReplay(participants);
+    replay = new CheckpointReplay(participants, this::isUnusedSection);
   }
 
   /** Applies the previous owner's checkpoints for as long as the task is a standby. */
@@ -53,7 +61,7 @@ final class TaskRestorer {
       return checkpointer.restore(replay).thenApply(ignored -> checkpointer);
     }
     // An earlier epoch may have logged part of a snapshot of the same state, which is ignored.
-    return new StateImport(handle, services, loop, chain.getStore())
+    return new StateImport(handle, loop, chain, memory)
         .importState()
         .thenCompose(imported -> checkpointer.writeSnapshot())
         .thenApply(ignored -> checkpointer);
@@ -66,5 +74,13 @@ final class TaskRestorer {
     loop.flushOutbox();
     replay.applyEntries(page.getFirstIndex(), page.entries());
     return nextRead;
+  }
+
+  /** A task that runs no chain restores only its sources and sinks. */
+  private boolean isUnusedSection(String name) {
+    return !participants.containsKey(ChainDriver.SECTION_NAME)
+        && (name.equals(ChainDriver.SECTION_NAME)
+            || name.equals(InputBacklog.SECTION_NAME)
+            || TaskChannels.isChannelSection(name));
   }
 }

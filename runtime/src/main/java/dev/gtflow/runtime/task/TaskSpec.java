@@ -3,6 +3,7 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskGroup;
@@ -23,6 +24,36 @@ record TaskSpec(
     ExecutionPlan plan,
     TaskSettings settings) {
   static final String SPILL_DIRECTORY = "spill";
+
+  /**
+   * A task that a reconfiguration does not replace sees a running job, and its {@link TaskPhase}.
+   */
+  static TaskSpec create(
+      TaskId id, long epoch, JobInfo job, TaskGroup group, TaskSettings settings) {
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    if (job.state() == JobState.IMPORTING) {
+      return new TaskSpec(
+          id,
+          epoch,
+          definition.isReplacingTasks() ? job : applyChange(job),
+          group,
+          definition.reconfiguration().orElseThrow().plan(),
+          settings);
+    }
+    JobState state = job.state() == JobState.QUIESCING ? JobState.RUNNING : job.state();
+    return new TaskSpec(
+        id,
+        epoch,
+        job.withContent(state, job.groups(), job.definition()),
+        group,
+        definition.plan(),
+        settings);
+  }
+
+  /** Returns the job with the jar and parameters that this task runs. */
+  JobInfo getJobWithCode() {
+    return job.state() == JobState.IMPORTING ? applyChange(job) : job;
+  }
 
   /** Returns the chain to run, which a relay or a read-only task does not have. */
   Optional<ChainPlan> findActiveChain() {
@@ -81,5 +112,11 @@ record TaskSpec(
     return job.state() == JobState.IMPORTING
         ? JobDefinitions.decodeDefinition(job).plan().findChain(group.id())
         : Optional.empty();
+  }
+
+  private static JobInfo applyChange(JobInfo job) {
+    JobDefinition changed = JobDefinitions.decodeDefinition(job).commitReconfiguration();
+    return job.withContent(
+        JobState.RUNNING, job.groups(), JobDefinitions.encodeDefinition(changed));
   }
 }

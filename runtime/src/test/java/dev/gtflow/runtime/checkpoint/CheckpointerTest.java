@@ -84,7 +84,7 @@ class CheckpointerTest {
 
   private Checkpointer restoreInto(Counters counters) {
     Checkpointer checkpointer = new Checkpointer(log, Map.of("c", counters), LIMITS, new Metrics());
-    checkpointer.restore(new CheckpointReplay(Map.of("c", counters))).join();
+    checkpointer.restore(new CheckpointReplay(Map.of("c", counters), name -> false)).join();
     return checkpointer;
   }
 

@@ -114,7 +114,8 @@ public record AdminContext(
   static RequestException createConcurrentChangeError(JobInfo job) {
     return new RequestException(
         AdminErrors.CONCURRENT_CHANGE,
-        "another request is changing job \"" + job.name() + "\"; check its status and try again");
+        "another request is changing job \"%s\"; try again when it has ended, or cancel it with \"job abort\""
+            .formatted(job.name()));
   }
 
   /** Repeats a read-modify-write {@code step} on a job until its compare-and-set succeeds. */

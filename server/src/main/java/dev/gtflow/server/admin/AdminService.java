@@ -20,8 +20,8 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.runtime.task.JobDefinitions;
 import dev.gtflow.runtime.task.TaskHost;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -78,7 +78,14 @@ public final class AdminService {
         UpgradeJob.class,
         Permission.ADMIN,
         (request, isActive) ->
-            new Upgrade(context, request, uploads.getJar(request.operationId()), isActive).start());
+            new Upgrade(
+                    context,
+                    request,
+                    request.hasJar()
+                        ? Optional.of(uploads.getJar(request.operationId()))
+                        : Optional.empty(),
+                    isActive)
+                .start());
     serveOperation(ChangeJob.class, Permission.ADMIN, new JobLifecycle(context)::changeJob);
     serveOperation(ChangeNode.class, Permission.ADMIN, this::changeNode);
     serveOperation(FlushJob.class, Permission.ANY, this::flushJob);
@@ -86,7 +93,7 @@ public final class AdminService {
         RepartitionJob.class,
         Permission.ADMIN,
         (request, isActive) -> new RepartitionRequest(context, request, isActive).start());
-    new RepartitionDriver(context, taskHost).start();
+    new ReconfigurationDriver(context).start();
   }
 
   private <O extends Operation> void serveOperation(
@@ -148,8 +155,7 @@ public final class AdminService {
 
   private JobVersion findJob(FindJob request) {
     JobInfo job = context.getJob(request.name());
-    return new JobVersion(
-        job.id(), job.version(), JobDefinitions.decodeDefinition(job).deploymentId());
+    return new JobVersion(job.id(), job.version(), job.definition().computeChecksum());
   }
 
   private CompletableFuture<Void> changeNode(ChangeNode request, BooleanSupplier isActive) {
@@ -166,7 +172,7 @@ public final class AdminService {
         () -> {
           JobInfo job = context.getJob(request.name());
           return switch (job.state()) {
-            case RUNNING -> taskHost.flushJob(job.id(), TimeUnit.MINUTES.toNanos(5));
+            case RUNNING -> flushVersion(job);
             case STOPPED ->
                 throw new RequestException(
                     AdminErrors.INVALID_REQUEST,
@@ -175,5 +181,18 @@ public final class AdminService {
                 throw Retries.createUnavailable("job \"" + job.name() + "\" is not running yet");
           };
         });
+  }
+
+  /** Fails transiently if the job has changed meanwhile, since that may replace its tasks. */
+  private CompletableFuture<Void> flushVersion(JobInfo job) {
+    return taskHost
+        .flushJob(job.id(), TimeUnit.MINUTES.toNanos(5))
+        .exceptionally(
+            cause -> {
+              RequestException failure = RequestException.from(cause);
+              throw context.getJob(job.id()).version() == job.version()
+                  ? failure
+                  : Retries.createUnavailable(failure.getMessage());
+            });
   }
 }

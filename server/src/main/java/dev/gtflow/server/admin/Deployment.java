@@ -73,13 +73,10 @@ final class Deployment {
         });
   }
 
-  /** Returns a group for a jar. The highest id is always in use, so none is ever reused. */
-  static TaskGroup createArtifactGroup(List<TaskGroup> existingGroups) {
-    int highestId =
-        existingGroups.stream()
-            .mapToInt(TaskGroup::id)
-            .reduce(JobDefinition.RELAY_GROUP_ID, Math::max);
-    return new TaskGroup(highestId + 1, TaskGroup.Kind.ARTIFACT, 1);
+  /** Returns a group for a jar. A job version adds at most one, so no id is ever reused. */
+  static TaskGroup createArtifactGroup(long jobVersion) {
+    return new TaskGroup(
+        Math.toIntExact(JobDefinition.RELAY_GROUP_ID + 1 + jobVersion), TaskGroup.Kind.ARTIFACT, 1);
   }
 
   private ExecutionPlan createPlan(JobGraph graph, int defaultPartitionCount) {
@@ -107,7 +104,7 @@ final class Deployment {
     int addedArtifactCount = job == null ? 1 : 0;
     TaskLimit.checkAddedTasks(
         context.getCluster(), plan.countTasks() + countRelays() + addedArtifactCount);
-    TaskGroup group = createArtifactGroup(job == null ? List.of() : job.groups());
+    TaskGroup group = createArtifactGroup(job == null ? 0 : job.version());
     Bytes definition =
         JobDefinitions.encodeDefinition(
             new JobDefinition(

@@ -1,9 +1,14 @@
 package dev.gtflow.server.admin;
 
+import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.plan.Reconfiguration;
+import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.FindJob;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.task.JobDefinitions;
 import dev.gtflow.runtime.task.TaskState;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -21,11 +26,33 @@ final class JobLifecycle {
     if (request.action() == ChangeJob.Action.DELETE) {
       return context.getJobCatalog().deleteJob(jobId);
     }
+    if (request.action() == ChangeJob.Action.ABORT) {
+      return context.retryConflicts(isActive, () -> abortChange(request)).thenRun(() -> {});
+    }
     JobState state =
         request.action() == ChangeJob.Action.STOP ? JobState.STOPPED : JobState.RUNNING;
     return context
         .retryConflicts(isActive, () -> setState(request.job(), state))
         .thenCompose(changed -> context.waitUntilStarted(jobId, isActive));
+  }
+
+  /** Succeeds if the job's latest change has not taken effect, and never will. */
+  private CompletableFuture<JobInfo> abortChange(ChangeJob request) {
+    JobInfo job = context.getJob(request.job());
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    ReconfigurationSteps steps = new ReconfigurationSteps(context);
+    if (job.state().isReconfiguring()) {
+      return steps.abortChange(job, new RequestException("", "the change was aborted"));
+    }
+    if (!ReconfigurationSteps.listUsedGroups(job, definition).equals(job.groups())) {
+      return steps.abortUpload(job, request.operationId());
+    }
+    if (definition.reconfiguration().flatMap(Reconfiguration::failure).isEmpty()) {
+      throw new RequestException(
+          AdminErrors.INVALID_REQUEST,
+          "job \"" + job.name() + "\" has no unfinished upgrade or repartitioning");
+    }
+    return CompletableFuture.completedFuture(job);
   }
 
   private CompletableFuture<JobInfo> setState(FindJob.JobVersion expected, JobState state) {

@@ -32,11 +32,15 @@ final class RepartitionPlanner {
     if (listPartitionCounts(plan).equals(listPartitionCounts(oldPlan))) {
       return Optional.empty();
     }
-    if (definition.retiredPlans().size() >= MAX_RETIRED_PLAN_COUNT) {
+    if (!canRetirePlan(definition)) {
       throw createRefusal(
           "the job has reached the limit of " + MAX_RETIRED_PLAN_COUNT + " repartitionings");
     }
     return Optional.of(plan);
+  }
+
+  static boolean canRetirePlan(JobDefinition definition) {
+    return definition.retiredPlans().size() < MAX_RETIRED_PLAN_COUNT;
   }
 
   private static PlanOptions createOptions(JobDefinition definition, RepartitionJob request) {

@@ -2,20 +2,19 @@ package dev.gtflow.server.admin;
 
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.JobDefinition;
-import dev.gtflow.api.plan.Repartition;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.RepartitionJob;
-import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.task.JobDefinitions;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** Records a change of partition counts for {@link RepartitionDriver}, and awaits its outcome. */
+/**
+ * Records a change of partition counts for {@link ReconfigurationDriver}, and awaits its outcome.
+ */
 final class RepartitionRequest {
   private final AdminContext context;
   private final RepartitionJob request;
@@ -36,10 +35,8 @@ final class RepartitionRequest {
   private CompletableFuture<JobInfo> advanceRequest() {
     JobInfo job = context.getJob(request.job());
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
-    Optional<Repartition> own =
-        definition.repartition().filter(change -> change.operationId() == request.operationId());
-    if (own.isPresent()) {
-      return CompletableFuture.completedFuture(requireFinished(job, own.get()));
+    if (ReconfigurationSteps.hasBegun(job, request.operationId())) {
+      return CompletableFuture.completedFuture(requireSuccess(job));
     }
     if (job.version() != request.job().version() || !AdminContext.isSettled(job)) {
       throw AdminContext.createConcurrentChangeError(job);
@@ -54,26 +51,13 @@ final class RepartitionRequest {
       return CompletableFuture.completedFuture(job);
     }
     TaskLimit.checkPlanChange(context.getCluster(), definition.plan(), plan.get());
-    Repartition change = new Repartition(request.operationId(), plan.get(), Optional.empty());
-    Bytes encoded = JobDefinitions.encodeDefinition(definition.withRepartition(change));
-    return context
-        .getJobCatalog()
-        .updateJob(job.withContent(JobState.QUIESCING, job.groups(), encoded), true)
-        .thenApply(quiescing -> requireFinished(quiescing, change));
+    return new ReconfigurationSteps(context)
+        .beginChange(
+            job, request.operationId(), plan.get(), Optional.empty(), /* mustDrain= */ true)
+        .thenApply(RepartitionRequest::requireSuccess);
   }
 
-  private static JobInfo requireFinished(JobInfo job, Repartition change) {
-    if (!AdminContext.isSettled(job)) {
-      throw Retries.createUnavailable("job \"" + job.name() + "\" is still being repartitioned");
-    }
-    if (change.failure().isPresent()) {
-      throw new RequestException(
-          AdminErrors.REPARTITION_FAILED,
-          "job \""
-              + job.name()
-              + "\" continues with its old partitions: "
-              + change.failure().get());
-    }
-    return job;
+  private static JobInfo requireSuccess(JobInfo job) {
+    return ReconfigurationSteps.requireSuccess(job, AdminErrors.REPARTITION_FAILED, "partitions");
   }
 }

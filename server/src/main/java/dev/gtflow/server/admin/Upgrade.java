@@ -1,60 +1,150 @@
 package dev.gtflow.server.admin;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.plan.Reconfiguration;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.UpgradeJob;
+import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.task.JobDefinitions;
+import dev.gtflow.server.artifact.JobBuilder;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
- * Replaces a job's code. The new jar is checked and stored while the old code runs; then one commit
- * switches the definition and restarts every task from its checkpoints.
+ * Checks and stores a job's new code while the old code runs, then begins the change that {@link
+ * ReconfigurationDriver} carries through, and awaits its outcome. A change of retention alone is
+ * one commit, which stores no jar and restarts no task.
  */
 final class Upgrade {
+  /** The parameters that the runtime reads, and that therefore change no channel record. */
+  private static final String RUNTIME_PARAMETER_PREFIX = "gtflow.";
+
+  private static final long COMPARISON_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
   private final AdminContext context;
   private final UpgradeJob request;
-  private final Bytes jar;
+  private final UpgradeOptions options;
+  private final Optional<Bytes> uploadedJar;
   private final BooleanSupplier isActive;
   private final JobDefinition oldDefinition;
   private final Map<String, String> parameters;
   private final Map<String, Long> retentionMillis;
 
-  Upgrade(AdminContext context, UpgradeJob request, Bytes jar, BooleanSupplier isActive) {
+  Upgrade(
+      AdminContext context,
+      UpgradeJob request,
+      Optional<Bytes> uploadedJar,
+      BooleanSupplier isActive) {
     this.context = context;
     this.request = request;
-    this.jar = jar;
+    this.uploadedJar = uploadedJar;
     this.isActive = isActive;
+    options = request.options();
     oldDefinition = JobDefinitions.decodeDefinition(context.getJob(request.job()));
-    parameters = mergeSettings(oldDefinition.parameters(), request.options().parameters());
-    retentionMillis =
-        mergeSettings(oldDefinition.retentionMillis(), request.options().retentionMillis());
+    parameters = mergeSettings(oldDefinition.parameters(), options.parameters());
+    retentionMillis = mergeSettings(oldDefinition.retentionMillis(), options.retentionMillis());
   }
 
-  CompletableFuture<Void> start() {
-    return context
-        .builder()
-        .buildJob(jar, parameters, job -> createPlan(job.graph()))
-        .thenCompose(plan -> context.retryConflicts(isActive, () -> replaceCode(plan)))
-        .thenCompose(job -> context.waitUntilStarted(job.id(), isActive));
+  CompletableFuture<?> start() {
+    if (hasBegun(context.getJob(request.job()))) {
+      return awaitOutcome();
+    }
+    boolean hasSameParameters = parameters.equals(oldDefinition.parameters());
+    if (uploadedJar.isEmpty()) {
+      return hasSameParameters
+          ? changeRetention()
+          : fetchOldJar(isActive).thenCompose(jar -> changeCode(jar, /* isOldJar= */ true));
+    }
+    boolean changesOnlyRetention = hasSameParameters && !options.retentionMillis().isEmpty();
+    return matchesOldJar(uploadedJar.get())
+        .thenCompose(
+            isOldJar ->
+                isOldJar && changesOnlyRetention
+                    ? changeRetention()
+                    : changeCode(uploadedJar.get(), isOldJar));
   }
 
   private <V> Map<String, V> mergeSettings(Map<String, V> deployed, Map<String, V> requested) {
-    Map<String, V> settings = new TreeMap<>(request.options().isReset() ? Map.of() : deployed);
+    Map<String, V> settings = new TreeMap<>(options.isReset() ? Map.of() : deployed);
     settings.putAll(requested);
     return settings;
+  }
+
+  private CompletableFuture<Bytes> fetchOldJar(BooleanSupplier mayRetry) {
+    return context.artifacts().fetchJar(request.job().jobId(), oldDefinition.artifact(), mayRetry);
+  }
+
+  /** An upgrade also replaces a stored jar that cannot be read. */
+  private CompletableFuture<Boolean> matchesOldJar(Bytes jar) {
+    EventLoop loop = context.services().getMainLoop();
+    long deadlineNanos = loop.nowNanos() + COMPARISON_TIMEOUT_NANOS;
+    return jar.length() == oldDefinition.artifact().sizeBytes()
+        ? fetchOldJar(() -> loop.nowNanos() < deadlineNanos)
+            .handle((oldJar, failure) -> jar.equals(oldJar))
+        : CompletableFuture.completedFuture(false);
+  }
+
+  private CompletableFuture<Void> changeRetention() {
+    try {
+      Deployment.checkRetention(oldDefinition.plan(), retentionMillis);
+    } catch (IllegalArgumentException e) {
+      throw JobBuilder.convertFailure(e);
+    }
+    return applyUnlessRefused(() -> context.retryConflicts(isActive, this::storeRetention));
+  }
+
+  private CompletableFuture<JobInfo> storeRetention() {
+    JobInfo job = context.getJob(request.job());
+    if (JobDefinitions.decodeDefinition(job).retentionMillis().equals(retentionMillis)) {
+      return CompletableFuture.completedFuture(job);
+    }
+    requireUnchanged(job);
+    Bytes definition =
+        JobDefinitions.encodeDefinition(oldDefinition.withRetention(retentionMillis));
+    return context
+        .getJobCatalog()
+        .updateJob(job.withContent(job.state(), job.groups(), definition), false);
+  }
+
+  private CompletableFuture<Void> changeCode(Bytes jar, boolean isOldJar) {
+    return context
+        .builder()
+        .buildJob(jar, parameters, job -> createPlan(job.graph()))
+        .thenCompose(
+            plan -> {
+              TaskLimit.checkPlanChange(context.getCluster(), oldDefinition.plan(), plan);
+              return applyUnlessRefused(
+                  () ->
+                      context
+                          .retryConflicts(isActive, () -> storeCode(plan, jar, isOldJar))
+                          .thenCompose(begun -> awaitOutcome()));
+            });
+  }
+
+  private CompletableFuture<Void> applyUnlessRefused(Supplier<CompletableFuture<?>> change) {
+    CompletableFuture<Void> checked =
+        options.allowsDataLoss()
+            ? CompletableFuture.completedFuture(null)
+            : RetentionGuard.checkRetention(
+                context.services(), context.getJob(request.job()), retentionMillis);
+    return options.isDryRun()
+        ? checked
+        : checked.thenCompose(unused -> change.get().thenRun(() -> {}));
   }
 
   private ExecutionPlan createPlan(JobGraph graph) {
@@ -63,21 +153,19 @@ final class Upgrade {
     return plan;
   }
 
-  private CompletableFuture<JobInfo> replaceCode(ExecutionPlan plan) {
+  private CompletableFuture<JobInfo> storeCode(ExecutionPlan plan, Bytes jar, boolean isOldJar) {
     JobInfo job = context.getJob(request.job());
-    JobDefinition definition = JobDefinitions.decodeDefinition(job);
-    if (definition.deploymentId() == request.operationId()) {
+    if (hasBegun(job)) {
       return CompletableFuture.completedFuture(job);
     }
-    if (definition.deploymentId() != request.job().deploymentId()
-        || !definition.equals(oldDefinition)
-        || !AdminContext.isSettled(job)) {
-      throw AdminContext.createConcurrentChangeError(job);
+    requireUnchanged(job);
+    if (isOldJar) {
+      return beginChange(job, plan, oldDefinition.artifact());
     }
-    TaskLimit.checkPlanChange(context.getCluster(), definition.plan(), plan);
     // A fresh group for each attempt. It replaces that of an abandoned attempt, if there is one.
-    TaskGroup newGroup = Deployment.createArtifactGroup(job.groups());
-    List<TaskGroup> groups = retainArtifact(job, definition.artifact().groupId());
+    TaskGroup newGroup = Deployment.createArtifactGroup(job.version());
+    List<TaskGroup> groups =
+        new ArrayList<>(ReconfigurationSteps.listUsedGroups(job, oldDefinition));
     groups.add(newGroup);
     JobDefinition.Artifact artifact = new JobDefinition.Artifact(newGroup.id(), jar.length());
     return context
@@ -87,29 +175,20 @@ final class Upgrade {
             staged ->
                 context
                     .storeJar(staged, artifact, jar, isActive)
-                    .thenCompose(stored -> commitUpgrade(staged, plan, artifact)));
+                    .thenCompose(stored -> beginChange(staged, plan, artifact)));
   }
 
-  private CompletableFuture<JobInfo> commitUpgrade(
+  private CompletableFuture<JobInfo> beginChange(
       JobInfo job, ExecutionPlan plan, JobDefinition.Artifact artifact) {
-    Set<TaskGroup> groups = new LinkedHashSet<>(JobDefinitions.listChainGroups(plan));
-    groups.addAll(retainArtifact(job, artifact.groupId()));
-    JobDefinition definition =
-        new JobDefinition(
-            JobDefinition.FORMAT_VERSION,
-            request.operationId(),
-            plan,
-            parameters,
-            retentionMillis,
-            artifact,
-            oldDefinition.retiredPlans(),
-            oldDefinition.repartition());
-    return context
-        .getJobCatalog()
-        .updateJob(
-            job.withContent(
-                job.state(), List.copyOf(groups), JobDefinitions.encodeDefinition(definition)),
-            true)
+    boolean mustDrain =
+        !artifact.equals(oldDefinition.artifact())
+            || !selectJobParameters(parameters)
+                .equals(selectJobParameters(oldDefinition.parameters()));
+    var upgrade =
+        Reconfiguration.Upgrade.of(
+            oldDefinition, parameters, retentionMillis, artifact, options.allowsMixedVersions());
+    return new ReconfigurationSteps(context)
+        .beginChange(job, request.operationId(), plan, Optional.of(upgrade), mustDrain)
         .exceptionally(
             cause -> {
               throw convertRefusal(job, RequestException.from(cause));
@@ -123,10 +202,40 @@ final class Upgrade {
         : refusal;
   }
 
-  /** Returns the job's groups without any artifact other than {@code groupId}. */
-  private static List<TaskGroup> retainArtifact(JobInfo job, int groupId) {
-    List<TaskGroup> groups = new ArrayList<>(job.groups());
-    groups.removeIf(group -> group.kind() == TaskGroup.Kind.ARTIFACT && group.id() != groupId);
-    return groups;
+  private CompletableFuture<Void> awaitOutcome() {
+    return context
+        .retryConflicts(isActive, () -> CompletableFuture.completedFuture(requireSuccess()))
+        .thenCompose(job -> context.waitUntilStarted(job.id(), isActive));
+  }
+
+  private JobInfo requireSuccess() {
+    JobInfo job = context.getJob(request.job());
+    if (!hasBegun(job)) {
+      throw AdminContext.createConcurrentChangeError(job);
+    }
+    return isCommitted(job)
+        ? job
+        : ReconfigurationSteps.requireSuccess(job, AdminErrors.UPGRADE_FAILED, "code");
+  }
+
+  private boolean hasBegun(JobInfo job) {
+    return isCommitted(job) || ReconfigurationSteps.hasBegun(job, request.operationId());
+  }
+
+  private boolean isCommitted(JobInfo job) {
+    return JobDefinitions.decodeDefinition(job).deploymentId() == request.operationId();
+  }
+
+  private void requireUnchanged(JobInfo job) {
+    if (job.definition().computeChecksum() != request.job().definitionChecksum()
+        || !AdminContext.isSettled(job)) {
+      throw AdminContext.createConcurrentChangeError(job);
+    }
+  }
+
+  private static Map<String, String> selectJobParameters(Map<String, String> parameters) {
+    Map<String, String> selected = new TreeMap<>(parameters);
+    selected.keySet().removeIf(name -> name.startsWith(RUNTIME_PARAMETER_PREFIX));
+    return selected;
   }
 }

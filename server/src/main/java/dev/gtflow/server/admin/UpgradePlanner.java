@@ -10,6 +10,8 @@ import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.api.plan.PlanOptions;
 import dev.gtflow.api.plan.Planner;
 import dev.gtflow.api.plan.UpgradeChecker;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +32,7 @@ final class UpgradePlanner {
     PlanOptions options = oldPlan.options();
     Map<String, Integer> stageCounts = new TreeMap<>(options.stagePartitionCounts());
     stageCounts.keySet().removeIf(stage -> graph.findStage(stage).isEmpty());
+    addInsertedStages(oldPlan, graph, stageCounts);
     ExecutionPlan newPlan =
         Planner.createPlan(
             graph,
@@ -58,7 +61,7 @@ final class UpgradePlanner {
   }
 
   /** Gives each chain that has a stage of {@code oldPlan} the id of that stage's group. */
-  private static ExecutionPlan reuseGroupIds(ExecutionPlan plan, ExecutionPlan oldPlan) {
+  static ExecutionPlan reuseGroupIds(ExecutionPlan plan, ExecutionPlan oldPlan) {
     IntUnaryOperator mapId =
         groupId ->
             plan.getChain(groupId).getStageNames().stream()
@@ -66,6 +69,37 @@ final class UpgradePlanner {
                 .map(stage -> oldPlan.getChainOf(stage).groupId())
                 .findFirst()
                 .orElse(groupId);
+    return mapGroupIds(plan, mapId);
+  }
+
+  static ExecutionPlan assignNewGroupIds(ExecutionPlan plan, int firstGroupId) {
+    List<Integer> groupIds = plan.chains().stream().map(ChainPlan::groupId).toList();
+    return mapGroupIds(plan, groupId -> firstGroupId + groupIds.indexOf(groupId));
+  }
+
+  /**
+   * Gives a new stage that feeds an existing one the same partition count, so that they can fuse.
+   */
+  private static void addInsertedStages(
+      ExecutionPlan oldPlan, JobGraph graph, Map<String, Integer> stageCounts) {
+    for (ChainPlan chain : oldPlan.chains()) {
+      if (chain.partitionCount() == oldPlan.options().defaultPartitionCount()) {
+        continue;
+      }
+      Deque<String> receivers = new ArrayDeque<>(chain.getStageNames());
+      while (!receivers.isEmpty()) {
+        for (Channel channel : graph.getChannelsInto(receivers.remove())) {
+          String sender = channel.fromStage();
+          if (oldPlan.graph().findStage(sender).isEmpty()
+              && stageCounts.putIfAbsent(sender, chain.partitionCount()) == null) {
+            receivers.add(sender);
+          }
+        }
+      }
+    }
+  }
+
+  private static ExecutionPlan mapGroupIds(ExecutionPlan plan, IntUnaryOperator mapId) {
     UnaryOperator<ChannelPlan> mapChannel =
         channel ->
             new ChannelPlan(

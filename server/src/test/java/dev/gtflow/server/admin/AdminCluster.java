@@ -1,5 +1,6 @@
 package dev.gtflow.server.admin;
 
+import dev.gtflow.api.Job;
 import dev.gtflow.api.Jobs;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.plan.LoadedJob;
@@ -15,6 +16,7 @@ import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.ServerAddress;
@@ -36,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Three simulated servers that load any intact {@link #JAR} as a {@link SumJob}, and a client. */
@@ -56,15 +59,25 @@ public final class AdminCluster {
   private final Map<String, NodeProfile> profiles = new TreeMap<>();
   private final boolean hasHotStandbys;
   private final TaskSettings taskSettings;
+  private final Job job;
 
   public AdminCluster(long seed) {
     this(seed, /* hasHotStandbys= */ false, TaskSettings.DEFAULT);
   }
 
   AdminCluster(long seed, boolean hasHotStandbys, TaskSettings taskSettings) {
+    this(seed, hasHotStandbys, taskSettings, unused -> new SumJob());
+  }
+
+  AdminCluster(
+      long seed,
+      boolean hasHotStandbys,
+      TaskSettings taskSettings,
+      Function<Simulator, Job> jobFactory) {
     this.taskSettings = taskSettings;
     this.hasHotStandbys = hasHotStandbys;
     simulator = new Simulator(seed);
+    job = jobFactory.apply(simulator);
     servers.forEach(server -> startNode(server.nodeId(), simulator.createDisk()));
     admin = createAdmin(Permission.ADMIN);
 
@@ -124,6 +137,10 @@ public final class AdminCluster {
         .filter(sample -> sample.name().equals(name))
         .mapToLong(sample -> (long) sample.value())
         .sum();
+  }
+
+  JobState getJobState() {
+    return nodes.get("a").getControl().getClusterView().findJob(JOB).orElseThrow().state();
   }
 
   JobSummary getJob() {
@@ -215,16 +232,16 @@ public final class AdminCluster {
         .getMainLoop()
         .execute(
             () -> {
-              Node node = new Node(process, settings, AdminCluster::loadJob);
+              Node node = new Node(process, settings, this::loadJob);
               nodes.put(nodeId, node);
               node.start();
             });
   }
 
-  private static LoadedJob loadJob(Bytes jar, Map<String, String> parameters) {
+  private LoadedJob loadJob(Bytes jar, Map<String, String> parameters) {
     if (!jar.equals(JAR)) {
       throw new NoClassDefFoundError("example/Missing");
     }
-    return Jobs.build(new SumJob(), parameters);
+    return Jobs.build(job, parameters);
   }
 }

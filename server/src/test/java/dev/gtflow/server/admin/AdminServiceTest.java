@@ -175,25 +175,17 @@ class AdminServiceTest {
 
   @Test
   void repartitioningThatFillsTheMetadataRollsBack() {
-    deployAndSend("x,1");
-
-    // Finds the longest parameter, within 32 bytes, with which a repartitioning can begin.
-    List<String> refusalCodes = List.of(AdminErrors.INVALID_JOB, JobCatalog.JOB_CONFLICT);
-    String code = JobCatalog.JOB_CONFLICT;
-    for (int length = (1 << 20) - 1024; refusalCodes.contains(code); length -= 32) {
-      code =
-          cluster.awaitResult(
-              cluster
-                  .upgradeJob(Map.of("factor", "0".repeat(length) + "1"))
-                  .thenCompose(
-                      upgraded -> cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()))
-                  .handle((value, failure) -> RequestException.from(failure).getCode()));
+    // Finds the longest parameter, within 4 bytes, with which a repartitioning can begin.
+    int length = (1 << 20) - 8192;
+    for (int step = 4096; step >= 4; step /= 2) {
+      length += deployAndRepartition(length + step).equals(JobCatalog.JOB_CONFLICT) ? 0 : step;
+      cluster.awaitResult(
+          cluster.admin.changeJob(JOB, ChangeJob.Action.DELETE).exceptionally(notDeployed -> null));
     }
 
+    assertThat(deployAndRepartition(length)).isEqualTo(AdminErrors.REPARTITION_FAILED);
     assertThat(cluster.getJob().state()).isEqualTo("running");
-    assertThat(code).isEqualTo(AdminErrors.REPARTITION_FAILED);
-    cluster.awaitResult(cluster.upgradeJob(Map.of("factor", "1")));
-    cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()));
+
     cluster.awaitResult(cluster.sendLines("x,2"));
     assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 3L));
   }
@@ -342,6 +334,18 @@ class AdminServiceTest {
     cluster.getProcess("b").kill();
     cluster.simulator.runFor(Duration.ofSeconds(15));
     assertThat(cluster.getStatus().warnings()).first().asString().contains("majority");
+  }
+
+  /** Returns the error code, or the empty string. */
+  private String deployAndRepartition(int parameterLength) {
+    return cluster.awaitResult(
+        cluster
+            .deployJob(Map.of("factor", "0".repeat(parameterLength) + "1"))
+            .thenCompose(deployed -> cluster.sendLines("x,1"))
+            .thenCompose(sent -> cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()))
+            .handle(
+                (value, failure) ->
+                    failure == null ? "" : RequestException.from(failure).getCode()));
   }
 
   private void deployAndSend(String line) {

@@ -1,0 +1,197 @@
+package dev.gtflow.runtime.task;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.api.graph.JobGraph;
+import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.plan.ChainPlan;
+import dev.gtflow.api.plan.ChannelPlan;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.RecordCursor;
+import dev.gtflow.runtime.chain.ChainInput;
+import dev.gtflow.runtime.chain.OperatorChain;
+import dev.gtflow.runtime.channel.InputBacklog;
+import dev.gtflow.runtime.state.StateMemory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Chooses the inputs that a chain may process in its {@link TaskPhase}. It keeps each key's order
+ * by closing every input whose records could overtake those of the {@link InputBacklog}.
+ */
+final class InputSelector {
+  record Input(BatchQueue queue, ChainInput port) {}
+
+  private final TaskSpec spec;
+  private final JobGraph graph;
+  private final ChainPlan plan;
+  private final OperatorChain chain;
+  private final ChainPorts ports;
+  private final StateMemory memory;
+  private final InputBacklog backlog = new InputBacklog();
+
+  /** The records of the backlog, for the channels that have any. */
+  private final Map<Integer, BatchQueue> backlogsByChannelId = new TreeMap<>();
+
+  private final List<Input> openInputs = new ArrayList<>();
+  private TaskPhase phase;
+  private boolean isSelectionCurrent;
+  private long backlogBytes;
+
+  InputSelector(
+      TaskSpec spec, TaskPhase phase, OperatorChain chain, ChainPorts ports, StateMemory memory) {
+    this.spec = spec;
+    this.phase = phase;
+    this.chain = chain;
+    this.ports = ports;
+    this.memory = memory;
+    graph = spec.plan().graph();
+    plan = spec.plan().getChain(spec.group().id());
+  }
+
+  InputBacklog getBacklog() {
+    return backlog;
+  }
+
+  long getBacklogBytes() {
+    return backlogBytes;
+  }
+
+  TaskPhase getPhase() {
+    return phase;
+  }
+
+  void setPhase(TaskPhase newPhase) {
+    phase = newPhase;
+    isSelectionCurrent = false;
+  }
+
+  void finishRestore() {
+    backlog
+        .listRecords()
+        .forEach(
+            (name, batches) -> {
+              int channelId =
+                  graph
+                      .findChannelId(name)
+                      .orElseThrow(
+                          () ->
+                              new IllegalStateException(
+                                  "records wait for the removed channel \"" + name + "\""));
+              batches.forEach(records -> enqueueBacklog(channelId, records));
+            });
+  }
+
+  List<Input> getOpenInputs() {
+    return openInputs;
+  }
+
+  /** Updates and returns the open inputs. The caller may reorder them. */
+  List<Input> selectInputs() {
+    if (!phase.carriedChannelNames().isEmpty()) {
+      spec.getInboundChannels().stream()
+          .filter(channel -> isCarried(channel.id()))
+          .forEach(this::moveToBacklog);
+    }
+    if (!isSelectionCurrent) {
+      isSelectionCurrent = true;
+      backlogsByChannelId.values().removeIf(BatchQueue::isEmpty);
+      openInputs.clear();
+      findLastFusedBacklog().ifPresentOrElse(this::openBacklog, this::openEntryInputs);
+    }
+    return openInputs;
+  }
+
+  /** Returns whether the backlog has records that the next tasks cannot take over. */
+  boolean hasUncarriedBacklog() {
+    return backlogsByChannelId.entrySet().stream()
+        .anyMatch(entry -> !entry.getValue().isEmpty() && !isCarried(entry.getKey()));
+  }
+
+  long countUncarriedRecords() {
+    Map<String, List<Bytes>> records = backlog.listRecords();
+    records.keySet().removeAll(phase.carriedChannelNames());
+    return records.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(RecordCursor::countRecords)
+        .sum();
+  }
+
+  void close() {
+    addBacklogBytes(-backlogBytes);
+  }
+
+  /** A repartitioning may have fused a channel that has a backlog. Any other input may feed it. */
+  private Optional<Integer> findLastFusedBacklog() {
+    List<String> stageNames = plan.getStageNames();
+    return backlogsByChannelId.keySet().stream()
+        .filter(id -> stageNames.contains(graph.channels().get(id).fromStage()))
+        .max(Comparator.comparingInt(id -> stageNames.indexOf(graph.channels().get(id).toStage())));
+  }
+
+  private void openEntryInputs() {
+    if (phase.isOpen()) {
+      for (Stage source : plan.getSources()) {
+        openInputs.add(
+            new Input(
+                ports.getSourceQueue(source.name()).getBatches(),
+                chain.getSourceInput(source.name())));
+      }
+    }
+    for (ChannelPlan channel : plan.inboundChannels()) {
+      if (backlogsByChannelId.containsKey(channel.id())) {
+        openBacklog(channel.id());
+      } else {
+        openChannel(channel.id(), ports.getChannelQueue(channel));
+      }
+    }
+  }
+
+  private void openBacklog(int channelId) {
+    openChannel(channelId, requireNonNull(backlogsByChannelId.get(channelId)));
+  }
+
+  private void openChannel(int channelId, BatchQueue queue) {
+    if (phase.processesCarriedInput() || !isCarried(channelId)) {
+      openInputs.add(new Input(queue, chain.getChannelInput(channelId)));
+    }
+  }
+
+  /** Leaves a quarter of the state memory, so that no other task is paused. */
+  private void moveToBacklog(ChannelPlan channel) {
+    BatchQueue queue = ports.getChannelQueue(channel);
+    while (!queue.isEmpty() && memory.getUsedBytes() < memory.getLimitBytes() / 4 * 3) {
+      Bytes records = queue.peekRecords().compact();
+      backlog.appendRecords(graph.getStableChannelName(channel.id()), records);
+      enqueueBacklog(channel.id(), records);
+      queue.consume(records.length(), RecordCursor.countRecords(records));
+    }
+  }
+
+  private void enqueueBacklog(int channelId, Bytes records) {
+    String name = graph.getStableChannelName(channelId);
+    isSelectionCurrent &= backlogsByChannelId.containsKey(channelId);
+    BatchQueue queue = backlogsByChannelId.computeIfAbsent(channelId, id -> new BatchQueue());
+    addBacklogBytes(records.length());
+    queue.submit(
+        records,
+        (processed, recordCount, isBatchComplete) -> {
+          backlog.removeRecords(name, processed.length());
+          addBacklogBytes(-processed.length());
+          isSelectionCurrent &= !queue.isEmpty();
+        });
+  }
+
+  private void addBacklogBytes(long byteCount) {
+    backlogBytes += byteCount;
+    memory.addBytes(byteCount);
+  }
+
+  private boolean isCarried(int channelId) {
+    return phase.carriedChannelNames().contains(graph.getStableChannelName(channelId));
+  }
+}

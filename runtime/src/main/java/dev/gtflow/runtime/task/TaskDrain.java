@@ -1,0 +1,86 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.runtime.channel.OutboundChannel;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** One task's part of the drain of one job version, on the task's loop. See {@link DrainTask}. */
+final class TaskDrain {
+  private enum Step {
+    PROCESSING_BACKLOG,
+    /** Nothing is processed from here on. Input that still arrives is a duplicate. */
+    DELIVERING_OUTPUT,
+    DRAINED
+  }
+
+  private final Task task;
+  private final List<OutboundChannel> channels;
+  private final Optional<InputSelector> inputs;
+  private CompletableFuture<Void> waiter = CompletableFuture.completedFuture(null);
+  private Step step = Step.PROCESSING_BACKLOG;
+  private long round;
+
+  TaskDrain(Task task) {
+    this.task = task;
+    channels = task.getChannels().getOutboundChannels();
+    inputs = task.findComponent(ChainDriver.class).map(ChainDriver::getInputs);
+  }
+
+  long getRound() {
+    return round;
+  }
+
+  boolean isProcessing() {
+    return step == Step.PROCESSING_BACKLOG;
+  }
+
+  /** Called after every action of a task that may commit. */
+  void makeProgress(CommitScheduler commits, boolean isCheckpointed) {
+    if (step != Step.PROCESSING_BACKLOG
+        || inputs.filter(InputSelector::hasUncarriedBacklog).isPresent()) {
+      return;
+    }
+    step = Step.DELIVERING_OUTPUT;
+    commits
+        .flush()
+        .thenCompose(
+            committed ->
+                CompletableFuture.allOf(
+                    channels.stream()
+                        .map(OutboundChannel::flush)
+                        .toArray(CompletableFuture<?>[]::new)))
+        .thenCompose(
+            acknowledged -> {
+              if (isCheckpointed) {
+                channels.forEach(OutboundChannel::checkpointAcknowledgments);
+              }
+              return commits.flush();
+            })
+        .thenRun(
+            () -> {
+              step = Step.DRAINED;
+              waiter.complete(null);
+            });
+  }
+
+  CompletableFuture<DrainTask.Response> awaitResponse(long requestRound) {
+    round = Math.max(round, requestRound);
+    if (waiter.isDone() && step != Step.DRAINED && task.isProcessing()) {
+      CompletableFuture<Void> started = new CompletableFuture<>();
+      task.getLoop().schedule(DrainTask.MAX_WAIT_NANOS, () -> started.complete(null));
+      waiter = started;
+    }
+    return waiter.thenApply(unused -> createResponse());
+  }
+
+  /** A suspended task commits nothing more, so only the output that it has released counts. */
+  private DrainTask.Response createResponse() {
+    long waitingCount =
+        channels.stream().mapToLong(OutboundChannel::countReleasedRecords).sum()
+            + inputs.map(InputSelector::countUncarriedRecords).orElse(0L);
+    boolean isSuspended = !task.isProcessing();
+    return new DrainTask.Response(
+        isSuspended ? waitingCount == 0 : step == Step.DRAINED, isSuspended, waitingCount);
+  }
+}

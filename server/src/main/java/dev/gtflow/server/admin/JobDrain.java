@@ -1,0 +1,197 @@
+package dev.gtflow.server.admin;
+
+import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.JobCatalog;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.ClusterClock;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.task.DrainTask;
+import dev.gtflow.runtime.task.JobDefinitions;
+import dev.gtflow.runtime.task.OwnerCalls;
+import dev.gtflow.runtime.task.TaskState;
+import dev.gtflow.runtime.task.TaskStatus;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+
+/**
+ * Drains a quiescing job one chain at a time, in topological order. It has no time limit while the
+ * number of waiting records falls. Main loop only.
+ */
+final class JobDrain {
+  /** Error code: records remain in a channel. */
+  static final String NOT_DRAINED = "not_drained";
+
+  private static final long PROGRESS_TIMEOUT_MILLIS = 20_000;
+  private static final long STALL_TIMEOUT_MILLIS = 5_000;
+  private static final long CALL_TIMEOUT_NANOS = 3 * DrainTask.MAX_WAIT_NANOS;
+
+  private final AdminContext context;
+  private final ClusterView cluster;
+  private final ClusterClock clock;
+  private final JobInfo job;
+  private final BooleanSupplier isActive;
+  private final List<TaskGroup> groups;
+  private final Map<TaskId, Long> lowestWaitingCounts = new HashMap<>();
+
+  /** With its sources paused, a restarted task does not meet a failing source record again. */
+  private final Map<TaskId, Long> restartedEpochs = new HashMap<>();
+
+  private int groupIndex;
+  private int highestGroupIndex;
+  private long waitingCount;
+  private long epochSum;
+  private long progressMillis;
+
+  JobDrain(AdminContext context, JobInfo job, BooleanSupplier isActive) {
+    this.context = context;
+    this.job = job;
+    this.isActive = isActive;
+    cluster = context.getCluster();
+    clock = context.services().clock();
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    groups = JobDefinitions.listChainGroups(definition.plan());
+    // Neither a new leader nor a moved task restarts the timeout.
+    progressMillis = definition.reconfiguration().orElseThrow().startMillis();
+  }
+
+  /** Drains the job, and then applies {@code finish} to the sum of the drained tasks' epochs. */
+  CompletableFuture<JobInfo> start(LongFunction<CompletableFuture<JobInfo>> finish) {
+    return Retries.retryWhile(
+        context.services().getMainLoop(),
+        isActive,
+        () ->
+            drainRemainingGroups()
+                .thenCompose(drained -> finish.apply(epochSum))
+                .exceptionally(
+                    cause -> {
+                      RequestException failure = RequestException.from(cause);
+                      throw failure.getCode().equals(JobCatalog.TASK_MOVED)
+                          ? Retries.createUnavailable(failure.getMessage())
+                          : failure;
+                    }));
+  }
+
+  private CompletableFuture<Void> drainRemainingGroups() {
+    if (clock.getSteadyMillis() - progressMillis > PROGRESS_TIMEOUT_MILLIS) {
+      throw createRefusal("there was no progress for " + PROGRESS_TIMEOUT_MILLIS / 1000 + " s");
+    }
+    if (epochSum != cluster.sumEpochs(job)) {
+      epochSum = cluster.sumEpochs(job);
+      groupIndex = 0;
+    }
+    if (groupIndex == groups.size()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<CompletableFuture<DrainTask.Response>> calls =
+        groups.get(groupIndex).listTasks(job.id()).stream().map(this::drainTask).toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            answered -> {
+              if (calls.stream().allMatch(call -> call.join().isDrained())) {
+                if (++groupIndex > highestGroupIndex) {
+                  highestGroupIndex = groupIndex;
+                  progressMillis = clock.getSteadyMillis();
+                }
+                return drainRemainingGroups();
+              }
+              listTasksFrom(groupIndex + 1)
+                  .forEach(task -> callTask(task, /* areSendersDrained= */ false));
+              waitingCount =
+                  calls.stream().mapToLong(call -> call.join().waitingRecordCount()).sum();
+              return context
+                  .taskStatuses()
+                  .collectStatuses(listTasksFrom(groupIndex))
+                  .thenAccept(
+                      statuses -> {
+                        throw handleDelay(statuses.values());
+                      });
+            });
+  }
+
+  private long getEpoch(TaskId task) {
+    return cluster.findAssignment(task).map(TaskAssignment::epoch).orElse(0L);
+  }
+
+  private CompletableFuture<DrainTask.Response> callTask(TaskId task, boolean areSendersDrained) {
+    DrainTask request =
+        new DrainTask(task, getEpoch(task), job.version(), epochSum, areSendersDrained);
+    return OwnerCalls.callOwner(
+        context.services(),
+        task,
+        () -> false,
+        owner ->
+            context
+                .services()
+                .messenger()
+                .call(owner.address(), request, DrainTask.Response.class, CALL_TIMEOUT_NANOS));
+  }
+
+  private CompletableFuture<DrainTask.Response> drainTask(TaskId task) {
+    long epoch = getEpoch(task);
+    return callTask(task, /* areSendersDrained= */ true)
+        .thenApply(
+            response -> {
+              Long lowestCount = lowestWaitingCounts.get(task);
+              if (lowestCount != null && response.waitingRecordCount() < lowestCount) {
+                progressMillis = clock.getSteadyMillis();
+              }
+              lowestWaitingCounts.merge(task, response.waitingRecordCount(), Math::min);
+              return response.isSuspended() && restartOnce(task, epoch)
+                  ? DrainTask.Response.UNKNOWN
+                  : response;
+            })
+        .exceptionally(cause -> DrainTask.Response.UNKNOWN);
+  }
+
+  /** Returns a transient failure if the drain should continue. */
+  private RequestException handleDelay(Collection<TaskStatus> statuses) {
+    long idleMillis = clock.getSteadyMillis() - progressMillis;
+    for (TaskStatus status : statuses) {
+      boolean isSuspended = status.state() == TaskState.SUSPENDED;
+      if (isSuspended
+          && waitingCount > 0
+          && status.epoch() > restartedEpochs.getOrDefault(status.task(), Long.MAX_VALUE)) {
+        return createRefusal("a task is suspended: " + status.stallCause().orElse(""));
+      }
+      boolean isStalled =
+          status.state() == TaskState.RUNNING
+              && status.stallCause().isPresent()
+              && idleMillis > STALL_TIMEOUT_MILLIS;
+      if (isSuspended || isStalled) {
+        restartOnce(status.task(), status.epoch());
+      }
+    }
+    return Retries.createUnavailable("job \"" + job.name() + "\" is draining");
+  }
+
+  private boolean restartOnce(TaskId task, long epoch) {
+    boolean isFirst = isActive.getAsBoolean() && restartedEpochs.putIfAbsent(task, epoch) == null;
+    if (isFirst) {
+      context.getJobCatalog().restartTask(task, epoch);
+    }
+    return isFirst;
+  }
+
+  private List<TaskId> listTasksFrom(int firstGroupIndex) {
+    return groups.stream()
+        .skip(firstGroupIndex)
+        .flatMap(group -> group.listTasks(job.id()).stream())
+        .toList();
+  }
+
+  private RequestException createRefusal(String cause) {
+    return new RequestException(
+        NOT_DRAINED,
+        "%d records wait in channels that cannot drain, because %s".formatted(waitingCount, cause));
+  }
+}

@@ -1,0 +1,194 @@
+package dev.gtflow.server.admin;
+
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.plan.Reconfiguration;
+import dev.gtflow.api.plan.Routing;
+import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.task.JobDefinitions;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The transitions of an upgrade or repartitioning. Each is one compare-and-set of the job, so any
+ * node may attempt it. Until {@link #commitChange}, clients know only the old plan, and the new
+ * code has committed nothing, so {@link #abortChange} is always possible.
+ */
+final class ReconfigurationSteps {
+  private final AdminContext context;
+
+  ReconfigurationSteps(AdminContext context) {
+    this.context = context;
+  }
+
+  /** Pauses the sources, or without {@code mustDrain} restarts the tasks with the new code. */
+  CompletableFuture<JobInfo> beginChange(
+      JobInfo job,
+      long operationId,
+      ExecutionPlan plan,
+      Optional<Reconfiguration.Upgrade> upgrade,
+      boolean mustDrain) {
+    boolean isStopped = job.state() == JobState.STOPPED;
+    Reconfiguration change =
+        new Reconfiguration(
+            operationId,
+            plan,
+            Optional.empty(),
+            "",
+            upgrade,
+            isStopped,
+            context.services().clock().getSteadyMillis(),
+            JobDefinitions.decodeDefinition(job).computeNextGroupId());
+    JobInfo quiescing = createQuiescingJob(job, change);
+    return mustDrain
+        ? context.getJobCatalog().updateJob(quiescing, isStopped)
+        : context.getJobCatalog().updateJob(createImportingJob(quiescing), true);
+  }
+
+  /**
+   * Ends the drain, unless a task has restarted since {@code epochSum}, and so resumed its work.
+   */
+  CompletableFuture<JobInfo> beginImport(JobInfo job, long epochSum) {
+    return context.getJobCatalog().updateUnmovedJob(createImportingJob(job), epochSum);
+  }
+
+  /**
+   * Continues an upgrade whose channels did not drain. New tasks take the waiting records, because
+   * only that routes them by the new key selectors. If that fails too, the channels keep them.
+   */
+  CompletableFuture<JobInfo> mixVersions(JobInfo job) {
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    Reconfiguration change = definition.reconfiguration().orElseThrow();
+    if (!definition.isReplacingTasks()
+        && hasKeyedChannel(definition.plan())
+        && RepartitionPlanner.canRetirePlan(definition)) {
+      Reconfiguration replacing =
+          change
+              .withPlan(
+                  UpgradePlanner.assignNewGroupIds(change.plan(), definition.computeNextGroupId()))
+              .withStartMillis(context.services().clock().getSteadyMillis());
+      return context.getJobCatalog().updateJob(createQuiescingJob(job, replacing), false);
+    }
+    Reconfiguration inPlace =
+        change.withPlan(UpgradePlanner.reuseGroupIds(change.plan(), definition.plan()));
+    return context
+        .getJobCatalog()
+        .updateJob(createImportingJob(createQuiescingJob(job, inPlace)), true);
+  }
+
+  CompletableFuture<JobInfo> commitChange(JobInfo job) {
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    return finishChange(job, definition.commitReconfiguration(), definition.isReplacingTasks());
+  }
+
+  CompletableFuture<JobInfo> abortChange(JobInfo job, RequestException cause) {
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    long operationId = definition.reconfiguration().orElseThrow().operationId();
+    Function<String, CompletableFuture<JobInfo>> attempt =
+        failure ->
+            finishChange(
+                job,
+                definition.finishReconfiguration(
+                    operationId, cause.getCode(), Optional.of(failure)),
+                job.state() == JobState.IMPORTING);
+    // Only the message can make the definition larger than the committed one.
+    return attempt
+        .apply(cause.getMessage())
+        .exceptionallyCompose(refusal -> attempt.apply("metadata limit reached"));
+  }
+
+  /** Deletes the jar that an upgrade is storing. That upgrade then finds the definition changed. */
+  CompletableFuture<JobInfo> abortUpload(JobInfo job, long operationId) {
+    JobDefinition definition =
+        JobDefinitions.decodeDefinition(job)
+            .finishReconfiguration(operationId, "", Optional.of("aborted"));
+    return context.getJobCatalog().updateJob(createSettledJob(job, job.state(), definition), false);
+  }
+
+  /** Returns whether operation {@code operationId} has begun the job's latest change. */
+  static boolean hasBegun(JobInfo job, long operationId) {
+    return JobDefinitions.decodeDefinition(job)
+        .reconfiguration()
+        .filter(change -> change.operationId() == operationId)
+        .isPresent();
+  }
+
+  /** Returns the job if its latest change has succeeded, and fails transiently until its end. */
+  static JobInfo requireSuccess(JobInfo job, String failureCode, String keptPart) {
+    if (!AdminContext.isSettled(job)) {
+      throw Retries.createUnavailable("job \"" + job.name() + "\" is still being changed");
+    }
+    Reconfiguration change = JobDefinitions.decodeDefinition(job).reconfiguration().orElseThrow();
+    if (change.failure().isPresent()) {
+      throw new RequestException(
+          change.failureCode().equals(AdminErrors.JOB_REJECTED)
+              ? AdminErrors.JOB_REJECTED
+              : failureCode,
+          "job \"%s\" continues with its old %s: %s"
+              .formatted(job.name(), keptPart, change.failure().get()));
+    }
+    return job;
+  }
+
+  /** Returns the job's groups that {@code definition} uses. */
+  static List<TaskGroup> listUsedGroups(JobInfo job, JobDefinition definition) {
+    return job.groups().stream()
+        .filter(
+            group ->
+                switch (group.kind()) {
+                  case RELAY -> true;
+                  case ARTIFACT -> group.id() == definition.artifact().groupId();
+                  case CHAIN ->
+                      Stream.concat(
+                              Stream.of(definition.plan()), definition.retiredPlans().stream())
+                          .anyMatch(plan -> plan.findChain(group.id()).isPresent());
+                })
+        .toList();
+  }
+
+  private CompletableFuture<JobInfo> finishChange(
+      JobInfo job, JobDefinition result, boolean restartsTasks) {
+    boolean wasStopped =
+        JobDefinitions.decodeDefinition(job).reconfiguration().orElseThrow().wasStopped();
+    JobState state = wasStopped ? JobState.STOPPED : JobState.RUNNING;
+    return context
+        .getJobCatalog()
+        .updateJob(createSettledJob(job, state, result), restartsTasks || wasStopped);
+  }
+
+  private static JobInfo createSettledJob(JobInfo job, JobState state, JobDefinition definition) {
+    return job.withContent(
+        state, listUsedGroups(job, definition), JobDefinitions.encodeDefinition(definition));
+  }
+
+  private static JobInfo createQuiescingJob(JobInfo job, Reconfiguration change) {
+    JobDefinition definition = JobDefinitions.decodeDefinition(job).withReconfiguration(change);
+    return job.withContent(
+        JobState.QUIESCING, job.groups(), JobDefinitions.encodeDefinition(definition));
+  }
+
+  private static JobInfo createImportingJob(JobInfo job) {
+    ExecutionPlan plan =
+        JobDefinitions.decodeDefinition(job).reconfiguration().orElseThrow().plan();
+    Set<TaskGroup> groups = new LinkedHashSet<>(JobDefinitions.listChainGroups(plan));
+    groups.addAll(job.groups());
+    return job.withContent(JobState.IMPORTING, List.copyOf(groups), job.definition());
+  }
+
+  private static boolean hasKeyedChannel(ExecutionPlan plan) {
+    return plan.chains().stream()
+        .filter(chain -> chain.partitionCount() > 1)
+        .flatMap(chain -> chain.inboundChannels().stream())
+        .anyMatch(channel -> channel.routing() == Routing.HASH);
+  }
+}

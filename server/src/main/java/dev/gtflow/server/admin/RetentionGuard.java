@@ -1,0 +1,98 @@
+package dev.gtflow.server.admin;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.Ages;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.ReadRequest;
+import dev.gtflow.runtime.route.RouteService;
+import dev.gtflow.runtime.task.JobDefinitions;
+import dev.gtflow.runtime.task.NodeServices;
+import dev.gtflow.runtime.task.OwnerCalls;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses to shorten the retention of a sink that has records, as a mistyped unit would. */
+final class RetentionGuard {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  private RetentionGuard() {}
+
+  /**
+   * Fails with {@link AdminErrors#DATA_LOSS} if {@code retentionMillis} deletes records earlier.
+   */
+  static CompletableFuture<Void> checkRetention(
+      NodeServices services, JobInfo job, Map<String, Long> retentionMillis) {
+    Map<String, Long> oldRetentionMillis = JobDefinitions.decodeDefinition(job).retentionMillis();
+    CompletableFuture<String> losses = CompletableFuture.completedFuture("");
+    for (JobEndpoints.Endpoint sink : RouteService.describeEndpoints(job).sinks()) {
+      long oldMillis = oldRetentionMillis.getOrDefault(sink.name(), Long.MAX_VALUE);
+      long newMillis = retentionMillis.getOrDefault(sink.name(), Long.MAX_VALUE);
+      if (newMillis < oldMillis) {
+        losses =
+            losses.thenCombine(
+                countRecords(services, job, sink)
+                    .handle(
+                        (count, failure) -> describeLoss(sink.name(), oldMillis, newMillis, count)),
+                String::concat);
+      }
+    }
+    return losses.thenAccept(
+        text -> {
+          if (!text.isEmpty()) {
+            throw new RequestException(
+                AdminErrors.DATA_LOSS, text + "This needs --allow-data-loss.");
+          }
+        });
+  }
+
+  private static CompletableFuture<Long> countRecords(
+      NodeServices services, JobInfo job, JobEndpoints.Endpoint sink) {
+    long deadlineNanos = services.getMainLoop().nowNanos() + TIMEOUT_NANOS;
+    CompletableFuture<Long> total = CompletableFuture.completedFuture(0L);
+    for (TaskId task : job.listTasks()) {
+      if (sink.hasGroup(task.groupId())) {
+        ReadRequest request =
+            new ReadRequest(
+                task, sink.name(), ReadRequest.EARLIEST, Optional.empty(), 0, true, 0, true);
+        total =
+            total.thenCombine(
+                OwnerCalls.callOwner(
+                    services,
+                    task,
+                    () -> services.getMainLoop().nowNanos() < deadlineNanos,
+                    owner ->
+                        services
+                            .messenger()
+                            .call(
+                                owner.address(),
+                                request,
+                                ReadRequest.Response.class,
+                                TIMEOUT_NANOS)),
+                (count, response) -> count + response.endOffset());
+      }
+    }
+    return total;
+  }
+
+  private static String describeLoss(
+      String sinkName, long oldMillis, long newMillis, @Nullable Long recordCount) {
+    return recordCount != null && recordCount == 0
+        ? ""
+        : "shortening the retention of sink \"%s\" from %s to %s deletes every record older than that, out of %s\n"
+            .formatted(
+                sinkName,
+                oldMillis == Long.MAX_VALUE
+                    ? "unlimited"
+                    : Ages.formatAge(Duration.ofMillis(oldMillis)),
+                Ages.formatAge(Duration.ofMillis(newMillis)),
+                recordCount == null ? "an unknown number" : recordCount + " written");
+  }
+}
