@@ -58,7 +58,9 @@ final class ShardReader {
         shards -> {
           shards.forEach(
               (entryIndex, shard) -> {
-                if (index.findShard(segment, entryIndex) == null) {
+                // A failed read must not make a later entry, which no extent holds, look stored.
+                if (index.findShard(segment, entryIndex) == null
+                    && entryIndex < index.getMarks(segment.log()).durableIndex()) {
                   recordResult(
                       segment,
                       entryIndex,

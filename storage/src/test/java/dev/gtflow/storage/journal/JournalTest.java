@@ -230,6 +230,19 @@ class JournalTest {
   }
 
   @Test
+  void keepsAnEntryAbsentAfterAFailedReadOfItsExtent() {
+    Machine machine = new Machine(1);
+    machine.settings = machine.settings.withIndexedShardCount(0);
+    machine.restartProcess();
+    machine.writeKeptShards(3);
+    machine.disk.failReadsIf(path -> true);
+
+    assertThat(machine.readPage(3)).isEmpty();
+
+    assertThat(machine.journal.listTailIndexes(KEPT)).containsExactly(2);
+  }
+
+  @Test
   void knowsWhichShardsALostOlderFileHeld() throws IOException {
     Machine machine = new Machine(1);
     machine.writeKeptShards(2);
