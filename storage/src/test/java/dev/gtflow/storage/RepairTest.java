@@ -53,7 +53,8 @@ class RepairTest {
 
     getServer(1).wipeDisk();
     cluster.startServers(cluster.servers);
-    cluster.awaitRepair(getServer(0));
+    // The other four members restore the tolerance before the new disk is filled.
+    cluster.simulator.runFor(Duration.ofSeconds(3));
 
     assertThat(getRepairedBytes()).isEqualTo(300L * ENTRY_BYTES / 2);
     assertThat(getServer(2).getDisk().getUsedBytes()).isLessThan(usedBytes + ENTRY_BYTES);
