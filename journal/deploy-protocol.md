@@ -59,3 +59,12 @@ delayed. 400 seeds passed.
 
 Every node runs `define` again to get the functions. A job that reads the clock there could build a graph other than
 the checked one, so a node compares the two and suspends the task if they differ.
+
+## Jars in memory
+
+Nodes wrote each jar to a file, and the JDK read classes from it without checking a checksum. One flipped bit changed a tariff, and a full or
+hung disk kept tasks from starting. Now the compressed jar stays in the heap, and every entry is verified at each load.
+
+The JDK's `ZipInputStream` would have needed no library, but has no random access, so all classes would be held uncompressed. With Commons Compress, a
+test that flips a bit in every byte of a jar found what checksums miss: a damaged signature silently ends the directory, and the job
+ran without a resource. The entry count and both copies of each name are therefore compared too.

@@ -33,3 +33,25 @@ from other work was about 170.
 
 Costs that remain: every chain is copied even if only one changes, and a retired task's log keeps its last keyed state
 until the job is deleted. A job is therefore limited to 32 changes.
+
+## One protocol with upgrades
+
+An upgrade restarted all tasks at once, so records in a channel were produced by one version and consumed by the other: a fee that moved
+across a shuffle was paid twice or never. A repartitioning under a backlog rolled back four times of four. Both now use the three steps above, changed as follows.
+
+- `QUIESCING` restarts no task. Tasks follow the job's state, and merely stop taking source input. That saves one of three restores.
+- The drain checkpoints the acknowledgments of at-least-once channels. Otherwise the restart replays old output into new code.
+- An upgrade's tasks restore with the new code but commit nothing until the switch, so it can be aborted, and needs one restore.
+- A suspended task is restarted once. If a source record suspended it, it now drains, and the fix needs no flag.
+- The timeout counts from the last fall in the number of waiting records, or from the start in the metadata. A first version gave
+  a new leader 10 s more; a test with full disks showed that leader changes then extend it without end.
+- A drained task stops working, but a restarted sender may emit more. Each round of the drain therefore resumes the tasks downstream of the one that it waits for.
+
+| Moving a backlog | Assessment |
+|---|---|
+| New receivers read all old senders' logs | Not built. 300 by 100 transfers, each including the sender's keyed state |
+| New senders inherit the old output | Not built. Behind an unkeyed stage, a key's old and new records would come from different senders |
+| **Old receivers acknowledge the records into a checkpoint section** | Chosen. The link protocol removes duplicates, the section is imported like keyed state, and an abort needs no undo. It is limited by the receiver's memory |
+
+The same section routes waiting records by a new key selector. Retired tasks now write one snapshot without their keyed state, and
+retired plans keep only their sources and sinks.

@@ -43,3 +43,17 @@ makes the admin client try another broker; it still made one attempt. With attem
 
 `Producer.sendLine("")` sent a record, and the testkit dropped it. Dropping it in the producer looked consistent with `send`, but
 `ResumeToken.recordCount` would no longer count the caller's lines, and a resumed producer would repeat some. The testkit changed instead.
+
+## A history that diverges
+
+After all directories were restored from copies, the cluster id, job id, epochs and offsets all repeated. A cursor at 10,000 skipped
+4,000 new records.
+
+| Option | Assessment |
+|---|---|
+| The task's epoch, like Kafka's leader epoch | Not built. The restored cluster issues the same epochs |
+| A running checksum of the records | Not built. It costs CPU for each record, and checking it inside a block means reading the block |
+| **A random 32-bit id for each epoch that writes, in the checkpoint and the cursor** | Chosen. It costs about 10 bytes for each such epoch, and nothing for each record |
+
+A cursor can also have passed a repartitioning that the restored job never had. Its ids in the old generation then match, so the reader
+also refuses a partition that the cursor had finished and that has grown since. `trim` checks the ids too, or it would delete unread records.

@@ -16,31 +16,42 @@ final class CreditBudget {
   /** How long a grant may stay unused while other senders wait. */
   static final long GRANT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private final long capacityBytes;
+  private final BufferLimit limit;
   private final Collection<LinkReceiver> links;
   private final Set<LinkReceiver> waitingLinks = new LinkedHashSet<>();
   private final DeadlineTimer revocationTimer;
   private final LongConsumer usageListener;
   private long usedBytes;
+  private long queuedBytes;
 
   CreditBudget(
-      long capacityBytes,
+      BufferLimit limit,
       EventLoop loop,
       Collection<LinkReceiver> links,
       LongConsumer usageListener) {
     this.usageListener = usageListener;
-    this.capacityBytes = capacityBytes;
+    this.limit = limit;
     this.links = links;
     revocationTimer = new DeadlineTimer(loop, this::revokeUnusedGrants);
   }
 
   long getAvailableBytes() {
-    return Math.max(0, capacityBytes - usedBytes);
+    return Math.max(0, limit.getLimitBytes() - usedBytes);
   }
 
   void addUsage(long deltaBytes) {
     usedBytes += deltaBytes;
     usageListener.accept(usedBytes);
+  }
+
+  void addQueuedBytes(long deltaBytes) {
+    queuedBytes += deltaBytes;
+    limit.setUsedBytes(queuedBytes);
+  }
+
+  /** Returns whether the node lacks the memory even for the senders' reserved credit. */
+  boolean isOverdrawn() {
+    return limit.isOverdrawn();
   }
 
   void enqueue(LinkReceiver link) {
@@ -51,6 +62,7 @@ final class CreditBudget {
   void grantCredit() {
     while (!waitingLinks.isEmpty()) {
       LinkReceiver link = waitingLinks.iterator().next();
+      long capacityBytes = limit.getLimitBytes();
       long fairShare =
           Math.max(ChannelDescriptor.FRAME_BYTES, capacityBytes / (waitingLinks.size() + 3));
       long grantBytes = link.getRequestedCredit(Math.min(fairShare, capacityBytes));

@@ -48,16 +48,17 @@ public final class InboundChannel implements CheckpointParticipant {
   /**
    * Creates the end.
    *
-   * @param budgetBytes the credit shared by all senders
+   * @param limit the credit shared by all senders
    */
   public InboundChannel(
       ChannelDescriptor channel,
       ChannelContext context,
       ChannelMetrics metrics,
       RecordConsumer consumer,
-      long budgetBytes) {
+      BufferLimit limit) {
     EventLoop loop = context.getLoop();
-    metrics.inFlightLimitBytes.recordValue(budgetBytes + channel.totalReservedCreditBytes());
+    metrics.inFlightLimitBytes.recordValue(
+        limit.getMaxBytes() + channel.totalReservedCreditBytes());
     long reservedBytesPerLink = channel.getReservedCredit();
     LongConsumer usageListener =
         usedBytes ->
@@ -68,7 +69,7 @@ public final class InboundChannel implements CheckpointParticipant {
             context,
             metrics,
             consumer,
-            new CreditBudget(budgetBytes, loop, links.values(), usageListener),
+            new CreditBudget(limit, loop, links.values(), usageListener),
             new DeadlineTimer(loop, () -> links.values().forEach(LinkReceiver::sendDelayedAck)),
             changedLinks);
   }

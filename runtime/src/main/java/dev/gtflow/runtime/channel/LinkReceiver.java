@@ -185,6 +185,9 @@ final class LinkReceiver {
 
   /** Returns false if the frame was dropped and must be sent again. */
   private boolean acceptRecords(DataFrame frame) {
+    if (!frame.records().isEmpty() && shared.budget().isOverdrawn()) {
+      return false;
+    }
     long excessBytes = frame.getEnd() - getCreditLimit();
     if (frame.sequence() > received) {
       return shared.channel().isOrdered() && excessBytes <= 0 && bufferOutOfOrder(frame);
@@ -220,6 +223,7 @@ final class LinkReceiver {
     if (newBytes > 0) {
       received += newBytes;
       queuedBytes += newBytes;
+      shared.budget().addQueuedBytes(newBytes);
       lastProgressNanos = shared.context().getLoop().nowNanos();
       shared.consumer().submit(records.slice(duplicateBytes, newBytes), this::onBytesProcessed);
     }
@@ -227,6 +231,7 @@ final class LinkReceiver {
 
   private void onBytesProcessed(int byteCount) {
     queuedBytes -= byteCount;
+    shared.budget().addQueuedBytes(-byteCount);
     shared.changedLinks().add(this);
     updateCredit();
   }

@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -44,12 +46,13 @@ public final class OutboundChannel implements CheckpointParticipant {
   private final ChannelContext context;
   private final Peer localAddress;
   private final ChannelMetrics metrics;
-  private final long retentionLimitBytes;
+  private final BufferLimit limit;
   private final DeadlineTimer probeTimer;
   private final @Nullable Link[] linksByPartition;
   private final List<Link> links = new ArrayList<>();
   private final Deque<OutputBatch> sealedBatches = new ArrayDeque<>();
 
+  private final Map<Integer, Long> reroutedEnds = new HashMap<>();
   private List<Owner> receivers = List.of();
   private OutputBatch openBatch = new OutputBatch();
   private long openBatchBytes;
@@ -68,12 +71,12 @@ public final class OutboundChannel implements CheckpointParticipant {
       ChannelContext context,
       Peer localAddress,
       ChannelMetrics metrics,
-      long retentionLimitBytes) {
+      BufferLimit limit) {
     this.channel = channel;
     this.context = context;
     this.localAddress = localAddress;
     this.metrics = metrics;
-    this.retentionLimitBytes = retentionLimitBytes;
+    this.limit = limit;
     probeTimer = new DeadlineTimer(context.getLoop(), this::probeLinks);
     linksByPartition = new Link[channel.receiverCount()];
     unkeyedPartition = context.getTaskId().partition() % channel.receiverCount();
@@ -102,12 +105,12 @@ public final class OutboundChannel implements CheckpointParticipant {
 
   /** Returns false while the inputs that feed this channel must pause. */
   public boolean hasCapacity() {
-    return retainedBytes < retentionLimitBytes;
+    return retainedBytes < getLimitBytes();
   }
 
   /** Returns whether waiting for the checkpoint interval would risk exhausting the capacity. */
   public boolean isCheckpointNeeded() {
-    return openBatchBytes >= retentionLimitBytes / 4;
+    return openBatchBytes >= getLimitBytes() / 4;
   }
 
   public long getRetainedBytes() {
@@ -124,7 +127,7 @@ public final class OutboundChannel implements CheckpointParticipant {
             "backpressure: channel \"%s\" has reached its limit of %d unacknowledged bytes;"
                 + " receiving partition %d holds up %d of them and %s",
             channel.name(),
-            retentionLimitBytes,
+            getLimitBytes(),
             slowest.partition(),
             slowest.getRetainedBytes(),
             slowest.sender().isResponsive() ? "is slow or stalled" : "does not answer"));
@@ -141,6 +144,7 @@ public final class OutboundChannel implements CheckpointParticipant {
     long previousStart = link.getBuffer().getStart();
     link.sender().onAck(ack);
     retainedBytes -= link.getBuffer().getStart() - previousStart;
+    limit.setUsedBytes(retainedBytes);
     link.weight().onAck(context.getLoop().nowNanos(), link.getBuffer().getStart());
     completeBatches();
   }
@@ -190,10 +194,15 @@ public final class OutboundChannel implements CheckpointParticipant {
   @Override
   public CheckpointSection writeSection() {
     areAcknowledgmentsDue = false;
-    Runnable release = sealBatch(retainedBytes > retentionLimitBytes / 2);
+    Runnable release = sealBatch(retainedBytes > getLimitBytes() / 2);
     List<Bytes> parts = WireWriter.collectParts(this::writeLinks);
     metrics.checkpointBytes.add(Bytes.sumLengths(parts));
     return new CheckpointSection(parts, release);
+  }
+
+  private long getLimitBytes() {
+    limit.setUsedBytes(retainedBytes);
+    return limit.getLimitBytes();
   }
 
   private void writeLinks(WireWriter writer) {
@@ -229,6 +238,7 @@ public final class OutboundChannel implements CheckpointParticipant {
       link.sender().finishRestore();
       retainedBytes += link.getRetainedBytes();
     }
+    limit.setUsedBytes(retainedBytes);
     startBatch();
     completeBatches();
   }
@@ -305,11 +315,16 @@ public final class OutboundChannel implements CheckpointParticipant {
     probeTimer.scheduleAt(Math.max(nextDeadlineNanos, nowNanos + MIN_PROBE_SCAN_INTERVAL_NANOS));
   }
 
-  /** Retries a silent receiver's records at another receiver, which may duplicate them. */
+  /**
+   * Retries a silent receiver's records at another receiver, which may duplicate them. No record
+   * moves twice, since receivers that are only slow would pass it around forever.
+   */
   private void rerouteReleased(Link silent) {
     Link target = chooseReceiver();
     long released = silent.sender().getReleased();
-    if (!target.sender().isResponsive() || silent.getBuffer().getStart() == released) {
+    if (!target.sender().isResponsive()
+        || silent.getBuffer().getStart() == released
+        || silent.getBuffer().getStart() < reroutedEnds.getOrDefault(silent.partition(), 0L)) {
       return;
     }
     for (ReplayBuffer.Chunk chunk : silent.getBuffer().getChunksFrom(0)) {
@@ -322,6 +337,7 @@ public final class OutboundChannel implements CheckpointParticipant {
     }
     retainedBytes -= released - silent.getBuffer().getStart();
     silent.sender().abandonReleased();
+    reroutedEnds.put(target.partition(), target.getBuffer().getEnd());
     context.requestCheckpoint();
   }
 

@@ -17,6 +17,7 @@ public final class CheckpointReplay {
   private final CheckpointDecoder decoder;
   private final Predicate<String> isUnused;
   private long nextIndex;
+  private boolean hasSkippedSections;
 
   /** A section without a participant is an error, unless {@code isUnused} accepts its name. */
   public CheckpointReplay(
@@ -30,6 +31,10 @@ public final class CheckpointReplay {
   public void applyEntries(long firstIndex, List<Bytes> entries) {
     entries.forEach(decoder::decodeEntry);
     nextIndex = firstIndex + entries.size();
+  }
+
+  public boolean hasSkippedSections() {
+    return hasSkippedSections;
   }
 
   /** Applies the remaining entries of {@code log}, and returns the costs of all applied ones. */
@@ -66,7 +71,9 @@ public final class CheckpointReplay {
     CheckpointParticipant participant = participants.get(name);
     if (participant != null) {
       participant.restoreSection(section);
-    } else if (!isUnused.test(name)) {
+    } else if (isUnused.test(name)) {
+      hasSkippedSections = true;
+    } else {
       throw CheckpointDecoder.createUnknownSectionError(name);
     }
   }

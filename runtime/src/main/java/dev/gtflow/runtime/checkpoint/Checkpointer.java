@@ -26,6 +26,7 @@ public final class Checkpointer implements Committer {
   private final SnapshotPolicy snapshotPolicy;
   private final int maxEntryBytes;
 
+  private boolean isSnapshotRequested;
   private boolean isInSnapshotPass;
   private long snapshotStartIndex;
   private int inFlightCount;
@@ -63,9 +64,15 @@ public final class Checkpointer implements Committer {
     return replay.replayLog(log, restoredEntryCounter).thenAccept(snapshotPolicy::copyCosts);
   }
 
+  /** Makes a snapshot pass a change to commit. */
+  public void requestSnapshot() {
+    snapshotPolicy.requestSnapshot();
+    isSnapshotRequested = true;
+  }
+
   /** Writes one whole snapshot pass, which supersedes all that the log holds. */
   public CompletableFuture<Void> writeSnapshot() {
-    snapshotPolicy.requestSnapshot();
+    requestSnapshot();
     return finishSnapshotPass();
   }
 
@@ -83,7 +90,7 @@ public final class Checkpointer implements Committer {
         return true;
       }
     }
-    return isInSnapshotPass;
+    return isInSnapshotPass || isSnapshotRequested;
   }
 
   @Override
@@ -103,6 +110,7 @@ public final class Checkpointer implements Committer {
     int flags = 0;
     if (!isInSnapshotPass && snapshotPolicy.isSnapshotDue()) {
       flags |= CheckpointFragment.BEGINS_SNAPSHOT;
+      isSnapshotRequested = false;
       isInSnapshotPass = true;
       snapshotStartIndex = log.getEndIndex();
       participants.values().forEach(CheckpointParticipant::beginSnapshot);

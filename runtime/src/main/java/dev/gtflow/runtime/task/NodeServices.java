@@ -19,7 +19,26 @@ public record NodeServices(
     FailureReporter failureReporter,
     LogService logService,
     Metrics metrics,
-    ClusterClock clock) {
+    ClusterClock clock,
+    ChannelMemory channelMemory) {
+  public NodeServices(
+      Environment environment,
+      Messenger messenger,
+      ClusterView cluster,
+      FailureReporter failureReporter,
+      LogService logService,
+      Metrics metrics,
+      ClusterClock clock) {
+    this(
+        environment,
+        messenger,
+        cluster,
+        failureReporter,
+        logService,
+        metrics,
+        clock,
+        new ChannelMemory(environment.getMemoryBudget(), cluster));
+  }
 
   public EventLoop getMainLoop() {
     return environment.getMainLoop();

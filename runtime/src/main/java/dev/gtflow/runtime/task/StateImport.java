@@ -121,7 +121,7 @@ final class StateImport {
 
   /** Running tasks may exceed the limit slightly, and their state must still be able to move. */
   private void checkMemory() {
-    if (memory.getUsedBytes() > memory.getLimitBytes() + memory.getLimitBytes() / 8) {
+    if (memory.getUsedBytes() > memory.getLimitBytes() + memory.getLimitBytes() / 16) {
       throw new RequestException(
           AdminErrors.INVALID_REQUEST, "the new task does not fit: " + memory.describeLimit());
     }

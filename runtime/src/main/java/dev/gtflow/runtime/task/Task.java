@@ -96,7 +96,6 @@ final class Task implements TaskContext, ChannelContext {
               if (failure != null) {
                 suspendAfterFailure("restore failed", failure);
                 // A partly restored task would show readers and peers less than was committed.
-                channels.clear();
                 closeComponents();
               }
               executeOnMainLoop(() -> handle.getMailbox().open());
@@ -432,6 +431,7 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   private void closeComponents() {
+    channels.clear();
     components.values().forEach(TaskComponent::close);
     components.clear();
   }

@@ -3,10 +3,12 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.runtime.channel.AckFrame;
+import dev.gtflow.runtime.channel.BufferLimit;
 import dev.gtflow.runtime.channel.ChannelContext;
 import dev.gtflow.runtime.channel.ChannelDescriptor;
 import dev.gtflow.runtime.channel.ChannelMetrics;
@@ -21,6 +23,7 @@ import java.util.function.Function;
 final class TaskChannels {
   private final List<InboundChannel> inboundChannels = new ArrayList<>();
   private final List<OutboundChannel> outboundChannels = new ArrayList<>();
+  private final List<BufferLimit> limits = new ArrayList<>();
 
   TaskChannels(
       TaskSpec spec,
@@ -29,6 +32,7 @@ final class TaskChannels {
       Function<ChannelPlan, InputQueue> queueByChannel) {
     TaskSettings settings = spec.settings();
     Metrics metrics = services.metrics();
+    ChannelMemory.JobShares shares = services.channelMemory().getShares(spec.id().jobId());
     for (ChannelPlan channel : spec.getInboundChannels()) {
       InputQueue queue = queueByChannel.apply(channel);
       inboundChannels.add(
@@ -40,7 +44,9 @@ final class TaskChannels {
                   queue.submit(
                       batch,
                       (records, count, isComplete) -> onBytesProcessed.accept(records.length())),
-              settings.creditBudgetBytes() / spec.getInboundChannels().size()));
+              createLimit(
+                  shares.input(),
+                  settings.creditBudgetBytes() / spec.getInboundChannels().size())));
     }
     for (ChannelPlan channel : spec.getOutboundChannels()) {
       outboundChannels.add(
@@ -49,7 +55,9 @@ final class TaskChannels {
               context,
               services.messenger().getLocalPeer(),
               new ChannelMetrics(metrics, spec.job().name(), channel.channel().name()),
-              settings.retainedOutputBytes() / spec.getOutboundChannels().size()));
+              createLimit(
+                  shares.output(),
+                  settings.retainedOutputBytes() / spec.getOutboundChannels().size())));
     }
   }
 
@@ -80,10 +88,11 @@ final class TaskChannels {
     outboundChannels.forEach(OutboundChannel::finishRestore);
   }
 
-  /** Removes every channel, so that later frames are ignored. */
+  /** Removes every channel, so that its memory is free and later frames are ignored. */
   void clear() {
     inboundChannels.clear();
     outboundChannels.clear();
+    limits.forEach(BufferLimit::close);
   }
 
   void onData(Peer sender, DataFrame frame) {
@@ -142,5 +151,11 @@ final class TaskChannels {
         channel.isOrdered(),
         channel.exactlyOnce(),
         settings.reservedCreditBytes());
+  }
+
+  private BufferLimit createLimit(MemoryBudget jobShare, long maxBytes) {
+    BufferLimit limit = new BufferLimit(jobShare, maxBytes);
+    limits.add(limit);
+    return limit;
   }
 }

@@ -58,7 +58,16 @@ final class TaskRestorer {
             "job",
             spec.job().name());
     if (chain == null || !spec.isImporting()) {
-      return checkpointer.restore(replay).thenApply(ignored -> checkpointer);
+      return checkpointer
+          .restore(replay)
+          .thenApply(
+              ignored -> {
+                if (spec.isRetired() && replay.hasSkippedSections()) {
+                  // Its successors have the keyed state, so this frees the old copy.
+                  checkpointer.requestSnapshot();
+                }
+                return checkpointer;
+              });
     }
     // An earlier epoch may have logged part of a snapshot of the same state, which is ignored.
     return new StateImport(handle, loop, chain, memory)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
@@ -11,6 +12,7 @@ import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,13 +27,8 @@ class UnkeyedRoutingTest implements ChannelContext {
   private final Simulator simulator = new Simulator(1);
   private final EventLoop loop = simulator.startNode(LOCAL, simulator.createDisk()).getMainLoop();
   private final Deque<DataFrame> frames = new ArrayDeque<>();
-  private final OutboundChannel channel =
-      new OutboundChannel(
-          new ChannelDescriptor(0, "channel", 1, 1, 3, false, true, 1 << 20),
-          this,
-          LOCAL,
-          new ChannelMetrics(new Metrics(), "job", "channel"),
-          1L << 30);
+  private final MemoryBudget budget = new MemoryBudget(4L << 30);
+  private final OutboundChannel channel = createChannel(budget, /* isExactlyOnce= */ true);
   private long serialNumber;
 
   @BeforeEach
@@ -57,6 +54,54 @@ class UnkeyedRoutingTest implements ChannelContext {
     channel.setReceivers(List.of(remote, remote, remote));
 
     assertThat(measureLocalShare(1, true)).isBetween(0.3, 0.4);
+  }
+
+  @Test
+  void recordIsReroutedOnlyOnceAmongReceiversThatAnswerLate() {
+    OutboundChannel weak = createChannel(budget, /* isExactlyOnce= */ false);
+    weak.setReceivers(Collections.nCopies(3, new Owner(LOCAL, 1)));
+    weak.writeUnkeyed(new byte[RECORD_BYTES], 0, RECORD_BYTES);
+    int copyCount = 0;
+    for (int step = 0; step < 20; step++) {
+      weak.writeSection().onDurable().run();
+      simulator.runFor(Duration.ofSeconds(5));
+      for (DataFrame frame; (frame = frames.poll()) != null; ) {
+        copyCount += frame.records().isEmpty() ? 0 : 1;
+        weak.onAck(
+            new AckFrame(
+                frame.header(),
+                ++serialNumber,
+                AckFrame.Kind.IMMEDIATE,
+                0,
+                frame.getEnd(),
+                Long.MAX_VALUE));
+      }
+    }
+    assertThat(copyCount).isEqualTo(2);
+  }
+
+  @Test
+  void blockedSendersStayWithinOneBudget() {
+    MemoryBudget small = new MemoryBudget(8 << 20);
+    long retainedBytes = 0;
+    for (int senderIndex = 0; senderIndex < 48; senderIndex++) {
+      OutboundChannel sender = createChannel(small, /* isExactlyOnce= */ true);
+      while (sender.hasCapacity()) {
+        sender.write(0, new byte[RECORD_BYTES], 0, RECORD_BYTES);
+      }
+      assertThat(sender.getRetainedBytes()).isPositive();
+      retainedBytes += sender.getRetainedBytes();
+    }
+    assertThat(retainedBytes).isBetween(4L << 20, 9L << 20);
+  }
+
+  private OutboundChannel createChannel(MemoryBudget memory, boolean isExactlyOnce) {
+    return new OutboundChannel(
+        new ChannelDescriptor(0, "channel", 1, 1, 3, false, isExactlyOnce, 1 << 20),
+        this,
+        LOCAL,
+        new ChannelMetrics(new Metrics(), "job", "channel"),
+        new BufferLimit(memory, 1L << 30));
   }
 
   /** Returns the local receiver's share of the last of several checkpoint intervals. */

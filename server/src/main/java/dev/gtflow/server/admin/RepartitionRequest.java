@@ -51,6 +51,7 @@ final class RepartitionRequest {
       return CompletableFuture.completedFuture(job);
     }
     TaskLimit.checkPlanChange(context.getCluster(), definition.plan(), plan.get());
+    TaskLimit.checkStateSizes(context.getCluster(), job, definition.plan(), plan.get());
     return new ReconfigurationSteps(context)
         .beginChange(
             job, request.operationId(), plan.get(), Optional.empty(), /* mustDrain= */ true)

@@ -1,9 +1,12 @@
 package dev.gtflow.server.admin;
 
+import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.control.metadata.JobTable;
+import dev.gtflow.control.metadata.StateLimits;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.RequestException;
 
 /** Refuses more tasks than the cluster's nodes can run, before a request changes any metadata. */
@@ -15,6 +18,31 @@ final class TaskLimit {
 
   static void checkPlanChange(ClusterView cluster, ExecutionPlan oldPlan, ExecutionPlan newPlan) {
     checkAddedTasks(cluster, newPlan.countTasks() - oldPlan.countTasks());
+  }
+
+  /** Refuses a repartitioning whose average task would be too large for every node. */
+  static void checkStateSizes(
+      ClusterView cluster, JobInfo job, ExecutionPlan oldPlan, ExecutionPlan newPlan) {
+    for (ChainPlan chain : oldPlan.chains()) {
+      long totalBytes =
+          job.listTasks().stream()
+              .filter(task -> task.groupId() == chain.groupId())
+              .mapToLong(cluster::getStateBytes)
+              .sum();
+      long taskBytes =
+          totalBytes
+              / chain.getStageNames().stream()
+                  .map(newPlan::getChainOf)
+                  .distinct()
+                  .mapToInt(ChainPlan::partitionCount)
+                  .sum();
+      if (cluster.getNodes().stream().noneMatch(node -> StateLimits.canHold(node, 0, taskBytes))) {
+        throw new RequestException(
+            AdminErrors.INVALID_REQUEST,
+            "a new task of the stages %s would have %d bytes of state, which does not fit on any node; use more partitions"
+                .formatted(chain.getStageNames(), taskBytes));
+      }
+    }
   }
 
   /** Nodes that are down count too, so that an outage does not change the limit. */
