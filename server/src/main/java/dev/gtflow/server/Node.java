@@ -32,6 +32,7 @@ import dev.gtflow.server.status.StatusCollector;
 import dev.gtflow.server.status.StatusService;
 import dev.gtflow.storage.Storage;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -116,7 +117,7 @@ public final class Node {
                 new StatusCollector.NodeReport(
                     getTaskStatuses(),
                     selfCheck.getFault(),
-                    storage.findProblem().or(identity::findProblem).or(clockService::findProblem),
+                    findProblem(),
                     control.listNodesUnreachableFromClients()));
     statusService = new StatusService(services, control, storage, statuses);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);
@@ -151,6 +152,11 @@ public final class Node {
   /** Moves this node's tasks, and the controller's leadership, to other nodes. */
   public CompletableFuture<Void> drain() {
     return NodeDrain.drainNode(adminContext, settings.control().nodeId(), () -> true);
+  }
+
+  /** Describes what is wrong with this node's disk, start or clock. */
+  public Optional<String> findProblem() {
+    return storage.findProblem().or(identity::findProblem).or(clockService::findProblem);
   }
 
   public ControlPlane getControl() {

@@ -228,7 +228,7 @@ final class SimulatedCluster {
             .append(", connected ")
             .append(node.getControl().isConnected())
             .append(' ')
-            .append(node.getStorage().findProblem().orElse(""));
+            .append(node.findProblem().orElse(""));
         node.getTaskStatuses().stream()
             .filter(
                 status ->

@@ -240,6 +240,7 @@ final class SimulatedEndpoint implements Network {
             && previous != null
             && previous.remote != sender
             && previous.remote.isOpen
+            && previous.remote.address.equals(senderName)
             && previous.remote == network.findEndpoint(senderName);
     boolean isSenderRefused = admission.refusePeer(sender.admission, senderName, isDuplicate);
     boolean isRefusedBySender =

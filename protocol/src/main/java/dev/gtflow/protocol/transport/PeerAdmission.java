@@ -133,7 +133,9 @@ final class PeerAdmission {
         .startProbe(session.getPeer())
         .whenComplete(
             (result, failure) -> {
-              if (result == null || !session.matchesIdentity(result.identity())) {
+              if (result == null
+                  || !session.matchesIdentity(result.identity())
+                  || !result.remote().address().equals(session.getPeer())) {
                 network.closeSession(session, DisconnectCause.CLOSED, "the peer restarted");
               }
             });

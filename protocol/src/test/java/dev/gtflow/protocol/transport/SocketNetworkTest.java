@@ -225,7 +225,7 @@ class SocketNetworkTest {
         .join();
   }
 
-  private static Peer findFreeAddress() throws IOException {
+  static Peer findFreeAddress() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return new Peer("127.0.0.1", socket.getLocalPort());
     }

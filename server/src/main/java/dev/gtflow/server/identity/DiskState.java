@@ -28,22 +28,24 @@ record DiskState(RaftStoreState raft, JournalState journals) {
   Verdict verifyClaim(DiskClaim stored, List<Observation> observations) {
     Incarnations claimed = stored.incarnations();
     DiskClaim claim = stored.withStart(getCounts(), /* randomBits= */ 0);
+    Optional<String> journalDamage =
+        claimed.hasJournal() ? journals.damage() : Optional.of("the journals' identity is missing");
+    // Undamaged journals that lack writes are on an old copy of the volume. Its Raft store may be
+    // current, but one vote with it would make the store on the current volume an old one.
+    Optional<String> rollback =
+        observations.stream()
+            .flatMap(seen -> claim.findJournalLoss(seen).stream())
+            .findFirst()
+            .filter(loss -> journalDamage.isEmpty());
+    Optional<String> journalDoubt = journalDamage.or(() -> rollback);
     Optional<String> voterDoubt =
         findRaftDamage(claimed)
             .or(
                 () ->
                     observations.stream()
                         .flatMap(seen -> claim.findVoterLoss(seen).stream())
-                        .findFirst());
-    Optional<String> journalDoubt =
-        (claimed.hasJournal()
-                ? journals.damage()
-                : Optional.of("the journals' identity is missing"))
-            .or(
-                () ->
-                    observations.stream()
-                        .flatMap(seen -> claim.findJournalLoss(seen).stream())
-                        .findFirst());
+                        .findFirst())
+            .or(() -> rollback);
     return new Verdict(
         new Incarnations(
             journalDoubt.isPresent() ? Incarnations.UNASSIGNED : claimed.journal(),

@@ -69,7 +69,7 @@ final class NodePeerPolicy implements PeerPolicy {
     if (mismatch.isPresent() || address.isClient()) {
       return mismatch;
     }
-    if (!remote.address().equals(address) && !isAlias(address)) {
+    if (!remote.address().equals(address) && !isAlias(address, remote)) {
       return Optional.of(remote.createWrongNodeRefusal(address));
     }
     if (remote.nodeId().equals(getLocalIdentity().nodeId()) && !remote.claim().starts().isEmpty()) {
@@ -150,8 +150,14 @@ final class NodePeerPolicy implements PeerPolicy {
   }
 
   /** The configured list may name a server by another host name than the server's own. */
-  private boolean isAlias(Peer address) {
-    return configuredServers.stream().anyMatch(server -> server.address().equals(address))
+  private boolean isAlias(Peer address, ProcessIdentity remote) {
+    // Only a founder's list must have the servers' true identifiers.
+    boolean isIdKnown = configuredServers.contains(identity.getLocalNode());
+    return configuredServers.stream()
+            .anyMatch(
+                server ->
+                    server.address().equals(address)
+                        && (!isIdKnown || server.nodeId().equals(remote.nodeId())))
         && !getMembership().listAddresses().contains(address);
   }
 

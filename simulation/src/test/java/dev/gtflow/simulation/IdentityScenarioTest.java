@@ -1,0 +1,237 @@
+package dev.gtflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.control.ControlSettings;
+import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.identity.SupersededException;
+import dev.gtflow.simulator.SimulatedDisk;
+import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An operator's mistakes with disks and addresses. The workload checks every record throughout. */
+class IdentityScenarioTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final Simulator simulator = new Simulator(1);
+  private Workload workload;
+  private SimulatedCluster cluster;
+  private List<SimulatedNode> servers;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoUnmountedVolumesResumeWhenMounted(boolean isThirdServerDown) {
+    startCluster(3);
+    List<SimulatedDisk> volumes = servers.stream().map(SimulatedNode::getDisk).toList();
+    if (isThirdServerDown) {
+      servers.get(2).getProcess().kill();
+    }
+    mountDisk(0, simulator.createDisk());
+    mountDisk(1, simulator.createDisk());
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(servers.get(0).isConnected())
+        .as("has founded a cluster")
+        .isEqualTo(isThirdServerDown);
+    servers.get(2).ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(servers).noneMatch(SimulatedNode::isConnected);
+
+    mountDisk(0, volumes.get(0));
+    mountDisk(1, volumes.get(1));
+
+    verifyOutput();
+  }
+
+  /** The metadata does not change in between, so only the journals of the copies are old. */
+  @Test
+  void twoOldVolumesLeaveTheCurrentOnesUsable() {
+    startCluster(3);
+    workload.runFor(Duration.ofSeconds(3));
+    List<SimulatedDisk> volumes = servers.stream().map(SimulatedNode::getDisk).toList();
+    List<SimulatedDisk> copies = volumes.stream().map(SimulatedDisk::copy).toList();
+    long metadataIndex = servers.get(0).getNode().getControl().getMetadataIndex();
+    workload.runFor(Duration.ofSeconds(2));
+    assertThat(servers.get(0).getNode().getControl().getMetadataIndex()).isEqualTo(metadataIndex);
+    mountDisk(0, copies.get(0));
+    mountDisk(1, copies.get(1));
+    workload.runFor(Duration.ofSeconds(5));
+
+    mountDisk(0, volumes.get(0));
+    mountDisk(1, volumes.get(1));
+
+    verifyOutput();
+  }
+
+  @Test
+  void emptiedSoleFounderRejoinsTheGrownCluster() {
+    startCluster(1);
+    cluster.addServer();
+    cluster.addServer();
+    workload.waitUntil("growth", cluster::isRepaired, TIMEOUT);
+
+    mountDisk(0, simulator.createDisk());
+
+    verifyOutput();
+  }
+
+  @Test
+  void serverWithAnOldDiskChangesNoFileWithoutAMajority() {
+    startCluster(3);
+    SimulatedDisk oldDisk = servers.get(0).getDisk().copy();
+    SimulatedDisk expected = oldDisk.copy();
+    servers.get(0).restartProcess();
+    workload.runFor(Duration.ofSeconds(2));
+    servers.get(1).getProcess().kill();
+
+    mountDisk(0, oldDisk);
+    workload.runFor(Duration.ofSeconds(15));
+
+    assertThat(oldDisk.hasSameContent(expected)).isTrue();
+    assertThat(servers).noneMatch(SimulatedNode::isConnected);
+    assertThat(servers.get(0).getNode().findProblem().orElseThrow()).contains("the disk is old");
+    servers.get(1).ensureRunning();
+    verifyOutput();
+    assertThat(servers.get(0).getNode().findProblem()).isEmpty();
+  }
+
+  /** After 300 ms no witness has persisted the lost writes, so only the journal has them. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 3000})
+  void lateServerRestoresWritesThatACopyLacks(int copyAgeMillis) {
+    startCluster(3);
+    servers.get(2).getProcess().pause();
+    workload.runFor(Duration.ofSeconds(5));
+    SimulatedDisk copy = servers.get(1).getDisk().copy();
+    workload.runFor(Duration.ofMillis(copyAgeMillis));
+    servers.forEach(server -> server.getProcess().kill());
+
+    mountDisk(1, copy);
+    servers.get(2).ensureRunning();
+    workload.runFor(Duration.ofSeconds(8));
+    assertThat(servers).noneMatch(SimulatedNode::isConnected);
+    servers.get(0).ensureRunning();
+
+    verifyOutput();
+  }
+
+  @Test
+  void restartedWitnessRejectsTheProcessThatACopyReplaced() {
+    startCluster(3);
+    servers.get(2).getProcess().pause();
+    SimulatedProcess predecessor = servers.get(2).startSuccessor(servers.get(2).getDisk().copy());
+    List<Throwable> haltCauses = new ArrayList<>();
+    predecessor.setHaltHandler(haltCauses::add);
+    workload.runFor(Duration.ofSeconds(5));
+    servers.get(0).getProcess().kill();
+    workload.runFor(Duration.ofSeconds(5));
+    servers.forEach(server -> server.getProcess().kill());
+    predecessor.rebindAddress();
+    servers.get(0).ensureRunning();
+
+    predecessor.resume();
+    workload.runFor(Duration.ofSeconds(2));
+
+    assertThat(haltCauses).singleElement().isInstanceOf(SupersededException.class);
+    servers.forEach(SimulatedNode::ensureRunning);
+    verifyOutput();
+  }
+
+  @Test
+  void serverWithDamagedJournalStillVotes() {
+    startCluster(3);
+    servers.subList(0, 2).forEach(server -> server.getProcess().kill());
+    SimulatedDisk disk = servers.get(0).getDisk();
+    SimulatedDisk.Write batch =
+        disk.listWrites().stream()
+            .filter(write -> write.path().endsWith(".journal"))
+            .reduce((first, second) -> second)
+            .orElseThrow();
+    for (int offset = 0; offset < batch.length(); offset += 32) {
+      disk.flipBit(batch.path(), batch.position() + offset);
+    }
+
+    servers.get(0).ensureRunning();
+    workload.waitUntil("the election", servers.get(0)::isConnected, TIMEOUT);
+
+    NodeInfo registered = servers.get(0).getView().getServers().get(0);
+    assertThat(registered.voterIncarnation()).isEqualTo(Member.FIRST_INCARNATION);
+    assertThat(registered.incarnation()).isNotEqualTo(Member.FIRST_INCARNATION);
+    servers.get(1).ensureRunning();
+    verifyOutput();
+  }
+
+  @Test
+  void corruptIdentityCopyOnEveryServerChangesNoIncarnation() {
+    startCluster(3);
+    for (int index = 0; index < servers.size(); index++) {
+      servers.get(index).getDisk().flipBit(index == 0 ? "identity.copy" : "identity", 10);
+      servers.get(index).restartProcess();
+    }
+
+    verifyOutput();
+    assertThat(servers.get(0).getView().getServers())
+        .extracting(NodeInfo::incarnation)
+        .containsOnly(Member.FIRST_INCARNATION);
+  }
+
+  @Test
+  void refusesTheDirectoryOfAnotherServer() {
+    startCluster(3);
+    List<Throwable> haltCauses = new ArrayList<>();
+
+    mountDisk(1, servers.get(0).getDisk().copy());
+    servers.get(1).getProcess().setHaltHandler(haltCauses::add);
+    workload.runFor(Duration.ofSeconds(1));
+
+    assertThat(haltCauses).singleElement().asString().contains("belongs to server \"server-0\"");
+  }
+
+  @Test
+  void runningClientsAndRestartedNodesOutliveAllConfiguredServers() {
+    startCluster(1);
+    SimulatedNode first = servers.get(0);
+    SimulatedNode second = cluster.addServer();
+    workload.waitUntil("growth", cluster::isRepaired, TIMEOUT);
+    servers.remove(first);
+    workload.awaitOperation(
+        "the removal",
+        workload.getAdmin().changeNode(first.getId(), ChangeNode.Action.REMOVE, TIMEOUT));
+    cluster.finishRemoval(first);
+    workload.runFor(Duration.ofSeconds(2));
+
+    second.restartProcess();
+
+    workload.finishInput(TIMEOUT);
+    assertThat(second.getView().getServers()).hasSize(1);
+  }
+
+  private void startCluster(int serverCount) {
+    workload =
+        new Workload(
+            simulator,
+            ClusterShape.createDefault(serverCount, ControlSettings.DEFAULT_FAILURE_TIMEOUT));
+    cluster = workload.getCluster();
+    servers = cluster.getServers();
+    workload.awaitCommand();
+    workload.runFor(Duration.ofSeconds(2));
+  }
+
+  private void mountDisk(int serverIndex, SimulatedDisk disk) {
+    servers.get(serverIndex).replaceDisk(disk);
+    servers.get(serverIndex).ensureRunning();
+  }
+
+  private void verifyOutput() {
+    workload.finishInput(TIMEOUT);
+    workload.waitUntil("repair", cluster::isRepaired, TIMEOUT);
+    assertThat(workload.verifyStoredOutput()).isPositive();
+  }
+}
