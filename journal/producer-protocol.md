@@ -75,9 +75,31 @@ improving the cluster:
 On loopback it costs the cluster about 40 ns and the client about 290 ns per event, so it is an
 option for expensive links.
 
+## Idle ids
+
+Entries stayed for ever, at several hundred bytes in every partition, and the 100,001st id was refused: 100 days of daily ids from 1,000 gateways.
+
+| Option | Verdict |
+|---|---|
+| Delete idle entries | No. A file that is sent again months later would be stored twice, silently |
+| Keep an 8-byte hash, and refuse the id | No. A truck that returns after a long repair could not continue |
+| Keep the hash with the position, in 20 bytes | Chosen: 7.3 MB per partition for each year of those ids |
+
+Idle time is counted by the task's own timer and checkpointed, so a wrong wall clock expires nothing. Only anonymous ids are deleted, after 30
+days without the probe that an open producer sends every 10 minutes.
+
+## Suspended partitions
+
+A claim must be durable, and a suspended task writes nothing, so no producer could open. Such a task now answers with its position, which cannot
+change in that epoch, and the producer claims it when it runs again. If an earlier instance got there first, the producer compares what that stored
+with its own batches.
+
 ## HTTP
 
-The relay reuses the client's producer with a checkpointed resume token and its task epoch. It
-stores each request once more, which is the cost of clients that cannot partition. It forces a
+The relay stores each request once more, which is the cost of clients that cannot partition. At first it forwarded through one ordinary
+producer, whose resume token describes a prefix. One record for a suspended partition therefore withheld the answers to all later requests,
+and then filled the buffer. Answering each request by its own partitions would not have freed that buffer, and one producer for each partition
+would have made the handshakes quadratic. So the relay now partitions before its checkpoint, and keeps a queue for each partition. A repeat
+needs no saved state: its body shows which queues it must wait for. It forces a
 checkpoint at the source only for bodies of 256 KiB or more: a sequential uploader is bound by
 latency, while many small requests would multiply the main job's checkpoints.

@@ -1,5 +1,6 @@
 package dev.gtflow.cli;
 
+import dev.gtflow.cli.records.ProducersCommand;
 import dev.gtflow.cli.records.ReadCommand;
 import dev.gtflow.cli.records.RetireProducerCommand;
 import dev.gtflow.cli.records.SalvageCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Option;
       StatusCommand.class,
       TrimCommand.class,
       SalvageCommand.class,
+      ProducersCommand.class,
       RetireProducerCommand.class
     },
     footer = {

@@ -1,15 +1,16 @@
 package dev.gtflow.client;
 
 import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.producer.ProducerIds;
 import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProducerRequest;
-import dev.gtflow.protocol.ingest.RetireProducerRequest;
-import dev.gtflow.protocol.ingest.SourcePartition;
+import dev.gtflow.protocol.ingest.ProducerSummary;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.TrimRequest;
@@ -99,16 +100,30 @@ public final class GtflowClient implements AutoCloseable {
 
   /** Makes a source refuse a producer id from now on. Needs an administration token. */
   public void retireProducer(String jobName, String sourceName, String producerId) {
-    ProducerRequest.checkProducerId(producerId);
-    callWithRoutes(
+    retireProducers(jobName, sourceName, List.of(producerId));
+  }
+
+  /** Like {@link #retireProducer}, for any number of ids. */
+  public void retireProducers(String jobName, String sourceName, List<String> producerIds) {
+    producerIds.forEach(ProducerRequest::checkProducerId);
+    for (int start = 0; start < producerIds.size(); start += ListProducersRequest.PAGE_SIZE) {
+      List<String> page =
+          producerIds.subList(
+              start, Math.min(producerIds.size(), start + ListProducersRequest.PAGE_SIZE));
+      callWithRoutes(
+          jobName,
+          routes -> new ProducerIds(routes, routes.getSource(sourceName)).retireProducers(page));
+    }
+  }
+
+  /**
+   * Returns a source's producers whose ids start with {@code idPrefix}, ordered by id, except the
+   * retired and archived ones. Needs a read token.
+   */
+  public List<ProducerSummary> listProducers(String jobName, String sourceName, String idPrefix) {
+    return callWithRoutes(
         jobName,
-        routes ->
-            TaskCall.startAll(
-                routes,
-                routes.listTasks(routes.getSource(sourceName).getCurrentGeneration().groupId()),
-                task ->
-                    new RetireProducerRequest(new SourcePartition(task, sourceName), producerId),
-                ProducerRequest.Response.class));
+        routes -> new ProducerIds(routes, routes.getSource(sourceName)).listProducers(idPrefix));
   }
 
   /**

@@ -106,7 +106,8 @@ public final class Node {
             List.of(
                 new SourcePlugin(messenger, metrics, settings.source()),
                 new SinkPlugin(services, settings.sink()),
-                new RelayPlugin(connection)),
+                new RelayPlugin(
+                    connection, metrics, settings.source(), environment.getMemoryBudget())),
             settings.tasks(),
             settings.control().hasHotStandbys());
 

@@ -24,12 +24,17 @@ final class HttpProducerClient {
   private final SimulatedCluster cluster;
   private final ProducerInput input;
   private final RandomGenerator random;
+
+  /** An earlier release may have stored these lines, without checksums for each of them. */
+  private final int inheritedLineCount;
+
   private boolean isStopped;
 
   HttpProducerClient(Simulator simulator, SimulatedCluster cluster, ProducerInput input) {
     this.simulator = simulator;
     this.cluster = cluster;
     this.input = input;
+    inheritedLineCount = input.getLineCount();
     this.random = simulator.createRandom();
   }
 
@@ -74,7 +79,7 @@ final class HttpProducerClient {
                             routes.getSource(ChannelTypesJob.SOURCE),
                             input.getProducerId(),
                             new NumberedRecords(firstIndex, endIndex - firstIndex, body.toBytes()),
-                            /* isReplay= */ false)));
+                            firstIndex < inheritedLineCount)));
     response.whenComplete(
         (unused, failure) -> {
           // Servers on wrong volumes may form a cluster of their own, which rightly knows no job.

@@ -235,7 +235,10 @@ class RecordInterfacesTest {
     }
     assertThat(callApi(SOURCE + "?producer=direct&sequence=0", "http,6").describe())
         .isEqualTo("409 producer_wrong_path");
-    product.runCommand("retire-producer fleet telemetry web");
+    assertThat(product.runCommand("producers fleet telemetry --prefix we"))
+        .startsWith("{\"id\":\"web\",\"usesHttp\":true,\"recordCount\":3,")
+        .hasLineCount(1);
+    product.runCommand("retire-producer fleet telemetry --prefix we");
     assertThat(callApi(path + 3, "http,4").describe()).isEqualTo("410 producer_retired");
 
     assertThat(readOverHttp("http,")).containsExactly("http,1", "http,2", "http,3");

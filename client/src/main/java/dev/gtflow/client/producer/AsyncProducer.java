@@ -1,7 +1,6 @@
 package dev.gtflow.client.producer;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.api.graph.SourceKeyRule;
@@ -14,7 +13,6 @@ import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
@@ -36,7 +34,6 @@ public final class AsyncProducer {
   /** Error code: the producer was closed by its user. */
   public static final String CLOSED = "producer_closed";
 
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
   private static final long RELEASE_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   private record Flush(long recordCount, CompletableFuture<Void> future) {}
@@ -46,8 +43,7 @@ public final class AsyncProducer {
   private final RouteWatcher routes;
   private final ProducerSession session;
   private final ProducerSequence sequence;
-  private final LingerPolicy lingerPolicy = new LingerPolicy();
-  private final List<Cancellable> subscriptions;
+  private final Cancellable subscription;
   private final Deque<Flush> flushes = new ArrayDeque<>();
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -55,10 +51,8 @@ public final class AsyncProducer {
   private JobEndpoints.@Nullable Endpoint source;
   private @Nullable RequestException failure;
 
-  /** False during a handshake, and after the end. */
-  private boolean isActive;
-
-  private boolean isTickScheduled;
+  /** Null during a handshake, whose final positions replace acknowledgments, and after the end. */
+  private @Nullable SenderGroup senders;
 
   public AsyncProducer(
       ClusterConnection connection, String jobName, String sourceName, ProducerOptions options) {
@@ -83,11 +77,7 @@ public final class AsyncProducer {
     session = new ProducerSession(routes, sourceName, options, epoch);
     sequence = new ProducerSequence(session, options);
     Runnable routeListener = () -> runGuarded(this::followRoutes);
-    subscriptions =
-        List.of(
-            routes.addListener(routeListener),
-            connection.addStatusListener(
-                session.instanceId, status -> runGuarded(() -> handleStatus(status))));
+    subscription = routes.addListener(routeListener);
     loop.execute(routeListener);
   }
 
@@ -108,7 +98,7 @@ public final class AsyncProducer {
 
   /** Returns whether records may be appended: the producer is open and its buffer is not full. */
   public boolean hasCapacity() {
-    return isActive && sequence.getBufferedBytes() < options.bufferBytes();
+    return senders != null && sequence.getBufferedBytes() < options.bufferBytes();
   }
 
   /** Returns the error with which a closed producer refuses further use. */
@@ -124,7 +114,7 @@ public final class AsyncProducer {
         .orElseGet(
             () ->
                 Math.max(
-                    lingerPolicy.computeLingerNanos(countReceivingNodes()),
+                    session.lingerPolicy.computeLingerNanos(countReceivingNodes()),
                     LingerPolicy.computeBacklogLingerNanos(
                         session.backlog.getBacklogNanos(loop.nowNanos()))));
   }
@@ -153,7 +143,7 @@ public final class AsyncProducer {
     if (!hasCapacity()) {
       throw new IllegalStateException("append requires hasCapacity()");
     }
-    lingerPolicy.recordAppend(loop.nowNanos(), records.getByteCount());
+    session.lingerPolicy.recordAppend(loop.nowNanos(), records.getByteCount());
     if (getSource().keyRule().kind() == SourceKeyRule.Kind.NONE) {
       records.assignRoutingHashes(sequence.getAppendedCount(), session.producerId.hashCode());
     }
@@ -184,7 +174,7 @@ public final class AsyncProducer {
     }
     Flush flush = new Flush(sequence.getAppendedCount(), new CompletableFuture<>());
     flushes.add(flush);
-    if (isActive) {
+    if (senders != null) {
       sequence
           .getCurrentStreams()
           .forEach(stream -> stream.sender.requestFlush(stream.getAppendedCount()));
@@ -233,11 +223,10 @@ public final class AsyncProducer {
     }
     List<TaskId> tasks = sequence.getCurrentStreams().stream().map(stream -> stream.task).toList();
     stop(createClosedError());
-    if (!releasesId) {
-      closed.complete(null);
-      return;
-    }
-    CompletableFuture<?> release = session.callAll(tasks, ProducerRequest.Action.RELEASE);
+
+    CompletableFuture<?> release =
+        session.callAll(
+            tasks, releasesId ? ProducerRequest.Action.RELEASE : ProducerRequest.Action.CLOSE);
     loop.schedule(RELEASE_TIMEOUT_NANOS, () -> release.cancel(false));
     release.whenComplete((responses, cause) -> closed.complete(null));
   }
@@ -258,15 +247,14 @@ public final class AsyncProducer {
               token ->
                   token.checkSource(routes.getClusterId(), routes.getJobId(), session.sourceName));
       source = current;
-      isActive = false;
+      stopSenders();
       session
           .claimPartitions(current)
           .whenComplete(
               (states, cause) ->
                   loop.execute(() -> runGuarded(() -> finishHandshake(current, states, cause))));
-    } else if (isActive) {
-      sequence.getCurrentStreams().forEach(stream -> stream.sender.followRoutes());
-      sendAllBatches();
+    } else if (senders != null) {
+      senders.followRoutes();
     }
   }
 
@@ -281,50 +269,34 @@ public final class AsyncProducer {
       throw RequestException.from(cause);
     }
     sequence.addGenerations(claimed, states);
-    isActive = true;
+    SenderGroup group =
+        new SenderGroup(
+            session,
+            this::runGuarded,
+            sender -> {
+              reportAcknowledgments();
+              capacityListener.run();
+            });
+    sequence.getCurrentStreams().forEach(stream -> group.addSender(stream.sender));
+    senders = group;
     sendAllBatches();
     reportAcknowledgments();
     opened.complete(null);
     capacityListener.run();
   }
 
-  private void handleStatus(ProduceStatus status) {
-    // During a handshake the old generation's final positions replace its acknowledgments.
-    if (!isActive || status.task().groupId() != getSource().getCurrentGeneration().groupId()) {
-      return;
-    }
-    PartitionSender sender = sequence.getCurrentStreams().get(status.task().partition()).sender;
-    session.fanIn.recordSenderCount(status.senderCount());
-    sender.handleStatus(status);
-    lingerPolicy.setSenderCount(session.fanIn.getSenderCount());
-    lingerPolicy.setCheckpointIntervalNanos(status.checkpointIntervalNanos());
-    if (sequence.getOverlapCount() == 0) {
-      sender.sendBatches();
-    }
-    reportAcknowledgments();
-    capacityListener.run();
-  }
-
   private void sendAllBatches() {
     // Nothing is stored until the input is known to repeat the earlier one.
-    if (sequence.getOverlapCount() == 0) {
-      sequence.getCurrentStreams().forEach(stream -> stream.sender.sendBatches());
+    if (senders != null && sequence.getOverlapCount() == 0) {
+      senders.sendBatches();
     }
-    scheduleTick();
   }
 
-  private void scheduleTick() {
-    if (isTickScheduled || session.batchBytes == 0 || !isActive) {
-      return;
+  private void stopSenders() {
+    if (senders != null) {
+      senders.stopSenders();
+      senders = null;
     }
-    isTickScheduled = true;
-    loop.schedule(
-        TICK_NANOS,
-        () -> {
-          isTickScheduled = false;
-          sequence.getCurrentStreams().forEach(stream -> stream.sender.probeIfSilent());
-          scheduleTick();
-        });
   }
 
   private void reportAcknowledgments() {
@@ -353,8 +325,8 @@ public final class AsyncProducer {
 
   private void stop(RequestException cause) {
     failure = cause;
-    isActive = false;
-    subscriptions.forEach(Cancellable::cancel);
+    stopSenders();
+    subscription.cancel();
     session.cancelHandshake();
     sequence.getCurrentStreams().forEach(stream -> stream.sender.removeBatches());
     opened.completeExceptionally(cause);

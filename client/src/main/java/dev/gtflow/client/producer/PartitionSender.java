@@ -1,6 +1,5 @@
 package dev.gtflow.client.producer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.cluster.TaskId;
@@ -13,11 +12,14 @@ import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.ingest.StreamBatch;
 import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.net.Backoff;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.RecordCursor;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -49,14 +51,13 @@ final class PartitionSender {
   /** Exceeds the longest extended checkpoint interval, during which silence is normal. */
   private static final long MAX_PROBE_INTERVAL_NANOS = SECONDS.toNanos(4);
 
-  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(5);
-  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+  private static final Duration MIN_BACKOFF = Duration.ofMillis(5);
 
   private final ProducerSession session;
   private final EventLoop loop;
   private final Messenger messenger;
   private final SourcePartition partition;
-  private final long grantId;
+  private final Backoff backoff = new Backoff(MIN_BACKOFF, Duration.ofMillis(500));
 
   // Consecutive parts of the unacknowledged batches, oldest first.
   private final Deque<StreamBatch> processed = new ArrayDeque<>(2);
@@ -67,6 +68,7 @@ final class PartitionSender {
 
   private @Nullable Peer address;
   private long taskEpoch;
+  private long grantId;
   private StreamPosition acknowledged;
 
   /** Acknowledged by earlier task epochs; the current one must have restored at least this. */
@@ -80,24 +82,54 @@ final class PartitionSender {
   private int maxWindowBytes;
 
   private int attempt;
-  private long backoffNanos = MIN_BACKOFF_NANOS;
+
   private @Nullable Cancellable backoffTimer;
   private long lastContactNanos;
   private long probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
   private boolean isProbeUnanswered;
 
-  PartitionSender(ProducerSession session, TaskId task, ProducerRequest.Response grant) {
+  PartitionSender(ProducerSession session, TaskId task, long grantId, StreamPosition stored) {
     this.session = session;
     loop = session.connection.getLoop();
     messenger = session.connection.getMessenger();
     partition = new SourcePartition(task, session.sourceName);
-    grantId = grant.grantId();
-    acknowledged = grant.position();
+    this.grantId = grantId;
+    acknowledged = stored;
     followRoutes();
   }
 
   long getAcknowledgedCount() {
     return acknowledged.recordCount();
+  }
+
+  TaskId getTask() {
+    return partition.task();
+  }
+
+  boolean hasGrant() {
+    return grantId != ProducerRequest.NO_GRANT;
+  }
+
+  /** Takes a late grant. An earlier instance may have stored some of the batches meanwhile. */
+  void acceptGrant(ProducerRequest.Response grant) {
+    StreamPosition stored = grant.position();
+    if (stored.recordCount() < acknowledged.recordCount()) {
+      throw session.createPositionError(
+          getTask(), stored.recordCount(), acknowledged.recordCount());
+    }
+    acknowledgeBatches(unsent, stored.recordCount());
+    int restCount = (int) (stored.recordCount() - acknowledged.recordCount());
+    if (restCount != 0 && unsent.isEmpty()) {
+      throw ProducerErrors.createFencedError(session.producerId);
+    }
+    Bytes rest =
+        restCount == 0
+            ? Bytes.EMPTY
+            : RecordCursor.takeRecords(unsent.element().records(), restCount);
+    if (!acknowledged.advance(rest, restCount).equals(stored)) {
+      throw session.createMismatchError("differs from");
+    }
+    grantId = grant.grantId();
   }
 
   void addBatch(StreamBatch batch) {
@@ -118,11 +150,12 @@ final class PartitionSender {
   /** Sends what the window allows. One batch may always be in flight, whatever its size. */
   void sendBatches() {
     while (address != null
+        && hasGrant()
         && backoffTimer == null
         && !unsent.isEmpty()
         && (inFlight.isEmpty() || fitsWindow(unsent.element()))) {
       if (messenger.getQueuedBytes(address) > MAX_SOCKET_QUEUE_BYTES) {
-        pauseSending(MIN_BACKOFF_NANOS);
+        pauseSending(MIN_BACKOFF.toNanos());
         return;
       }
       if (processed.isEmpty() && inFlight.isEmpty()) {
@@ -239,13 +272,17 @@ final class PartitionSender {
     while (endsBy(inFlight.peek(), status.processedCount())) {
       inFlightBytes -= inFlight.element().records().length();
       processed.add(inFlight.remove());
-      backoffNanos = MIN_BACKOFF_NANOS;
+      backoff.resetDelay();
     }
     while (endsBy(unsent.peek(), status.processedCount())) {
       processed.add(unsent.remove());
     }
-    while (endsBy(processed.peek(), status.durableCount())) {
-      StreamBatch batch = processed.remove();
+    acknowledgeBatches(processed, status.durableCount());
+  }
+
+  private void acknowledgeBatches(Deque<StreamBatch> batches, long durableCount) {
+    while (endsBy(batches.peek(), durableCount)) {
+      StreamBatch batch = batches.remove();
       acknowledged = batch.end();
       appendTimes.recordAcknowledgment(acknowledged.recordCount());
       session.batchBytes -= computeCost(batch);
@@ -260,19 +297,17 @@ final class PartitionSender {
     if (status.code() != ProduceStatus.Code.GAP) {
       // Try a single batch after the pause, until a status reopens the window.
       windowBytes = 0;
-      long delayNanos = Math.max(backoffNanos, session.fanIn.getMinRetryNanos());
+      long delayNanos = Math.max(backoff.takeDelayNanos(), session.fanIn.getMinRetryNanos());
       pauseSending(delayNanos + session.connection.getRandom().nextLong(delayNanos));
-      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
     }
   }
 
   private void adoptEpoch(long epoch) {
     taskEpoch = epoch;
     inheritedCount = acknowledged.recordCount();
-    int partitionCount =
-        session.routes.getSource(session.sourceName).getCurrentGeneration().partitionCount();
+    int partitionCount = session.routes.countTasks(partition.task().groupId());
     windowBytes = Math.min(MAX_INITIAL_WINDOW_BYTES, TOTAL_INITIAL_WINDOW_BYTES / partitionCount);
-    backoffNanos = MIN_BACKOFF_NANOS;
+    backoff.resetDelay();
     isProbeUnanswered = false;
     cancelBackoff();
     rewindTo(0);
@@ -303,7 +338,7 @@ final class PartitionSender {
             });
   }
 
-  private void cancelBackoff() {
+  void cancelBackoff() {
     if (backoffTimer != null) {
       backoffTimer.cancel();
       backoffTimer = null;
@@ -314,13 +349,13 @@ final class PartitionSender {
     return processed.isEmpty() ? acknowledged : processed.getLast().end();
   }
 
-  private void sendProbe() {
+  void sendProbe() {
     StreamPosition sentEnd = inFlight.isEmpty() ? getProcessedEnd() : inFlight.getLast().end();
     transmit(new StreamBatch(sentEnd, sentEnd, Bytes.EMPTY));
   }
 
   private void transmit(StreamBatch batch) {
-    if (address != null) {
+    if (address != null && hasGrant()) {
       boolean isFlush = batch.end().recordCount() == flushCount;
       messenger.send(
           address,

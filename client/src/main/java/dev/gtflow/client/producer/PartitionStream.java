@@ -27,7 +27,7 @@ final class PartitionStream {
       ProducerSession session, TaskId task, StreamPosition start, ProducerRequest.Response state) {
     this.session = session;
     this.task = task;
-    sender = new PartitionSender(session, task, state);
+    sender = new PartitionSender(session, task, state.grantId(), state.position());
     appended = new RunningPosition(start);
     stored = state.position();
     reportedCount = start.recordCount();

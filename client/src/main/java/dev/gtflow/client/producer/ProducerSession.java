@@ -27,6 +27,7 @@ final class ProducerSession {
   final boolean isCompressed;
   final BacklogEstimator backlog = new BacklogEstimator();
   final FanInLimits fanIn = new FanInLimits();
+  final LingerPolicy lingerPolicy = new LingerPolicy();
 
   /** The size of the unacknowledged batches of all partitions. */
   long batchBytes;
@@ -45,7 +46,7 @@ final class ProducerSession {
     connection = routes.getConnection();
     instanceId = connection.getRandom().nextLong();
     isCompressed = options.isCompressed();
-    producerId = options.producerId().orElse("~" + Long.toHexString(instanceId));
+    producerId = options.producerId().orElse(ProducerRequest.formatAnonymousId(instanceId));
   }
 
   /**
@@ -55,17 +56,13 @@ final class ProducerSession {
   CompletableFuture<Map<TaskId, ProducerRequest.Response>> claimPartitions(
       JobEndpoints.Endpoint source) {
     cancelHandshake();
-    List<TaskId> allTasks =
-        source.generations().stream()
-            .flatMap(generation -> routes.listTasks(generation.groupId()).stream())
-            .toList();
-    return callAll(allTasks, Action.PROBE)
+    return callAll(new ProducerIds(routes, source).listAllTasks(), Action.PROBE)
         .thenCompose(
             probes -> {
               boolean isFirstChoice = epoch == 0;
               selectEpoch(probes.values());
               return callAll(
-                      routes.listTasks(source.getCurrentGeneration().groupId()), Action.CLAIM)
+                      routes.listTasks(source.getCurrentGeneration().groupId()), Action.TRY_CLAIM)
                   .thenApply(
                       claims -> {
                         probes.putAll(claims);
@@ -87,14 +84,15 @@ final class ProducerSession {
       List<TaskId> tasks, Action action) {
     CompletableFuture<Map<TaskId, ProducerRequest.Response>> calls =
         TaskCall.startAll(
-            routes,
-            tasks,
-            task ->
-                new ProducerRequest(
-                    new SourcePartition(task, sourceName), producerId, action, epoch, instanceId),
-            ProducerRequest.Response.class);
+            routes, tasks, task -> createRequest(task, action), ProducerRequest.Response.class);
     pendingCalls = calls;
     return calls;
+  }
+
+  /** Claims one partition, however long it stays suspended or stopped. */
+  CompletableFuture<ProducerRequest.Response> claimPartition(TaskId task) {
+    return TaskCall.start(
+        routes, task, createRequest(task, Action.CLAIM), ProducerRequest.Response.class, 0);
   }
 
   void cancelHandshake() {
@@ -126,6 +124,11 @@ final class ProducerSession {
                   JobRoutes.Owner owner = routes.findOwner(probe.getKey());
                   return owner != null && owner.epoch() > probe.getValue().taskEpoch();
                 });
+  }
+
+  private ProducerRequest createRequest(TaskId task, Action action) {
+    return new ProducerRequest(
+        new SourcePartition(task, sourceName), producerId, action, epoch, instanceId);
   }
 
   private void selectEpoch(Collection<ProducerRequest.Response> probes) {

@@ -39,6 +39,14 @@ public final class RecordBuffer {
     addRecord(computeRoutingHash(rule, record, offset, length), record, offset, length);
   }
 
+  /** Copies length-prefixed records that carry their keys, if they have any. */
+  public void addRecords(SourceKeyRule rule, Bytes records) {
+    ensureCapacity(records.length() + MAX_PREFIX_BYTES);
+    for (RecordCursor cursor = new RecordCursor(records); cursor.advance(); ) {
+      addRecord(rule, cursor.getArray(), cursor.getOffset(), cursor.getLength());
+    }
+  }
+
   /** Copies one record. */
   public void addRecord(int routingHash, byte[] record, int offset, int length) {
     if (length > RecordCursor.MAX_RECORD_BYTES) {
@@ -71,13 +79,17 @@ public final class RecordBuffer {
     return new Bytes(array, 0, byteCount);
   }
 
+  public int selectPartition(int index, int partitionCount) {
+    return Partitioner.selectPartition(routingHashes[index], partitionCount);
+  }
+
   public void clear() {
     recordCount = 0;
     byteCount = 0;
   }
 
   /** Copies a record of another buffer. */
-  void copyRecord(RecordBuffer source, int index) {
+  public void copyRecord(RecordBuffer source, int index) {
     int length = source.getEnd(index) - source.getStart(index);
     ensureCapacity(length);
     System.arraycopy(source.array, source.getStart(index), array, byteCount, length);
@@ -87,7 +99,7 @@ public final class RecordBuffer {
   }
 
   /** Spreads unkeyed records by their index, so that a restarted producer routes them alike. */
-  void assignRoutingHashes(long firstSequence, int seed) {
+  public void assignRoutingHashes(long firstSequence, int seed) {
     for (int index = 0; index < recordCount; index++) {
       routingHashes[index] = computeUnkeyedHash(firstSequence + index, seed);
     }

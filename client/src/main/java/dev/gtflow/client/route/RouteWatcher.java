@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,7 @@ public final class RouteWatcher {
   private int nodeCount;
   private RouteVersion version = RouteVersion.NONE;
   private Map<TaskId, JobRoutes.Owner> owners = Map.of();
+  private Map<Integer, Integer> taskCounts = Map.of();
   private @Nullable JobEndpoints endpoints;
   private @Nullable RequestException failure;
 
@@ -114,7 +116,8 @@ public final class RouteWatcher {
     return whenSatisfied(() -> isEndpointResolved(name));
   }
 
-  private CompletableFuture<RouteWatcher> whenSatisfied(BooleanSupplier condition) {
+  /** Returns a future that completes when {@code condition} holds after a change of the routes. */
+  public CompletableFuture<RouteWatcher> whenSatisfied(BooleanSupplier condition) {
     if (condition.getAsBoolean()) {
       return CompletableFuture.completedFuture(this);
     }
@@ -168,6 +171,10 @@ public final class RouteWatcher {
   /** Returns the tasks of a group, by partition. */
   public List<TaskId> listTasks(int groupId) {
     return owners.keySet().stream().filter(task -> task.groupId() == groupId).sorted().toList();
+  }
+
+  public int countTasks(int groupId) {
+    return taskCounts.getOrDefault(groupId, 0);
   }
 
   public JobRoutes.@Nullable Owner findOwner(TaskId task) {
@@ -358,6 +365,9 @@ public final class RouteWatcher {
     }
     version = routes.version();
     owners = routes.owners();
+    taskCounts =
+        owners.keySet().stream()
+            .collect(Collectors.toMap(TaskId::groupId, task -> 1, Integer::sum));
     nodeCount = (int) owners.values().stream().map(JobRoutes.Owner::address).distinct().count();
     endpoints = WireFormat.of(JobEndpoints.class).decode(routes.endpoints());
     refusingServers.clear();

@@ -7,10 +7,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.net.Backoff;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.route.TaskResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the response type
  */
 public final class TaskCall<R extends Record & TaskResponse> {
-  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
-  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+
   private static final long MIN_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long MAX_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
@@ -36,8 +37,9 @@ public final class TaskCall<R extends Record & TaskResponse> {
   private final Class<R> responseType;
   private final long waitNanos;
   private final CompletableFuture<R> result = new CompletableFuture<>();
+  private final Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(500));
   private JobRoutes.@Nullable Owner owner;
-  private long backoffNanos = MIN_BACKOFF_NANOS;
+
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
   private Cancellable retryTimer = Cancellable.NONE;
 
@@ -105,7 +107,7 @@ public final class TaskCall<R extends Record & TaskResponse> {
       result.completeExceptionally(failure);
     } else if (currentOwner != null && !currentOwner.equals(owner)) {
       owner = currentOwner;
-      backoffNanos = MIN_BACKOFF_NANOS;
+      backoff.resetDelay();
       timeoutNanos = MIN_TIMEOUT_NANOS;
       retryTimer.cancel();
       sendRequest(currentOwner);
@@ -157,8 +159,8 @@ public final class TaskCall<R extends Record & TaskResponse> {
   private void scheduleRetry(JobRoutes.Owner target) {
     if (!result.isDone() && target.equals(owner)) {
       routes.suspectOwner(target.address());
-      retryTimer = connection.getLoop().schedule(backoffNanos, () -> sendRequest(target));
-      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+      retryTimer =
+          connection.getLoop().schedule(backoff.takeDelayNanos(), () -> sendRequest(target));
     }
   }
 }

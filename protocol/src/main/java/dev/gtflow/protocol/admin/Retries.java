@@ -1,16 +1,15 @@
 package dev.gtflow.protocol.admin;
 
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Backoff;
 import dev.gtflow.protocol.net.RequestException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Repeats an asynchronous attempt, with back-off, while it fails transiently. */
 public final class Retries {
-  private static final long FIRST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private Retries() {}
 
@@ -20,8 +19,14 @@ public final class Retries {
    */
   public static <T> CompletableFuture<T> retryWhile(
       EventLoop loop, BooleanSupplier mayRetry, Supplier<CompletableFuture<T>> attempt) {
-    Series<T> series = new Series<>(loop, mayRetry, attempt, new CompletableFuture<>());
-    loop.execute(() -> series.runAttempt(FIRST_DELAY_NANOS));
+    Series<T> series =
+        new Series<>(
+            loop,
+            new Backoff(Duration.ofMillis(10), Duration.ofMillis(250)),
+            mayRetry,
+            attempt,
+            new CompletableFuture<>());
+    loop.execute(series::runAttempt);
     return series.result();
   }
 
@@ -32,11 +37,12 @@ public final class Retries {
 
   private record Series<T>(
       EventLoop loop,
+      Backoff backoff,
       BooleanSupplier mayRetry,
       Supplier<CompletableFuture<T>> attempt,
       CompletableFuture<T> result) {
 
-    void runAttempt(long nextDelayNanos) {
+    void runAttempt() {
       CompletableFuture.completedFuture(attempt)
           .thenCompose(Supplier::get)
           .whenCompleteAsync(
@@ -44,9 +50,7 @@ public final class Retries {
                 if (cause == null) {
                   result.complete(value);
                 } else if (RequestException.from(cause).isTransient() && mayRetry.getAsBoolean()) {
-                  loop.schedule(
-                      nextDelayNanos,
-                      () -> runAttempt(Math.min(MAX_DELAY_NANOS, nextDelayNanos * 3 / 2)));
+                  loop.schedule(backoff.takeDelayNanos(), this::runAttempt);
                 } else {
                   result.completeExceptionally(cause);
                 }

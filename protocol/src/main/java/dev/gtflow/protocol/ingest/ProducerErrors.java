@@ -35,7 +35,7 @@ public final class ProducerErrors {
         FENCED,
         "producer \""
             + producerId
-            + "\" was opened by another instance or retired; run one instance per producer id");
+            + "\" was opened by another instance, retired or offline for 30 days; run one instance per producer id");
   }
 
   public static RequestException createRetiredError(String producerId) {

@@ -4,6 +4,7 @@ import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.route.TaskResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 
 /**
  * Reads or changes a producer's registration at one partition.
@@ -21,6 +22,12 @@ public record ProducerRequest(
   /** The longest producer id, in characters. */
   public static final int MAX_ID_LENGTH = 200;
 
+  /** The grant id of an entry or a sender that has none. */
+  public static final long NO_GRANT = 0;
+
+  /** An open producer sends a batch or a probe to each partition at least this often. */
+  public static final Duration KEEP_ALIVE_INTERVAL = Duration.ofMinutes(10);
+
   /** Starts the ids under which relay tasks forward, which nobody else may use. */
   public static final String RELAY_ID_PREFIX = "~relay/";
 
@@ -33,10 +40,14 @@ public record ProducerRequest(
     PROBE,
     /** Takes {@code producerEpoch}, which fences earlier instances. */
     CLAIM,
+    /** Like CLAIM, but a suspended task answers at once with its position and no grant. */
+    TRY_CLAIM,
     /** Like PROBE, for an id that is expected to be an HTTP producer's. */
     PROBE_FOR_HTTP,
     /** Marks the id as that of an HTTP producer, so that it cannot be claimed. */
     RESERVE_FOR_HTTP,
+    /** Gives up the grant, so that the entry can be archived early. Not awaited. */
+    CLOSE,
     /** Deletes the entry of a generated id, which nobody will use again. Not awaited. */
     RELEASE
   }
@@ -47,8 +58,17 @@ public record ProducerRequest(
    * @param grantId identifies a successful claim, and batches must carry it; for a probe, an unused
    *     one that is higher than all earlier ones
    */
-  public record Response(long taskEpoch, long producerEpoch, long grantId, StreamPosition position)
+  public record Response(
+      long taskEpoch,
+      boolean isSuspended,
+      long producerEpoch,
+      long grantId,
+      StreamPosition position)
       implements TaskResponse {}
+
+  public static String formatAnonymousId(long instanceId) {
+    return "~" + Long.toHexString(instanceId);
+  }
 
   public boolean isForHttp() {
     return action == Action.PROBE_FOR_HTTP || action == Action.RESERVE_FOR_HTTP;

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.source;
 
+import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Peer;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,15 @@ final class ProducerEntry {
   /** The part that changes only when a producer opens or ends. */
   record Registration(Kind kind, long epoch, long instanceId, long grantId) {
     static Registration createWithoutGrant(Kind kind) {
-      return new Registration(kind, 0, 0, 0);
+      return new Registration(kind, 0, 0, ProducerRequest.NO_GRANT);
+    }
+
+    Registration revokeGrant(Kind newKind) {
+      return new Registration(newKind, epoch, instanceId, ProducerRequest.NO_GRANT);
+    }
+
+    boolean hasGrant() {
+      return grantId != ProducerRequest.NO_GRANT;
     }
   }
 
@@ -27,6 +36,12 @@ final class ProducerEntry {
   StreamPosition received;
   StreamPosition processed;
   StreamPosition durable;
+
+  /** The table's uptime at the producer's last contact. */
+  long contactMinute;
+
+  /** Whether the entry has left the table for its archive. */
+  boolean isArchived;
 
   /** Whether the next checkpoint must contain this entry. */
   boolean isChanged;
@@ -55,5 +70,10 @@ final class ProducerEntry {
     received = position;
     processed = position;
     durable = position;
+  }
+
+  /** Returns whether the client generated the id, which then ends with its instance. */
+  boolean isAnonymous() {
+    return id.equals(ProducerRequest.formatAnonymousId(registration.instanceId()));
   }
 }

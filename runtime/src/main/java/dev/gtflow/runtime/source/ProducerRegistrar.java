@@ -1,17 +1,24 @@
 package dev.gtflow.runtime.source;
 
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.ProducerSummary;
+import dev.gtflow.protocol.ingest.RetireProducerRequest;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.source.ProducerEntry.Kind;
 import dev.gtflow.runtime.source.ProducerEntry.Registration;
 import dev.gtflow.runtime.task.TaskContext;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Grants each producer epoch to one client instance, and retires producer ids. */
+/** Grants each producer epoch to one client instance, and lists and retires producer ids. */
 final class ProducerRegistrar {
   private final TaskContext context;
   private final ProducerTable table;
@@ -29,28 +36,99 @@ final class ProducerRegistrar {
   }
 
   CompletableFuture<ProducerRequest.Response> handleRequest(ProducerRequest request) {
-    ProducerEntry entry = table.findEntry(request.producerId());
+    ProducerEntry entry = table.findAnyEntry(request.producerId());
     if (entry != null) {
       checkKind(entry, request.isForHttp() ? Kind.HTTP : Kind.DIRECT);
     }
     return switch (request.action()) {
-      case PROBE -> CompletableFuture.completedFuture(createResponse(entry, ++lastGrantId));
-      case PROBE_FOR_HTTP -> CompletableFuture.completedFuture(createResponse(entry, 0));
+      case PROBE, PROBE_FOR_HTTP ->
+          CompletableFuture.completedFuture(createResponse(entry, ++lastGrantId));
       case CLAIM -> respondWhenDurable(claimEpoch(request, entry));
+      case TRY_CLAIM ->
+          context.isSuspended()
+              ? respondWithoutGrant(entry)
+              : respondWhenDurable(claimEpoch(request, entry));
       case RESERVE_FOR_HTTP -> respondWhenDurable(registerKind(request.producerId(), Kind.HTTP));
-      case RELEASE -> {
-        if (entry != null
-            && entry.registration.instanceId() == request.instanceId()
-            && table.isDurable(entry)) {
-          registerKind(entry.id, Kind.RELEASED);
-        }
-        yield CompletableFuture.completedFuture(createResponse(null, 0));
-      }
+      case CLOSE -> endInstance(request, Kind.DIRECT);
+      case RELEASE -> endInstance(request, Kind.RELEASED);
     };
   }
 
-  CompletableFuture<ProducerRequest.Response> retireProducer(String producerId) {
-    return respondWhenDurable(registerKind(producerId, Kind.RETIRED));
+  CompletableFuture<RetireProducerRequest.Response> retireProducers(List<String> producerIds) {
+    return CompletableFuture.allOf(
+            producerIds.stream()
+                .distinct()
+                .map(id -> respondWhenDurable(registerKind(id, Kind.RETIRED)))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> new RetireProducerRequest.Response(context.getEpoch()));
+  }
+
+  ListProducersRequest.Response listProducers(ListProducersRequest request) {
+    List<ProducerSummary> producers =
+        table
+            .streamEntries()
+            .filter(
+                entry ->
+                    entry.registration.kind() != Kind.RETIRED
+                        && !entry.id.startsWith(ProducerRequest.RELAY_ID_PREFIX))
+            .filter(
+                entry ->
+                    entry.id.startsWith(request.idPrefix())
+                        && entry.id.compareTo(request.afterId()) > 0)
+            .sorted(Comparator.comparing(entry -> entry.id))
+            .limit(ListProducersRequest.PAGE_SIZE)
+            .map(
+                entry ->
+                    new ProducerSummary(
+                        entry.id,
+                        entry.registration.kind() == Kind.HTTP,
+                        entry.durable.recordCount(),
+                        table.getIdleMinutes(entry)))
+            .toList();
+    return new ListProducersRequest.Response(context.getEpoch(), producers);
+  }
+
+  /** Starts to age the restored entries. */
+  void finishRestore() {
+    table.finishRestore();
+    scheduleUptimeStep();
+  }
+
+  private void scheduleUptimeStep() {
+    context
+        .getLoop()
+        .schedule(
+            TimeUnit.MINUTES.toNanos(1),
+            () -> {
+              if (context.isProcessing()) {
+                table.advanceUptime();
+              }
+              scheduleUptimeStep();
+            });
+  }
+
+  private CompletableFuture<ProducerRequest.Response> endInstance(
+      ProducerRequest request, Kind kind) {
+    ProducerEntry entry = table.findEntry(request.producerId());
+    if (entry != null
+        && entry.registration.instanceId() == request.instanceId()
+        && entry.received.equals(entry.durable)
+        && context.isProcessing()) {
+      table.register(entry.id, entry.registration.revokeGrant(kind)).address = null;
+    }
+    return CompletableFuture.completedFuture(createResponse(null, ProducerRequest.NO_GRANT));
+  }
+
+  /** The position cannot change until the task has a new epoch. */
+  private CompletableFuture<ProducerRequest.Response> respondWithoutGrant(
+      @Nullable ProducerEntry entry) {
+    if (entry != null && entry.pendingWriteCount > 0) {
+      throw Retries.createUnavailable(
+          "a checkpoint of task " + context.getTaskId() + " is not durable yet");
+    }
+    return context
+        .confirmOwnership()
+        .thenApply(unused -> createResponse(entry, ProducerRequest.NO_GRANT));
   }
 
   private ProducerEntry claimEpoch(ProducerRequest request, @Nullable ProducerEntry entry) {
@@ -104,9 +182,14 @@ final class ProducerRegistrar {
 
   private ProducerRequest.Response createResponse(@Nullable ProducerEntry entry, long grantId) {
     return entry == null
-        ? new ProducerRequest.Response(context.getEpoch(), 0, grantId, StreamPosition.START)
+        ? new ProducerRequest.Response(
+            context.getEpoch(), context.isSuspended(), 0, grantId, StreamPosition.START)
         : new ProducerRequest.Response(
-            context.getEpoch(), entry.registration.epoch(), grantId, entry.durable);
+            context.getEpoch(),
+            context.isSuspended(),
+            entry.registration.epoch(),
+            grantId,
+            entry.durable);
   }
 
   private static void checkKind(ProducerEntry entry, Kind expected) {

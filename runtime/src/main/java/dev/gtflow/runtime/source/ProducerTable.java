@@ -1,62 +1,158 @@
 package dev.gtflow.runtime.source;
 
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.source.ProducerEntry.Kind;
 import dev.gtflow.runtime.source.ProducerEntry.Registration;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The checkpointed registrations and positions of one source partition's producers. */
+/**
+ * The checkpointed registrations and positions of the producers of one source or relay partition.
+ * Idle ids move to an archive, from which they continue when they return. Only an anonymous id is
+ * deleted, since no other instance can use it, and its own is then fenced.
+ */
 final class ProducerTable implements CheckpointParticipant {
   private static final int SNAPSHOT_ROWS_PER_SECTION = 4096;
+  private static final int SNAPSHOT_ARCHIVE_BYTES_PER_SECTION = 1 << 20;
+  private static final int MAX_EVICTIONS_PER_SWEEP = 4096;
+  private static final long IDLE_MINUTES = Duration.ofDays(7).toMinutes();
 
-  /** Retired ids are kept for good, up to this multiple of the limit on active ones. */
-  private static final int TOTAL_LIMIT_FACTOR = 10;
+  /** An open producer may be offline, and eviction fences it. */
+  private static final long OPEN_IDLE_MINUTES = Duration.ofDays(30).toMinutes();
 
-  private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
+  private static final long FULL_TABLE_OPEN_IDLE_MINUTES =
+      12 * ProducerRequest.KEEP_ALIVE_INTERVAL.toMinutes();
 
-  record Row(String id, Registration registration, StreamPosition position) {}
+  /** The archive's limit, as a multiple of the table's. */
+  private static final int ARCHIVE_LIMIT_FACTOR = 50;
 
-  record Section(List<Row> rows) {}
+  record Row(
+      String id,
+      Registration registration,
+      StreamPosition position,
+      @Since(FormatLevel.V2) long contactMinute,
+      @Since(FormatLevel.V2) boolean isArchived) {}
 
-  private final int maxActiveCount;
+  record Section(
+      List<Row> rows,
+      @Since(FormatLevel.V2) long uptimeMinutes,
+      @Since(FormatLevel.V2) Map<Integer, Bytes> archiveBuckets) {}
+
+  private final int maxEntryCount;
   private final Consumer<ProducerEntry> durabilityListener;
-  private final Map<String, ProducerEntry> entries = new LinkedHashMap<>();
+  private final ProducerArchive archive = new ProducerArchive();
+
+  // Entries with and without a grant, each in the order of their last contact.
+  private final Map<String, ProducerEntry> openEntries = new LinkedHashMap<>();
+  private final Map<String, ProducerEntry> closedEntries = new LinkedHashMap<>();
+
   private final List<ProducerEntry> changedEntries = new ArrayList<>();
   private final Deque<String> snapshotIds = new ArrayDeque<>();
-  private int retiredCount;
+  private final Deque<Integer> snapshotBucketIndexes = new ArrayDeque<>();
 
-  ProducerTable(int maxActiveCount, Consumer<ProducerEntry> durabilityListener) {
-    this.maxActiveCount = maxActiveCount;
+  /** Counted by the task's timer over all epochs, so that no wall clock can expire an id. */
+  private long uptimeMinutes;
+
+  ProducerTable(int maxEntryCount, Consumer<ProducerEntry> durabilityListener) {
+    this.maxEntryCount = maxEntryCount;
     this.durabilityListener = durabilityListener;
   }
 
   @Nullable ProducerEntry findEntry(String producerId) {
-    return entries.get(producerId);
+    ProducerEntry entry = openEntries.get(producerId);
+    return entry == null ? closedEntries.get(producerId) : entry;
+  }
+
+  /** Also finds an archived id, as an entry that is not in the table. */
+  @Nullable ProducerEntry findAnyEntry(String producerId) {
+    ProducerEntry entry = findEntry(producerId);
+    return entry != null
+        ? entry
+        : archive
+            .findRow(producerId)
+            .map(
+                row ->
+                    new ProducerEntry(
+                        producerId, Registration.createWithoutGrant(row.kind()), row.position()))
+            .orElse(null);
+  }
+
+  Stream<ProducerEntry> streamEntries() {
+    return Stream.concat(openEntries.values().stream(), closedEntries.values().stream());
+  }
+
+  long getIdleMinutes(ProducerEntry entry) {
+    return uptimeMinutes - entry.contactMinute;
   }
 
   /** Sets a producer's registration, and creates its entry if necessary. */
   ProducerEntry register(String producerId, Registration registration) {
-    ProducerEntry entry = entries.get(producerId);
+    ProducerEntry entry = findEntry(producerId);
     if (entry == null) {
-      checkCapacity(producerId);
-      entry = new ProducerEntry(producerId, registration, StreamPosition.START);
+      ensureCapacity(producerId);
+      StreamPosition position =
+          archive
+              .findRow(producerId)
+              .map(ProducerArchive.Row::position)
+              .orElse(StreamPosition.START);
+      entry = new ProducerEntry(producerId, registration, position);
     }
-    storeEntry(entry, registration);
+    entry.registration = registration;
+    entry.contactMinute = uptimeMinutes;
+    storeEntry(entry);
     markChanged(entry);
     return entry;
+  }
+
+  /** The contact is saved with the entry's next change, or as one of its own every hour. */
+  void recordContact(ProducerEntry entry) {
+    if (entry.contactMinute != uptimeMinutes) {
+      if (TimeUnit.MINUTES.toHours(entry.contactMinute)
+          != TimeUnit.MINUTES.toHours(uptimeMinutes)) {
+        markChanged(entry);
+      }
+      entry.contactMinute = uptimeMinutes;
+      storeEntry(entry);
+    }
+  }
+
+  /** Advances the uptime by a minute, and evicts the entries that have been idle for too long. */
+  void advanceUptime() {
+    uptimeMinutes++;
+    for (int count = 0; count < MAX_EVICTIONS_PER_SWEEP; count++) {
+      if (!evictOldestEntry(closedEntries, IDLE_MINUTES)
+          && !evictOldestEntry(openEntries, OPEN_IDLE_MINUTES)) {
+        return;
+      }
+    }
+  }
+
+  /** Puts the entries in the order of their last contact, which snapshot rows do not follow. */
+  void finishRestore() {
+    streamEntries()
+        .sorted(Comparator.comparingLong(entry -> entry.contactMinute))
+        .toList()
+        .forEach(this::storeEntry);
   }
 
   void markChanged(ProducerEntry entry) {
@@ -80,7 +176,6 @@ final class ProducerTable implements CheckpointParticipant {
   public CheckpointSection writeSection() {
     List<ProducerEntry> written = List.copyOf(changedEntries);
     changedEntries.clear();
-
     List<Row> rows = new ArrayList<>();
     for (ProducerEntry entry : written) {
       entry.isChanged = false;
@@ -88,36 +183,54 @@ final class ProducerTable implements CheckpointParticipant {
       rows.add(createRow(entry));
     }
     for (int count = 0; count < SNAPSHOT_ROWS_PER_SECTION && !snapshotIds.isEmpty(); count++) {
-      ProducerEntry entry = entries.get(snapshotIds.remove());
+      ProducerEntry entry = findEntry(snapshotIds.remove());
       if (entry != null) {
         rows.add(createRow(entry));
       }
     }
+    Map<Integer, Bytes> buckets = new TreeMap<>();
+    for (int byteCount = 0;
+        byteCount < SNAPSHOT_ARCHIVE_BYTES_PER_SECTION && !snapshotBucketIndexes.isEmpty(); ) {
+      int index = snapshotBucketIndexes.remove();
+      buckets.put(index, archive.getBucket(index));
+      byteCount += archive.getBucket(index).length();
+    }
     return new CheckpointSection(
-        FORMAT.encode(new Section(rows)), () -> markDurable(written, rows));
+        SectionFormat.encode(Section.class, new Section(rows, uptimeMinutes, buckets)),
+        () -> markDurable(written, rows));
   }
 
   @Override
-  public void restoreSection(Bytes section) {
-    for (Row row : FORMAT.decode(section).rows()) {
-      storeEntry(
-          new ProducerEntry(row.id(), row.registration(), row.position()), row.registration());
-    }
+  public void restoreSection(Bytes data) {
+    Section section = SectionFormat.decode(Section.class, data);
+    uptimeMinutes = section.uptimeMinutes();
+    section.rows().forEach(this::restoreRow);
+    section.archiveBuckets().forEach((index, rows) -> archive.setBucket(index, rows.toArray()));
+  }
+
+  void restoreRow(Row row) {
+    ProducerEntry entry = new ProducerEntry(row.id(), row.registration(), row.position());
+    entry.contactMinute = row.contactMinute();
+    entry.isArchived = row.isArchived();
+    storeEntry(entry);
   }
 
   @Override
   public void beginSnapshot() {
     snapshotIds.clear();
-    snapshotIds.addAll(entries.keySet());
+    streamEntries().forEach(entry -> snapshotIds.add(entry.id));
+    snapshotBucketIndexes.clear();
+    snapshotBucketIndexes.addAll(archive.getBucketIndexes());
   }
 
   @Override
   public boolean isSnapshotComplete() {
-    return snapshotIds.isEmpty();
+    return snapshotIds.isEmpty() && snapshotBucketIndexes.isEmpty();
   }
 
   private static Row createRow(ProducerEntry entry) {
-    return new Row(entry.id, entry.registration, entry.processed);
+    return new Row(
+        entry.id, entry.registration, entry.processed, entry.contactMinute, entry.isArchived);
   }
 
   private void markDurable(List<ProducerEntry> written, List<Row> rows) {
@@ -126,32 +239,57 @@ final class ProducerTable implements CheckpointParticipant {
       entry.pendingWriteCount--;
       entry.durable = rows.get(index).position();
       durabilityListener.accept(entry);
+      CompletableFuture<Void> durableFuture = entry.durableFuture;
+      if (durableFuture != null && isDurable(entry)) {
+        entry.durableFuture = null;
+        durableFuture.complete(null);
+      }
     }
   }
 
-  private void storeEntry(ProducerEntry entry, Registration registration) {
-    ProducerEntry previous =
-        registration.kind() == Kind.RELEASED
-            ? entries.remove(entry.id)
-            : entries.put(entry.id, entry);
-    if (previous != null && previous.registration.kind() == Kind.RETIRED) {
-      retiredCount--;
-    }
-    entry.registration = registration;
-    if (registration.kind() == Kind.RETIRED) {
-      retiredCount++;
+  private void storeEntry(ProducerEntry entry) {
+    openEntries.remove(entry.id);
+    closedEntries.remove(entry.id);
+    Kind kind = entry.registration.kind();
+    if (entry.isArchived) {
+      archive.putRow(entry.id, new ProducerArchive.Row(kind, entry.processed));
+    } else if (kind != Kind.RELEASED) {
+      (entry.registration.hasGrant() ? openEntries : closedEntries).put(entry.id, entry);
     }
   }
 
-  private void checkCapacity(String producerId) {
-    int activeCount = entries.size() - retiredCount;
-    long maxTotalCount = (long) maxActiveCount * TOTAL_LIMIT_FACTOR;
-    if (activeCount >= maxActiveCount || entries.size() >= maxTotalCount) {
+  private boolean evictOldestEntry(Map<String, ProducerEntry> entries, long minIdleMinutes) {
+    if (entries.isEmpty() || archive.getRowCount() >= (long) maxEntryCount * ARCHIVE_LIMIT_FACTOR) {
+      return false;
+    }
+    ProducerEntry entry = entries.values().iterator().next();
+    if (getIdleMinutes(entry) < minIdleMinutes || !entry.received.equals(entry.durable)) {
+      return false;
+    }
+    entry.isArchived = !entry.isAnonymous();
+    entry.registration =
+        entry.registration.revokeGrant(
+            entry.isArchived ? entry.registration.kind() : Kind.RELEASED);
+    entry.address = null;
+    storeEntry(entry);
+    markChanged(entry);
+    return true;
+  }
+
+  private void ensureCapacity(String producerId) {
+    if (openEntries.size() + closedEntries.size() >= maxEntryCount
+        && !evictOldestEntry(closedEntries, 0)
+        && !evictOldestEntry(openEntries, FULL_TABLE_OPEN_IDLE_MINUTES)) {
       throw new RequestException(
           ProducerErrors.TOO_MANY_PRODUCERS,
-          ("cannot register producer \"%s\": the source has %s active ids (limit %s) and %s in all"
-                  + " (limit %s); reuse ids or retire unused ones")
-              .formatted(producerId, activeCount, maxActiveCount, entries.size(), maxTotalCount));
+          ("cannot register producer \"%s\": the source has %s open ids (limit %s) and %s archived ones"
+                  + " (limit %s); reuse ids, or retire those of killed producers")
+              .formatted(
+                  producerId,
+                  openEntries.size(),
+                  maxEntryCount,
+                  archive.getRowCount(),
+                  (long) maxEntryCount * ARCHIVE_LIMIT_FACTOR));
     }
   }
 }

@@ -1,7 +1,9 @@
 package dev.gtflow.runtime.source;
 
 import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.ProducerErrors;
@@ -58,16 +60,27 @@ public final class SourcePlugin implements TaskPlugin {
         RetireProducerRequest.class,
         Permission.ADMIN,
         (sender, request) -> {
-          checkNotRelayId(request.producerId());
+          request.producerIds().forEach(SourcePlugin::checkNotRelayId);
           return callRegistrar(
               router,
               request.partition(),
-              registrar -> registrar.retireProducer(request.producerId()));
+              registrar -> registrar.retireProducers(request.producerIds()));
         });
+    messenger.serve(
+        ListProducersRequest.class,
+        Permission.READ,
+        (sender, request) ->
+            callRegistrar(
+                router,
+                request.partition(),
+                registrar -> CompletableFuture.completedFuture(registrar.listProducers(request))));
   }
 
   @Override
   public void install(TaskContext context) {
+    if (context.getGroup().kind() == TaskGroup.Kind.RELAY) {
+      return;
+    }
     Map<String, SourceReceiver> receivers = new LinkedHashMap<>();
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
@@ -76,6 +89,9 @@ public final class SourcePlugin implements TaskPlugin {
       }
     }
     context.addComponent(new Sources(receivers));
+    Map<String, ProducerRegistrar> registrars = new LinkedHashMap<>();
+    receivers.forEach((name, receiver) -> registrars.put(name, receiver.getRegistrar()));
+    context.addComponent(new ProducerRegistrars(registrars));
   }
 
   private void routeBatch(TaskRouter router, Peer sender, ProduceBatch message) {
@@ -108,21 +124,13 @@ public final class SourcePlugin implements TaskPlugin {
     }
   }
 
-  private static CompletableFuture<ProducerRequest.Response> callRegistrar(
+  private static <R> CompletableFuture<R> callRegistrar(
       TaskRouter router,
       SourcePartition partition,
-      Function<ProducerRegistrar, CompletableFuture<ProducerRequest.Response>> request) {
+      Function<ProducerRegistrar, CompletableFuture<R>> request) {
     return router.call(
         partition.task(),
-        Sources.class,
-        sources -> {
-          SourceReceiver receiver = sources.receivers().get(partition.sourceName());
-          if (receiver == null) {
-            throw new RequestException(
-                ProducerErrors.UNKNOWN_SOURCE,
-                "task " + partition.task() + " has no source \"" + partition.sourceName() + "\"");
-          }
-          return request.apply(receiver.getRegistrar());
-        });
+        ProducerRegistrars.class,
+        registrars -> request.apply(registrars.getRegistrar(partition)));
   }
 }

@@ -76,7 +76,7 @@ final class SourceReceiver {
       return;
     }
     if (entry == null
-        || entry.registration.kind() != ProducerEntry.Kind.DIRECT
+        || !entry.registration.hasGrant()
         || entry.registration.grantId() != message.grantId()) {
       staleEpochCounter.increment();
       refuseBatch(sender, message, Code.FENCED);
@@ -84,6 +84,7 @@ final class SourceReceiver {
     }
     entry.address = sender;
     queue.reportBacklog(message.backlogNanos());
+    table.recordContact(entry);
     replayEndNanos = Math.min(replayEndNanos, context.getLoop().nowNanos() + REPLAY_NANOS);
     senders.recordBatch(entry, context.getLoop().nowNanos());
     if (message.isFlush()) {

@@ -203,6 +203,11 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   @Override
+  public boolean isSuspended() {
+    return getState() == TaskState.SUSPENDED;
+  }
+
+  @Override
   public void addComponent(TaskComponent component) {
     if (components.putIfAbsent(component.getClass(), component) != null) {
       throw new IllegalStateException("the task already has a " + component.getClass().getName());

@@ -36,6 +36,9 @@ public interface TaskContext {
   /** Returns whether a repartitioning has replaced this task for good. It still checkpoints. */
   boolean isRetired();
 
+  /** Returns whether the task has stopped processing because of a failure. */
+  boolean isSuspended();
+
   /** Registers a component, which a {@link TaskRouter} finds by its exact class. Install only. */
   void addComponent(TaskComponent component);
 

@@ -39,12 +39,18 @@ class LargeOffsetTest {
     StreamPosition start = new StreamPosition(startCount, 42);
     ProducerTable.Row row =
         new ProducerTable.Row(
-            "gateway", new ProducerEntry.Registration(ProducerEntry.Kind.DIRECT, 1, 1, 1), start);
+            "gateway",
+            new ProducerEntry.Registration(ProducerEntry.Kind.DIRECT, 1, 1, 1),
+            start,
+            0,
+            false);
     Map<String, Bytes> sections =
         Map.of(
             "source/keyed",
-                WireFormat.of(ProducerTable.Section.class)
-                    .encode(new ProducerTable.Section(List.of(row))),
+                Bytes.concatenate(
+                    SectionFormat.encode(
+                        ProducerTable.Section.class,
+                        new ProducerTable.Section(List.of(row), 0, Map.of()))),
             "sink/keyed-out",
                 WireFormat.of(SinkSection.class)
                     .encode(new SinkSection(List.of(), startCount, List.of(), List.of())));

@@ -14,7 +14,6 @@ import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.ingest.ProducerErrors;
-import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.RetireProducerRequest;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -283,8 +282,9 @@ class ProducerProtocolTest {
         TaskCall.startAll(
             routes,
             routes.listTasks(cluster.getTask(0).groupId()),
-            task -> new RetireProducerRequest(new SourcePartition(task, "keyed"), "gateway"),
-            ProducerRequest.Response.class));
+            task ->
+                new RetireProducerRequest(new SourcePartition(task, "keyed"), List.of("gateway")),
+            RetireProducerRequest.Response.class));
 
     appendLines(producer, createLines(0, 10));
     assertThat(cluster.awaitErrorCode(producer.flush())).isEqualTo(ProducerErrors.FENCED);

@@ -1,264 +1,220 @@
 package dev.gtflow.server.relay;
 
-import dev.gtflow.client.ClusterConnection;
-import dev.gtflow.client.ResumeToken;
-import dev.gtflow.protocol.cluster.TaskId;
-import dev.gtflow.protocol.env.EventLoop;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.gtflow.client.producer.RecordBuffer;
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProducerErrors;
-import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
-import dev.gtflow.protocol.wire.WireFormat;
-import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
-import dev.gtflow.runtime.checkpoint.CheckpointSection;
-import dev.gtflow.runtime.route.OffsetWaiters;
+import dev.gtflow.runtime.source.HttpProducerTable;
 import dev.gtflow.runtime.task.TaskContext;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One source's part of a relay task. It deduplicates HTTP requests, checkpoints their new records
- * in one order, forwards them once that order is durable, and answers when the source's tasks have
- * acknowledged them.
+ * One source's part of a relay task. It checks the numbers of HTTP requests, passes their new
+ * records to the outbox, and answers when the partitions of those records have acknowledged them.
  */
-final class RelayBuffer implements CheckpointParticipant {
-  /** How long a request is held before its sender must repeat it. */
-  static final int MAX_WAIT_MILLIS = 2_000;
+final class RelayBuffer {
+  /**
+   * A client that sends this much at a time has a backlog. Its requests wait while the outbox holds
+   * more than {@link #BULK_QUEUE_BYTES}, so that those of live producers meet a short queue.
+   */
+  private static final int MIN_BULK_BYTES = 256 << 10;
 
-  private static final long MAX_PENDING_BYTES = 16 << 20;
-  private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
+  private static final long BULK_QUEUE_BYTES = 4 << 20;
+  private static final long MAX_QUEUE_BYTES = 32 << 20;
 
-  private record Section(
-      ResumeToken.Version1 token,
-      Map<String, HttpProducerState> producers,
-      List<RelayedRecords> requests) {}
+  private record Call(
+      RelayRequest request, BitSet partitions, CompletableFuture<RelayRequest.Response> response) {
+    int getByteCount() {
+      return request.body().records().length();
+    }
+
+    boolean isBulk() {
+      return getByteCount() >= MIN_BULK_BYTES;
+    }
+  }
 
   private final TaskContext context;
-  private final RelayForwarder forwarder;
+  private final HttpProducerTable producers;
   private final RequestHistory history;
-  private final Map<String, HttpProducerState> producers = new LinkedHashMap<>();
-  private final Map<String, HttpProducerState> changedProducers = new LinkedHashMap<>();
+  private final RelayOutbox outbox;
+  private final MemoryBudget waitingMemory;
 
-  /** Unacknowledged requests, by end sequence. */
-  private final NavigableMap<Long, RelayedRecords> pending = new TreeMap<>();
+  /** Calls that wait for capacity in the outbox, by their number in order of arrival. */
+  private final Map<Long, Call> waitingCalls = new LinkedHashMap<>();
 
-  private final OffsetWaiters waiters;
-
-  private ResumeToken token;
-  private long pendingBytes;
-  private long checkpointedSequence;
-  private long forwardedSequence;
-  private boolean isSnapshotDue;
+  private long waitingCallCount;
 
   RelayBuffer(
       TaskContext context,
-      String sourceName,
-      ClusterConnection connection,
-      RequestHistory history) {
-    this.history = history;
+      HttpProducerTable producers,
+      RequestHistory history,
+      RelayOutbox outbox,
+      MemoryBudget waitingMemory) {
     this.context = context;
-    waiters = new OffsetWaiters(context.getLoop());
-    forwarder = new RelayForwarder(connection);
-    TaskId task = context.getTaskId();
-    token =
-        new ResumeToken(
-            task.jobId(),
-            sourceName,
-            ProducerRequest.RELAY_ID_PREFIX + task.partition(),
-            0,
-            Map.of());
+    this.producers = producers;
+    this.history = history;
+    this.outbox = outbox;
+    this.waitingMemory = waitingMemory;
   }
 
   CompletableFuture<RelayRequest.Response> handleRequest(RelayRequest request) {
-    HttpProducerState state =
-        producers.getOrDefault(request.producerId(), HttpProducerState.INITIAL);
-    long storedCount = state.getPosition().recordCount();
-    if (request.body().sequence() > storedCount) {
-      // A superseded relay would report a gap that does not exist.
-      return context.confirmOwnership().thenCompose(unused -> respondWhenAcknowledged(state));
+    if (!context.isProcessing()) {
+      throw Retries.createUnavailable("the relay is stopped or suspended");
     }
-    RequestHistory.Comparison comparison =
-        history.compareRepeat(request.producerId(), request.body(), state.getPosition());
-    if (comparison == RequestHistory.Comparison.DIFFERENT) {
-      throw new RequestException(
-          ProducerErrors.INPUT_MISMATCH,
-          "the body differs from what producer \"%s\" already sent from sequence %s; new records start at sequence %s"
-              .formatted(request.producerId(), request.body().sequence(), storedCount));
+    RecordBuffer records = routeRecords(request);
+    Call call = new Call(request, outbox.selectPartitions(records), new CompletableFuture<>());
+    if (hasCapacity(call)) {
+      serveCall(call, records);
+    } else {
+      enqueueCall(call);
     }
-    if (comparison == RequestHistory.Comparison.UNKNOWN && !request.isReplay()) {
-      throw new RequestException(
-          ProducerErrors.UNVERIFIABLE_REPEAT,
-          ("the records of producer \"%s\" from sequence %s are too old to compare with the body; use a"
-                  + " new producer id for new input, or replay=true if these are the same records")
-              .formatted(request.producerId(), request.body().sequence()));
-    }
-    return respondWhenAcknowledged(
-        request.body().sequence() + request.body().recordCount() > storedCount
-            ? admitRecords(request, state)
-            : state);
+    Cancellable timeout =
+        context
+            .getLoop()
+            .schedule(
+                MILLISECONDS.toNanos(request.computeWaitMillis()),
+                () ->
+                    call.response()
+                        .completeExceptionally(
+                            Retries.createUnavailable(
+                                "the source has not acknowledged the records yet")));
+    return call.response().whenComplete((unused, cause) -> timeout.cancel());
   }
 
-  /** Forwards the restored records that the source may not have. */
   void finishRestore() {
-    checkpointedSequence = getEndSequence();
-    forwardUpTo(checkpointedSequence);
+    outbox.startForwarding(this::serveWaitingCalls);
   }
 
-  /** Ends the forwarder, through the main loop's own queue since the task's has stopped. */
-  void close(EventLoop mainLoop) {
-    mainLoop.execute(forwarder::close);
+  void close() {
+    outbox.close();
+    waitingMemory.close();
   }
 
-  @Override
-  public boolean hasChanges() {
-    return !changedProducers.isEmpty();
+  private void enqueueCall(Call call) {
+    if (!waitingMemory.tryAcquireBytes(call.getByteCount())) {
+      throw Retries.createUnavailable("the relay's buffer is full");
+    }
+    long callNumber = waitingCallCount++;
+    waitingCalls.put(callNumber, call);
+    call.response().whenComplete((unused, cause) -> dequeueCall(callNumber));
   }
 
-  @Override
-  public CheckpointSection writeSection() {
-    List<RelayedRecords> requests =
-        List.copyOf(pending.tailMap(isSnapshotDue ? 0 : checkpointedSequence, false).values());
-    Bytes section =
-        FORMAT.encode(
-            new Section(
-                new ResumeToken.Version1(
-                    token.jobId(),
-                    token.sourceName(),
-                    token.producerId(),
-                    token.recordCount(),
-                    token.positions()),
-                isSnapshotDue ? producers : changedProducers,
-                requests));
-    changedProducers.clear();
-    isSnapshotDue = false;
-    long endSequence = getEndSequence();
-    checkpointedSequence = endSequence;
-    return new CheckpointSection(section, () -> forwardUpTo(endSequence));
+  private void dequeueCall(long callNumber) {
+    Call call = waitingCalls.remove(callNumber);
+    if (call != null) {
+      waitingMemory.releaseBytes(call.getByteCount());
+    }
   }
 
-  @Override
-  public void restoreSection(Bytes data) {
-    Section section = FORMAT.decode(data);
-    producers.putAll(section.producers());
-    section
-        .producers()
+  private void serveWaitingCalls() {
+    new LinkedHashMap<>(waitingCalls)
         .forEach(
-            (id, state) -> {
-              if (state.boundaries().size() > 1) {
-                history.restoreBoundaries(id, state.boundaries());
+            (callNumber, call) -> {
+              if (hasCapacity(call)) {
+                dequeueCall(callNumber);
+                serveCall(call, routeRecords(call.request()));
               }
             });
-    section.requests().forEach(this::addPending);
-    advanceToken(section.token().toToken());
   }
 
-  @Override
-  public void beginSnapshot() {
-    isSnapshotDue = true;
+  private boolean hasCapacity(Call call) {
+    return outbox.isOpen()
+        && outbox.hasCapacity(
+            call.partitions(), call.isBulk() ? BULK_QUEUE_BYTES : MAX_QUEUE_BYTES);
   }
 
-  @Override
-  public boolean isSnapshotComplete() {
-    return !isSnapshotDue;
-  }
-
-  private HttpProducerState admitRecords(RelayRequest request, HttpProducerState state) {
-    if (!context.isProcessing() || pendingBytes >= MAX_PENDING_BYTES) {
-      throw new RequestException(
-          RequestException.UNAVAILABLE, "the relay is stopped or its buffer is full");
-    }
-    long overlapCount = state.getPosition().recordCount() - request.body().sequence();
-    int recordCount = (int) (request.body().recordCount() - overlapCount);
-    Bytes records =
-        overlapCount == 0
-            ? request.body().records()
-            : Bytes.wrap(
-                RecordCursor.skipRecords(request.body().records(), overlapCount).toArray());
-    addPending(new RelayedRecords(getEndSequence() + recordCount, records));
-    StreamPosition end =
-        history.addRequest(request.producerId(), state.getPosition(), records, recordCount);
-    HttpProducerState advanced = new HttpProducerState(List.of(end), getEndSequence());
-    producers.put(request.producerId(), advanced);
-    changedProducers.put(request.producerId(), advanced);
-    return advanced;
-  }
-
-  private CompletableFuture<RelayRequest.Response> respondWhenAcknowledged(
-      HttpProducerState state) {
-    RelayRequest.Response response =
-        new RelayRequest.Response(context.getEpoch(), state.getPosition().recordCount());
-    if (state.relaySequence() <= token.recordCount()) {
-      return CompletableFuture.completedFuture(response);
-    }
-    return waiters
-        .waitFor(state.relaySequence(), MAX_WAIT_MILLIS)
-        .thenApply(
-            unused -> {
-              if (state.relaySequence() > token.recordCount()) {
-                throw new RequestException(
-                    RequestException.UNAVAILABLE,
-                    "the source has not acknowledged the records yet");
-              }
-              return response;
-            });
-  }
-
-  private void forwardUpTo(long endSequence) {
-    List<RelayedRecords> requests =
-        List.copyOf(pending.subMap(forwardedSequence, false, endSequence, true).values());
-    if (requests.isEmpty()) {
-      return;
-    }
-    if (forwardedSequence == 0) {
-      openForwarder();
-    }
-    forwardedSequence = endSequence;
-    context.executeOnMainLoop(() -> forwarder.forwardRecords(requests));
-  }
-
-  private void openForwarder() {
-    EventLoop taskLoop = context.getLoop();
-    String jobName = context.getJob().name();
-    long epoch = context.getEpoch();
-    ResumeToken start = token;
-    context.executeOnMainLoop(
-        () ->
-            forwarder.openProducer(
-                jobName,
-                start,
-                epoch,
-                acknowledged -> taskLoop.execute(() -> advanceToken(acknowledged)),
-                failure -> taskLoop.execute(() -> suspendIfOwner(failure))));
-  }
-
-  /** A superseded relay's producer is fenced by its successor's, which is not an error. */
-  private void suspendIfOwner(RequestException failure) {
-    context
-        .confirmOwnership()
-        .thenRun(() -> context.suspend("cannot forward HTTP records: " + failure.getMessage()));
-  }
-
-  private void addPending(RelayedRecords request) {
-    if (pending.put(request.endSequence(), request) == null) {
-      pendingBytes += request.records().length();
+  private void serveCall(Call call, RecordBuffer records) {
+    RelayRequest request = call.request();
+    try {
+      StreamPosition stored =
+          producers
+              .findPosition(request.producerId(), request.isReserved())
+              .orElseThrow(
+                  () ->
+                      new RequestException(
+                          RelayRequest.NOT_RESERVED, "the producer id is not reserved"));
+      RequestHistory.Comparison comparison =
+          history.compareRepeat(request.producerId(), request.body(), stored);
+      if (request.body().sequence() > stored.recordCount() || request.body().recordCount() == 0) {
+        confirmPosition(call, stored, () -> respond(call, stored.recordCount()));
+      } else if (comparison == RequestHistory.Comparison.DIFFERENT) {
+        confirmPosition(
+            call,
+            stored,
+            () -> call.response().completeExceptionally(createMismatchError(request, stored)));
+      } else if (comparison == RequestHistory.Comparison.UNKNOWN && !request.isReplay()) {
+        confirmPosition(
+            call,
+            stored,
+            () -> call.response().completeExceptionally(createUnverifiableError(request)));
+      } else {
+        admitRecords(call, records, stored);
+      }
+    } catch (RequestException e) {
+      call.response().completeExceptionally(e);
     }
   }
 
-  private void advanceToken(ResumeToken acknowledged) {
-    token = acknowledged;
-    while (!pending.isEmpty() && pending.firstKey() <= token.recordCount()) {
-      pendingBytes -= pending.pollFirstEntry().getValue().records().length();
+  /** A superseded relay, or a position that is lost in a failover, would give a false answer. */
+  private void confirmPosition(Call call, StreamPosition stored, Runnable action) {
+    if (producers.getDurableCount(call.request().producerId()) < stored.recordCount()) {
+      context.requestCheckpoint();
+      throw Retries.createUnavailable("the producer's position is not durable yet");
     }
-    waiters.releaseUpTo(token.recordCount());
+    context.confirmOwnership().thenRun(action);
   }
 
-  private long getEndSequence() {
-    return pending.isEmpty() ? token.recordCount() : pending.lastKey();
+  private void admitRecords(Call call, RecordBuffer records, StreamPosition stored) {
+    String producerId = call.request().producerId();
+    NumberedRecords body = call.request().body();
+    long overlapCount = stored.recordCount() - body.sequence();
+    if (overlapCount < body.recordCount()) {
+      Bytes added = RecordCursor.skipRecords(body.records(), overlapCount);
+      producers.setPosition(
+          producerId,
+          history.addRequest(producerId, stored, added, (int) (body.recordCount() - overlapCount)));
+      outbox.addRecords(records, (int) overlapCount);
+      if (call.isBulk()) {
+        // Such a client sends one request at a time, so latency limits its rate.
+        outbox.flushRecords();
+      }
+    }
+    CompletableFuture<Void> acknowledged = outbox.whenAcknowledged(call.partitions());
+    acknowledged.thenRun(() -> respond(call, producers.getDurableCount(producerId)));
+    call.response().whenComplete((unused, cause) -> acknowledged.cancel(false));
+  }
+
+  private void respond(Call call, long recordCount) {
+    call.response().complete(new RelayRequest.Response(context.getEpoch(), recordCount));
+  }
+
+  private RecordBuffer routeRecords(RelayRequest request) {
+    return outbox.routeRecords(
+        request.producerId(), request.body().sequence(), request.body().records());
+  }
+
+  private static RequestException createMismatchError(RelayRequest request, StreamPosition stored) {
+    return new RequestException(
+        ProducerErrors.INPUT_MISMATCH,
+        "the body differs from what producer \"%s\" already sent from sequence %s; new records start at sequence %s"
+            .formatted(request.producerId(), request.body().sequence(), stored.recordCount()));
+  }
+
+  private static RequestException createUnverifiableError(RelayRequest request) {
+    return new RequestException(
+        ProducerErrors.UNVERIFIABLE_REPEAT,
+        ("the records of producer \"%s\" from sequence %s are too old to compare with the body; use a"
+                + " new producer id for new input, or replay=true if these are the same records")
+            .formatted(request.producerId(), request.body().sequence()));
   }
 }

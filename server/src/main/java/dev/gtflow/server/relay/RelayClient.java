@@ -1,15 +1,13 @@
 package dev.gtflow.server.relay;
 
-import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.client.producer.ProducerIds;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
-import dev.gtflow.protocol.cluster.TaskId;
-import dev.gtflow.protocol.ingest.ProducerRequest;
-import dev.gtflow.protocol.ingest.ProducerRequest.Action;
 import dev.gtflow.protocol.ingest.SourcePartition;
-import java.util.List;
+import dev.gtflow.protocol.net.RequestException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Submits the records of HTTP producers to relay tasks, from any node. Main loop only. */
 public final class RelayClient {
@@ -27,52 +25,48 @@ public final class RelayClient {
       String producerId,
       NumberedRecords body,
       boolean isReplay) {
-    List<TaskId> relays = routes.listTasks(JobDefinition.RELAY_GROUP_ID);
-    TaskId relay = relays.get(Math.floorMod(producerId.hashCode(), relays.size()));
-    RelayRequest request =
-        new RelayRequest(new SourcePartition(relay, source.name()), producerId, body, isReplay);
+    ProducerIds ids = new ProducerIds(routes, source);
+    SourcePartition relay = new SourcePartition(ids.selectRelay(producerId), source.name());
     CompletableFuture<Long> result = new CompletableFuture<>();
-    cancelAfter(result, reserveProducerId(routes, source, producerId))
-        .thenCompose(
-            unused ->
-                cancelAfter(
+    Supplier<CompletableFuture<RelayRequest.Response>> reserveAndCall =
+        () ->
+            cancelAfter(result, ids.probeForHttp(producerId))
+                .thenCompose(probes -> cancelAfter(result, ids.reserveForHttp(producerId, probes)))
+                .thenCompose(
+                    unused ->
+                        cancelAfter(
+                            result,
+                            callRelay(
+                                routes,
+                                new RelayRequest(
+                                    relay, producerId, body, isReplay, /* isReserved= */ true))));
+    CompletableFuture<RelayRequest.Response> call =
+        body.sequence() == 0
+            ? reserveAndCall.get()
+            : cancelAfter(
                     result,
-                    TaskCall.start(
+                    callRelay(
                         routes,
-                        relay,
-                        request,
-                        RelayRequest.Response.class,
-                        RelayBuffer.MAX_WAIT_MILLIS)))
-        .whenComplete(
-            (response, failure) -> {
-              if (failure == null) {
-                result.complete(response.nextSequence());
-              } else {
-                result.completeExceptionally(failure);
-              }
-            });
+                        new RelayRequest(
+                            relay, producerId, body, isReplay, /* isReserved= */ false)))
+                .exceptionallyCompose(
+                    cause ->
+                        RequestException.from(cause).getCode().equals(RelayRequest.NOT_RESERVED)
+                            ? reserveAndCall.get()
+                            : CompletableFuture.failedFuture(cause));
+    call.thenApply(response -> result.complete(response.nextSequence()))
+        .exceptionally(result::completeExceptionally);
     return result;
   }
 
-  /** Partition 0 of the source decides which path owns an id, and whether it is retired. */
-  private static CompletableFuture<?> reserveProducerId(
-      RouteWatcher routes, JobEndpoints.Endpoint source, String producerId) {
-    List<TaskId> tasks =
-        source.generations().stream()
-            .map(generation -> new TaskId(routes.getJobId(), generation.groupId(), 0))
-            .toList();
-    int currentGroupId = source.getCurrentGeneration().groupId();
-    return TaskCall.startAll(
+  private static CompletableFuture<RelayRequest.Response> callRelay(
+      RouteWatcher routes, RelayRequest request) {
+    return TaskCall.start(
         routes,
-        tasks,
-        task ->
-            new ProducerRequest(
-                new SourcePartition(task, source.name()),
-                producerId,
-                task.groupId() == currentGroupId ? Action.RESERVE_FOR_HTTP : Action.PROBE_FOR_HTTP,
-                0,
-                0),
-        ProducerRequest.Response.class);
+        request.partition().task(),
+        request,
+        RelayRequest.Response.class,
+        request.computeWaitMillis());
   }
 
   private static <T> CompletableFuture<T> cancelAfter(

@@ -3,11 +3,14 @@ package dev.gtflow.server.relay;
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.protocol.cluster.TaskGroup;
-import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.route.RouteService;
+import dev.gtflow.runtime.source.HttpProducerTable;
+import dev.gtflow.runtime.source.SourceSettings;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
 import dev.gtflow.runtime.task.TaskPlugin;
@@ -18,8 +21,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs the relay tasks, which partition records on behalf of HTTP producers. */
 public final class RelayPlugin implements TaskPlugin {
-  private record Relay(Map<String, RelayBuffer> buffers, EventLoop mainLoop)
-      implements TaskComponent {
+  private record Relay(Map<String, RelayBuffer> buffers) implements TaskComponent {
     CompletableFuture<RelayRequest.Response> handleRequest(RelayRequest request) {
       String sourceName = request.partition().sourceName();
       RelayBuffer buffer = buffers.get(sourceName);
@@ -38,15 +40,25 @@ public final class RelayPlugin implements TaskPlugin {
 
     @Override
     public void close() {
-      buffers.values().forEach(buffer -> buffer.close(mainLoop));
+      buffers.values().forEach(RelayBuffer::close);
     }
   }
 
   private final ClusterConnection connection;
+  private final Metrics metrics;
+  private final SourceSettings settings;
+  private final MemoryBudget memory;
 
   /** Creates the plugin from the node's own connection to its cluster. */
-  public RelayPlugin(ClusterConnection connection) {
+  public RelayPlugin(
+      ClusterConnection connection,
+      Metrics metrics,
+      SourceSettings settings,
+      MemoryBudget nodeMemory) {
     this.connection = connection;
+    this.metrics = metrics;
+    this.settings = settings;
+    memory = nodeMemory.createShare();
   }
 
   @Override
@@ -69,14 +81,27 @@ public final class RelayPlugin implements TaskPlugin {
       return;
     }
     Map<String, RelayBuffer> buffers = new LinkedHashMap<>();
+    Map<String, HttpProducerTable> tables = new LinkedHashMap<>();
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
       RequestHistory history = new RequestHistory();
-      RelayBuffer buffer = new RelayBuffer(context, source.name(), connection, history);
+      HttpProducerTable producers =
+          new HttpProducerTable(context, source.name(), settings, metrics, history::removeProducer);
+      RelayOutbox outbox =
+          new RelayOutbox(
+              context,
+              source,
+              connection,
+              new LegacyRelayState(producers, history),
+              memory.createShare());
       context.addParticipant("relay-history/" + source.name(), history);
-      context.addParticipant("relay/" + source.name(), buffer);
-      buffers.put(source.name(), buffer);
+      context.addParticipant("relay/" + source.name(), outbox);
+      tables.put(source.name(), producers);
+      buffers.put(
+          source.name(),
+          new RelayBuffer(context, producers, history, outbox, memory.createShare()));
     }
-    context.addComponent(new Relay(buffers, connection.getLoop()));
+    HttpProducerTable.addComponent(context, tables);
+    context.addComponent(new Relay(buffers));
   }
 }

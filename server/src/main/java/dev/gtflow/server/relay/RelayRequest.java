@@ -9,11 +9,26 @@ import dev.gtflow.protocol.route.TaskResponse;
  * Passes the records of an HTTP request to the relay task of its producer.
  *
  * @param isReplay whether a repeat that is too old to verify is skipped by its numbers
+ * @param isReserved whether the sender has reserved the id at the source's partitions
  */
 @MessageType(id = 430)
 record RelayRequest(
-    SourcePartition partition, String producerId, NumberedRecords body, boolean isReplay)
+    SourcePartition partition,
+    String producerId,
+    NumberedRecords body,
+    boolean isReplay,
+    boolean isReserved)
     implements Message {
+  /** Error code: the relay does not know the id, and {@code isReserved} is false. */
+  static final String NOT_RESERVED = "producer_not_reserved";
+
+  private static final int WAIT_MILLIS_PER_MIB = 2_000;
+
   /** The producer's record count. If it is below the request's sequence, nothing was saved. */
   record Response(long taskEpoch, long nextSequence) implements TaskResponse {}
+
+  /** Returns how long the relay holds the request. A repeat transfers the whole body again. */
+  int computeWaitMillis() {
+    return WAIT_MILLIS_PER_MIB * (1 + (body.records().length() >> 20));
+  }
 }

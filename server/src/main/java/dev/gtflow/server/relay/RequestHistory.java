@@ -158,6 +158,11 @@ final class RequestHistory implements CheckpointParticipant {
     return comparedCount == endCount - startCount ? Comparison.EQUAL : Comparison.UNKNOWN;
   }
 
+  void removeProducer(String producerId) {
+    removeRows(producerId);
+    removedIds.add(producerId);
+  }
+
   /** Sets a producer's history from format 1 of the relay's section, which had no other. */
   void restoreBoundaries(String producerId, List<StreamPosition> boundaries) {
     removeRows(producerId);

@@ -1,0 +1,130 @@
+package dev.gtflow.client.producer;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.client.route.TaskCall;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.ingest.ListProducersRequest;
+import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.ProducerSummary;
+import dev.gtflow.protocol.ingest.RetireProducerRequest;
+import dev.gtflow.protocol.ingest.SourcePartition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Lists, retires and reserves the producer ids of one source. Main loop only. */
+public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
+  /** Returns the relay task that numbers the records of an HTTP producer. */
+  public TaskId selectRelay(String producerId) {
+    int partition =
+        Math.floorMod(producerId.hashCode(), routes.countTasks(JobDefinition.RELAY_GROUP_ID));
+    return new TaskId(routes.getJobId(), JobDefinition.RELAY_GROUP_ID, partition);
+  }
+
+  /** Returns the ids that start with {@code idPrefix} and are neither retired nor archived. */
+  public CompletableFuture<List<ProducerSummary>> listProducers(String idPrefix) {
+    Map<String, ProducerSummary> current = new TreeMap<>();
+    List<ProducerSummary> retiredParts = new ArrayList<>();
+    Stream<CompletableFuture<Void>> listings =
+        Stream.concat(
+                listAllTasks().stream(), routes.listTasks(JobDefinition.RELAY_GROUP_ID).stream())
+            .map(
+                task ->
+                    listPages(
+                        new ListProducersRequest(getPartition(task), idPrefix, ""),
+                        isRetired(task)
+                            ? retiredParts::add
+                            : part -> current.merge(part.id(), part, ProducerSummary::merge)));
+    return CompletableFuture.allOf(listings.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            unused -> {
+              // A retired task's table is frozen, so only its record counts still hold.
+              for (ProducerSummary part : retiredParts) {
+                current.computeIfPresent(
+                    part.id(), (id, summary) -> summary.addRecords(part.recordCount()));
+              }
+              return List.copyOf(current.values());
+            });
+  }
+
+  public CompletableFuture<?> retireProducers(List<String> producerIds) {
+    Map<TaskId, List<String>> idsByTask =
+        new TreeMap<>(producerIds.stream().collect(Collectors.groupingBy(this::selectRelay)));
+    routes
+        .listTasks(source.getCurrentGeneration().groupId())
+        .forEach(task -> idsByTask.put(task, producerIds));
+    return TaskCall.startAll(
+        routes,
+        List.copyOf(idsByTask.keySet()),
+        task -> new RetireProducerRequest(getPartition(task), requireNonNull(idsByTask.get(task))),
+        RetireProducerRequest.Response.class);
+  }
+
+  /** Fails if any partition knows the id as retired or as that of a client library's producer. */
+  public CompletableFuture<Map<TaskId, ProducerRequest.Response>> probeForHttp(String producerId) {
+    return callTasks(listAllTasks(), producerId, ProducerRequest.Action.PROBE_FOR_HTTP);
+  }
+
+  /** Marks the id at one partition that is not suspended, which every claim's probe reaches. */
+  public CompletableFuture<?> reserveForHttp(
+      String producerId, Map<TaskId, ProducerRequest.Response> probes) {
+    TaskId task =
+        probes.entrySet().stream()
+            .filter(probe -> !isRetired(probe.getKey()))
+            .min(Comparator.comparing(probe -> probe.getValue().isSuspended()))
+            .orElseThrow()
+            .getKey();
+    return callTasks(List.of(task), producerId, ProducerRequest.Action.RESERVE_FOR_HTTP);
+  }
+
+  private CompletableFuture<Map<TaskId, ProducerRequest.Response>> callTasks(
+      List<TaskId> tasks, String producerId, ProducerRequest.Action action) {
+    return TaskCall.startAll(
+        routes,
+        tasks,
+        task -> new ProducerRequest(getPartition(task), producerId, action, 0, 0),
+        ProducerRequest.Response.class);
+  }
+
+  private CompletableFuture<Void> listPages(
+      ListProducersRequest request, Consumer<ProducerSummary> consumer) {
+    return TaskCall.start(
+            routes, request.partition().task(), request, ListProducersRequest.Response.class, 0)
+        .thenCompose(
+            response -> {
+              List<ProducerSummary> page = response.producers();
+              page.forEach(consumer);
+              return page.size() < ListProducersRequest.PAGE_SIZE
+                  ? CompletableFuture.completedFuture(null)
+                  : listPages(
+                      new ListProducersRequest(
+                          request.partition(), request.idPrefix(), page.get(page.size() - 1).id()),
+                      consumer);
+            });
+  }
+
+  List<TaskId> listAllTasks() {
+    return source.generations().stream()
+        .flatMap(generation -> routes.listTasks(generation.groupId()).stream())
+        .toList();
+  }
+
+  private boolean isRetired(TaskId task) {
+    return source.hasGroup(task.groupId())
+        && task.groupId() != source.getCurrentGeneration().groupId();
+  }
+
+  private SourcePartition getPartition(TaskId task) {
+    return new SourcePartition(task, source.name());
+  }
+}

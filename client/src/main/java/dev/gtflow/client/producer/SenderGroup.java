@@ -1,0 +1,141 @@
+package dev.gtflow.client.producer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.ingest.ProduceStatus;
+import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.net.RequestException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives a producer instance's senders to the current partitions of its source: their statuses,
+ * routes, probes and late claims. Main loop only.
+ */
+final class SenderGroup {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+
+  private final ProducerSession session;
+  private final EventLoop loop;
+  private final Executor guard;
+  private final Consumer<PartitionSender> progressListener;
+  private final Map<TaskId, PartitionSender> senders = new LinkedHashMap<>();
+  private final List<Cancellable> subscriptions = new ArrayList<>();
+  private Cancellable keepAliveTimer = Cancellable.NONE;
+  private boolean isTickScheduled;
+  private boolean isSending;
+
+  /**
+   * Creates a group that sends no record before the first call of {@link #sendBatches}.
+   *
+   * @param guard runs a step at once, and ends the producer if it throws a {@link RequestException}
+   * @param progressListener called when a sender's acknowledged count may have risen
+   */
+  SenderGroup(ProducerSession session, Executor guard, Consumer<PartitionSender> progressListener) {
+    this.session = session;
+    this.guard = guard;
+    this.progressListener = progressListener;
+    loop = session.connection.getLoop();
+    subscriptions.add(
+        session.connection.addStatusListener(
+            session.instanceId, status -> guard.execute(() -> handleStatus(status))));
+    scheduleKeepAlive();
+  }
+
+  /** Adds a sender, and claims its partition if it has no grant. */
+  void addSender(PartitionSender sender) {
+    senders.put(sender.getTask(), sender);
+    if (!sender.hasGrant()) {
+      CompletableFuture<ProducerRequest.Response> claim = session.claimPartition(sender.getTask());
+      subscriptions.add(() -> claim.cancel(false));
+      claim.whenComplete(
+          (grant, cause) ->
+              loop.execute(() -> guard.execute(() -> finishClaim(sender, grant, cause))));
+    }
+  }
+
+  void sendBatches() {
+    isSending = true;
+    senders.values().forEach(PartitionSender::sendBatches);
+    scheduleTick();
+  }
+
+  /** Moves to the tasks' new owners. The source must still have the same generation. */
+  void followRoutes() {
+    senders.values().forEach(PartitionSender::followRoutes);
+    if (isSending) {
+      sendBatches();
+    }
+  }
+
+  /** Ends all activity. The senders keep their batches. */
+  void stopSenders() {
+    subscriptions.forEach(Cancellable::cancel);
+    keepAliveTimer.cancel();
+    senders.values().forEach(PartitionSender::cancelBackoff);
+    senders.clear();
+  }
+
+  private void finishClaim(
+      PartitionSender sender, ProducerRequest.Response grant, @Nullable Throwable cause) {
+    if (senders.isEmpty()) {
+      return;
+    }
+    if (cause != null) {
+      throw RequestException.from(cause);
+    }
+    sender.acceptGrant(grant);
+    continueSending(sender);
+  }
+
+  private void handleStatus(ProduceStatus status) {
+    PartitionSender sender = senders.get(status.task());
+    if (sender != null) {
+      session.fanIn.recordSenderCount(status.senderCount());
+      sender.handleStatus(status);
+      session.lingerPolicy.setSenderCount(session.fanIn.getSenderCount());
+      session.lingerPolicy.setCheckpointIntervalNanos(status.checkpointIntervalNanos());
+      continueSending(sender);
+    }
+  }
+
+  private void continueSending(PartitionSender sender) {
+    if (isSending) {
+      sender.sendBatches();
+    }
+    progressListener.accept(sender);
+  }
+
+  private void scheduleTick() {
+    if (isTickScheduled || session.batchBytes == 0 || senders.isEmpty()) {
+      return;
+    }
+    isTickScheduled = true;
+    loop.schedule(
+        TICK_NANOS,
+        () -> {
+          isTickScheduled = false;
+          senders.values().forEach(PartitionSender::probeIfSilent);
+          scheduleTick();
+        });
+  }
+
+  private void scheduleKeepAlive() {
+    keepAliveTimer =
+        loop.schedule(
+            ProducerRequest.KEEP_ALIVE_INTERVAL.toNanos(),
+            () -> {
+              senders.values().forEach(PartitionSender::sendProbe);
+              scheduleKeepAlive();
+            });
+  }
+}

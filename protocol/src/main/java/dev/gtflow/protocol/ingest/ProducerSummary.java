@@ -1,0 +1,21 @@
+package dev.gtflow.protocol.ingest;
+
+/**
+ * What a source knows of one producer id.
+ *
+ * @param idleMinutes how long the job has run since the producer last contacted it
+ */
+public record ProducerSummary(String id, boolean usesHttp, long recordCount, long idleMinutes) {
+  /** Combines the summaries of two partitions. */
+  public ProducerSummary merge(ProducerSummary other) {
+    return new ProducerSummary(
+        id,
+        usesHttp || other.usesHttp,
+        recordCount + other.recordCount,
+        Math.min(idleMinutes, other.idleMinutes));
+  }
+
+  public ProducerSummary addRecords(long addedCount) {
+    return new ProducerSummary(id, usesHttp, recordCount + addedCount, idleMinutes);
+  }
+}

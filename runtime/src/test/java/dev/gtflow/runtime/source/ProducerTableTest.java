@@ -1,0 +1,103 @@
+package dev.gtflow.runtime.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.source.ProducerEntry.Kind;
+import dev.gtflow.runtime.source.ProducerEntry.Registration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ProducerTableTest {
+  private static final Registration OPEN = new Registration(Kind.DIRECT, 1, 0xAB, 1);
+  private static final Registration CLOSED = OPEN.revokeGrant(Kind.DIRECT);
+
+  private final List<Bytes> log = new ArrayList<>();
+  private ProducerTable table = new ProducerTable(100_000, entry -> {});
+
+  @Test
+  void dailyIdsKeepTheirPositionsInTwentyBytesEach() {
+    for (int day = 0; day < 150; day++) {
+      for (int gateway = 0; gateway < 1000; gateway++) {
+        storeRecords(gateway + "/" + day, CLOSED, day + 1);
+      }
+      writeCheckpoint();
+      advanceDays(1);
+    }
+    log.clear();
+    table.beginSnapshot();
+    while (!table.isSnapshotComplete()) {
+      writeCheckpoint();
+      advanceDays(1);
+    }
+    restoreTable(100_000);
+
+    assertThat(table.streamEntries().count()).isLessThanOrEqualTo(7000);
+    assertThat(Bytes.sumLengths(log)).isLessThan(150_000 * 22);
+    for (int day = 0; day < 150; day++) {
+      assertThat(table.register("7/" + day, OPEN).durable)
+          .isEqualTo(new StreamPosition(day + 1, -1));
+    }
+  }
+
+  @Test
+  void killedAnonymousProducerLeavesNothing() {
+    storeRecords("~ab", OPEN, 5);
+    storeRecords("named", OPEN, 5);
+    storeRecords("alive", OPEN, 5);
+    writeCheckpoint();
+
+    advanceDays(29);
+    assertThat(table.findEntry("~ab")).isNotNull();
+    table.recordContact(table.findEntry("alive"));
+    advanceDays(1);
+    restoreTable(10);
+
+    assertThat(table.streamEntries().map(entry -> entry.id)).containsExactly("alive");
+    assertThat(table.findAnyEntry("~ab")).isNull();
+    assertThat(table.findAnyEntry("named").durable.recordCount()).isEqualTo(5);
+  }
+
+  @Test
+  void fullTableArchivesClosedIdsButNotOpenOnes() {
+    restoreTable(2);
+    storeRecords("open", OPEN, 1);
+    storeRecords("retired", Registration.createWithoutGrant(Kind.RETIRED), 1);
+    writeCheckpoint();
+
+    storeRecords("new", OPEN, 1);
+    restoreTable(2);
+
+    assertThat(table.findAnyEntry("retired").registration.kind()).isEqualTo(Kind.RETIRED);
+    assertThatThrownBy(() -> table.register("third", OPEN)).hasMessageContaining("2 open ids");
+  }
+
+  private void storeRecords(String producerId, Registration registration, long recordCount) {
+    ProducerEntry entry = table.register(producerId, registration);
+    entry.received = new StreamPosition(recordCount, -1);
+    entry.processed = entry.received;
+  }
+
+  private void advanceDays(int dayCount) {
+    for (int minute = 0; minute < dayCount * 24 * 60; minute++) {
+      table.advanceUptime();
+    }
+  }
+
+  private void writeCheckpoint() {
+    CheckpointSection section = table.writeSection();
+    log.add(Bytes.concatenate(section.parts()));
+    section.onDurable().run();
+  }
+
+  private void restoreTable(int maxEntryCount) {
+    writeCheckpoint();
+    table = new ProducerTable(maxEntryCount, entry -> {});
+    log.forEach(table::restoreSection);
+    table.finishRestore();
+  }
+}
