@@ -155,7 +155,9 @@ public final class NodeProcess {
     return new HttpServer(
         routes,
         network::findPermission,
-        tls == null ? null : tls.createServerContext(ClientAuth.NONE));
+        tls == null ? null : tls.createServerContext(ClientAuth.NONE),
+        environment.getMemoryBudget(),
+        node.getMetrics());
   }
 
   private void registerProcessMetrics() {

@@ -43,6 +43,7 @@ public final class AsyncReader {
   /** Each response doubles it, so a reader of one page does not fetch much more than that. */
   private static final int INITIAL_FETCH_BYTES = 256 << 10;
 
+  private static final int SMALL_PREFETCH_BYTES = 192 << 10;
   private static final int MAX_BULK_FETCH_COUNT = 8;
   private static final long POLL_PERIOD_NANOS_PER_NODE = 250_000;
   private static final long MAX_POLL_PERIOD_NANOS = MILLISECONDS.toNanos(150);
@@ -65,6 +66,7 @@ public final class AsyncReader {
   private final RouteWatcher routes;
   private final String sinkName;
   private final ReaderOptions options;
+  private final Runnable lagListener;
   private final Cancellable subscription;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
   private final Map<TaskId, Long> offsets = new HashMap<>();
@@ -78,12 +80,29 @@ public final class AsyncReader {
 
   private JobEndpoints.@Nullable Endpoint sink;
   private int generationIndex;
+  private boolean isBulkAllowed;
   private boolean hasReturnedRecords;
   private @Nullable CompletableFuture<Void> waiter;
   private @Nullable RequestException failure;
 
   public AsyncReader(
       ClusterConnection connection, String jobName, String sinkName, ReaderOptions options) {
+    this(connection, jobName, sinkName, options, () -> {});
+    isBulkAllowed = true;
+  }
+
+  /**
+   * Creates a reader that fetches only small responses until {@link #allowBulkFetches}.
+   *
+   * @param lagListener runs whenever those do not suffice
+   */
+  public AsyncReader(
+      ClusterConnection connection,
+      String jobName,
+      String sinkName,
+      ReaderOptions options,
+      Runnable lagListener) {
+    this.lagListener = lagListener;
     this.sinkName = sinkName;
     this.options = options;
     history = new ReadHistory(options.cursor());
@@ -173,6 +192,11 @@ public final class AsyncReader {
     return sink == null ? options.cursor().orElse(current) : current;
   }
 
+  public void allowBulkFetches() {
+    isBulkAllowed = true;
+    startBulkFetches();
+  }
+
   public void close() {
     stop(new RequestException("reader_closed", "the reader is closed"));
   }
@@ -247,7 +271,15 @@ public final class AsyncReader {
     if (unfinishedPartitions.isEmpty()) {
       generationIndex++;
       startGeneration();
-    } else if (!laggingPartitions.isEmpty() && bulkPartitions.size() < MAX_BULK_FETCH_COUNT) {
+    } else if (isBulkAllowed) {
+      startBulkFetches();
+    } else if (!laggingPartitions.isEmpty()) {
+      lagListener.run();
+    }
+  }
+
+  private void startBulkFetches() {
+    while (!laggingPartitions.isEmpty() && bulkPartitions.size() < MAX_BULK_FETCH_COUNT) {
       bulkPartitions.add(laggingPartitions.element());
       fetchRecords(laggingPartitions.remove());
     }
@@ -277,7 +309,9 @@ public final class AsyncReader {
         options.isFollowing()
             && getGeneration().equals(requireNonNull(sink).getCurrentGeneration());
     int partitionCount = getGeneration().partitionCount();
-    boolean isBulk = partitionCount <= MAX_BULK_FETCH_COUNT || bulkPartitions.contains(partition);
+    boolean isBulk =
+        (isBulkAllowed && partitionCount <= MAX_BULK_FETCH_COUNT)
+            || bulkPartitions.contains(partition);
     int shareCount = isBulk ? Math.min(partitionCount, MAX_BULK_FETCH_COUNT) : partitionCount;
     ReadRequest request =
         new ReadRequest(
@@ -285,7 +319,9 @@ public final class AsyncReader {
             sinkName,
             getOffset(partition),
             history.findHistoryId(partition.task, getOffset(partition)),
-            Math.min(partition.fetchBytes, PREFETCH_BYTES / shareCount),
+            Math.min(
+                partition.fetchBytes,
+                (isBulkAllowed ? PREFETCH_BYTES : SMALL_PREFETCH_BYTES) / shareCount),
             !isBulk,
             isFollowing && getOffset(partition) != ReadRequest.EARLIEST ? POLL_MILLIS : 0,
             !isFollowing && partition.endOffset == UNKNOWN_END);

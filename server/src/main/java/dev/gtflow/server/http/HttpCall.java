@@ -4,18 +4,23 @@ import dev.gtflow.protocol.wire.Bytes;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
  * An authorized request with its complete body.
  *
  * @param executor the HTTP thread, for work that must stay off the main loop
+ * @param memory lends what the handler needs while it builds a large reply
+ * @param disconnection completes on the HTTP thread if the client leaves before the reply
  */
 public record HttpCall(
     Map<String, String> pathParameters,
     Map<String, String> queryParameters,
     Bytes body,
-    Executor executor) {
+    Executor executor,
+    HttpMemory memory,
+    CompletableFuture<Void> disconnection) {
 
   /** Returns the decoded path segment that the route's template calls {@code name}. */
   public String getPathParameter(String name) {

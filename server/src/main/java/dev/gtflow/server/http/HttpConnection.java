@@ -1,15 +1,12 @@
 package dev.gtflow.server.http;
 
+import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -17,34 +14,53 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Arrays;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves one connection's requests, one at a time. A body counts against the server's memory budget
- * until its reply is ready; the body of a refused request is discarded as it arrives.
+ * Serves one connection's requests, one at a time. It reads only while it has memory for the body;
+ * the body of a refused request is discarded as it arrives.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
-  private final HttpRouter router;
-  private final Semaphore bodyBudget;
-  private HttpRouter.@Nullable Match match;
-  private byte[] body = new byte[0];
-  private int bodyLength;
-  private boolean isKeepAlive;
+  /** One request, from its head until its reply is written and its body has ended. */
+  private static final class Exchange {
+    final CompletableFuture<Void> disconnection = new CompletableFuture<>();
 
-  HttpConnection(HttpRouter router, Semaphore bodyBudget) {
+    /** Null once the request is refused or dispatched. */
+    HttpRouter.@Nullable Match match;
+
+    byte[] body = Bytes.EMPTY.array();
+    int bodyLength;
+    long maxBodyLength;
+    boolean isKeepAlive;
+    boolean isReceived;
+    boolean isAnswered;
+  }
+
+  private final HttpRouter router;
+  private final HttpMemory memory;
+  private final HttpMemory.Lease lease;
+  private final Counter stallCounter;
+  private Exchange exchange = new Exchange();
+
+  HttpConnection(HttpRouter router, HttpMemory memory, Counter stallCounter) {
     this.router = router;
-    this.bodyBudget = bodyBudget;
+    this.memory = memory;
+    this.stallCounter = stallCounter;
+    lease = memory.createLease();
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    boolean isRequestOver = message instanceof LastHttpContent;
     try {
+      if (message instanceof HttpRequest) {
+        exchange = new Exchange();
+      }
+      exchange.isReceived = message instanceof LastHttpContent;
       if (message.decoderResult().isFailure()) {
         throw new HttpException(
             400,
@@ -53,34 +69,28 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
       if (message instanceof HttpRequest request) {
         acceptHead(context, request);
-      }
-      if (message instanceof HttpContent content && match != null) {
-        appendContent(content.content());
-        if (content instanceof LastHttpContent) {
-          dispatchRequest(context, match);
-          return;
-        }
+      } else if (exchange.match != null) {
+        appendContent(context, ((HttpContent) message).content());
+      } else {
+        closeIfFinished(context);
       }
     } catch (HttpException e) {
-      discardRequest();
       // In these two cases it is unknown where the next request begins.
       if (message.decoderResult().isFailure()
           || (message instanceof HttpRequest request && HttpUtil.is100ContinueExpected(request))) {
-        isKeepAlive = false;
-        isRequestOver = true;
+        exchange.isKeepAlive = false;
+        exchange.isReceived = true;
       }
-      context.channel().config().setAutoRead(false);
+      takeBody();
       writeReply(context, e.toReply());
-    }
-    // Closing while the client still sends would reset the connection before it reads the refusal.
-    if (isRequestOver) {
-      closeUnlessKeptAlive(context);
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    discardRequest();
+    exchange.disconnection.complete(null);
+    takeBody();
+    lease.resetTo(0);
   }
 
   @Override
@@ -90,27 +100,60 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void acceptHead(ChannelHandlerContext context, HttpRequest request) {
-    isKeepAlive = HttpUtil.isKeepAlive(request);
-    match = router.matchRequest(request);
-    checkBodyLength(HttpUtil.getContentLength(request, 0L));
-    if (HttpUtil.is100ContinueExpected(request)) {
-      context.writeAndFlush(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-    }
+    exchange.isKeepAlive = HttpUtil.isKeepAlive(request);
+    exchange.match = router.matchRequest(request);
+    long declaredLength = HttpUtil.getContentLength(request, 0L);
+    checkBodyLength(declaredLength);
+    exchange.maxBodyLength = declaredLength > 0 ? declaredLength : HttpServer.MAX_BODY_BYTES;
+    // Large bodies get all their memory at once, or many incomplete ones could wait for each other.
+    runWithMemory(
+        context,
+        declaredLength > HttpMemory.MAX_SMALL_BYTES ? declaredLength : 0,
+        () -> {
+          lease.beginTransfer(() -> closeStalledConnection(context));
+          if (HttpUtil.is100ContinueExpected(request)) {
+            context.writeAndFlush(
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+          }
+        });
   }
 
-  private void appendContent(ByteBuf content) {
+  private void appendContent(ChannelHandlerContext context, ByteBuf content) {
     int length = content.readableBytes();
-    checkBodyLength((long) bodyLength + length);
-    if (!bodyBudget.tryAcquire(length)) {
-      throw new HttpException(
-          503, "overloaded", "this node's memory for request bodies is in use; retry the request");
+    int totalLength = exchange.bodyLength + length;
+    checkBodyLength(totalLength);
+    if (totalLength > exchange.body.length) {
+      long doubledLength = Math.min(2L * exchange.body.length, exchange.maxBodyLength);
+      exchange.body = Arrays.copyOf(exchange.body, (int) Math.max(totalLength, doubledLength));
     }
-    if (bodyLength + length > body.length) {
-      body = Arrays.copyOf(body, Math.max(bodyLength + length, 2 * body.length));
+    content.readBytes(exchange.body, exchange.bodyLength, length);
+    exchange.bodyLength = totalLength;
+    lease.recordProgress(length);
+    boolean isLarge = exchange.body.length > HttpMemory.MAX_SMALL_BYTES;
+    runWithMemory(
+        context,
+        isLarge ? exchange.maxBodyLength : exchange.body.length,
+        () -> {
+          if (exchange.isReceived && exchange.match != null) {
+            dispatchRequest(context, exchange.match);
+          }
+        });
+  }
+
+  /** Runs {@code action} once the lease holds {@code byteCount}, and reads nothing until then. */
+  private void runWithMemory(ChannelHandlerContext context, long byteCount, Runnable action) {
+    Runnable onGranted =
+        () -> {
+          if (context.channel().isActive()) {
+            action.run();
+            context.channel().config().setAutoRead(!exchange.isReceived);
+          }
+        };
+    if (lease.growTo(byteCount, onGranted)) {
+      action.run();
+    } else {
+      context.channel().config().setAutoRead(false);
     }
-    content.readBytes(body, bodyLength, length);
-    bodyLength += length;
   }
 
   private static void checkBodyLength(long length) {
@@ -125,58 +168,52 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void dispatchRequest(ChannelHandlerContext context, HttpRouter.Match request) {
-    Bytes content = new Bytes(body, 0, bodyLength);
-    resetRequest();
     context.channel().config().setAutoRead(false);
+    Bytes body = takeBody();
+    lease.resetTo(body.array().length);
     request
-        .invokeHandler(content, context.executor())
-        .thenAcceptAsync(
-            reply -> {
-              bodyBudget.release(content.length());
-              writeReply(context, reply);
-              closeUnlessKeptAlive(context);
-            },
-            context.executor());
+        .invokeHandler(body, context.executor(), memory, exchange.disconnection)
+        .thenAcceptAsync(reply -> writeReply(context, reply), context.executor());
   }
 
-  private void discardRequest() {
-    bodyBudget.release(bodyLength);
-    resetRequest();
-  }
-
-  private void resetRequest() {
-    match = null;
-    body = Bytes.EMPTY.array();
-    bodyLength = 0;
+  private Bytes takeBody() {
+    Bytes body = new Bytes(exchange.body, 0, exchange.bodyLength);
+    exchange.match = null;
+    exchange.body = Bytes.EMPTY.array();
+    exchange.bodyLength = 0;
+    return body;
   }
 
   /** Writes the reply, and resumes reading once the socket has accepted it. */
   private void writeReply(ChannelHandlerContext context, HttpReply reply) {
-    FullHttpResponse response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(reply.status()),
-            Unpooled.wrappedBuffer(reply.body().asByteBuffer()));
-    response
-        .headers()
-        .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
-        .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length())
-        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
-        .set("x-content-type-options", "nosniff");
-    if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
-      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    if (!context.channel().isActive()) {
+      return;
     }
-    response.headers().set(HttpHeaderNames.CONNECTION, isKeepAlive ? "keep-alive" : "close");
-    ChannelFuture written = context.writeAndFlush(response);
-    // Deferred, so that a series of pipelined refusals does not recurse.
-    written.addListener(
-        result -> context.executor().execute(() -> context.channel().config().setAutoRead(true)));
+    context.channel().config().setAutoRead(false);
+    lease.resetTo(reply.body().length());
+    lease.beginTransfer(() -> closeStalledConnection(context));
+    Runnable onWritten =
+        () -> {
+          lease.resetTo(0);
+          exchange.isAnswered = true;
+          if (!closeIfFinished(context)) {
+            context.channel().config().setAutoRead(true);
+          }
+        };
+    new ReplyWriter(context, lease, onWritten).writeReply(reply, exchange.isKeepAlive);
   }
 
-  private void closeUnlessKeptAlive(ChannelHandlerContext context) {
-    if (!isKeepAlive) {
-      context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> context.close());
+  /** Closing while the client still sends would reset the connection before it reads a refusal. */
+  private boolean closeIfFinished(ChannelHandlerContext context) {
+    boolean isFinished = exchange.isReceived && exchange.isAnswered && !exchange.isKeepAlive;
+    if (isFinished) {
+      context.close();
     }
+    return isFinished;
+  }
+
+  private void closeStalledConnection(ChannelHandlerContext context) {
+    stallCounter.increment();
+    context.close();
   }
 }

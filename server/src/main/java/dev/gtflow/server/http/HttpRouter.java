@@ -32,9 +32,10 @@ final class HttpRouter {
       Charset charset) {
 
     /** Runs the handler; a failure becomes an error reply. */
-    CompletableFuture<HttpReply> invokeHandler(Bytes body, Executor executor) {
+    CompletableFuture<HttpReply> invokeHandler(
+        Bytes body, Executor executor, HttpMemory memory, CompletableFuture<Void> disconnection) {
       return CompletableFuture.completedFuture(
-              new HttpCall(pathParameters, queryParameters, body, executor))
+              new HttpCall(pathParameters, queryParameters, body, executor, memory, disconnection))
           .thenCompose(
               call -> {
                 BodyEncoding.checkCharset(body, charset);

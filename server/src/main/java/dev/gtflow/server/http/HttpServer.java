@@ -1,5 +1,8 @@
 package dev.gtflow.server.http;
 
+import dev.gtflow.protocol.env.MemoryBudget;
+import dev.gtflow.protocol.metrics.Counter;
+import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.transport.Sockets;
@@ -17,7 +20,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,16 +31,19 @@ public final class HttpServer implements AutoCloseable {
 
   // A cursor in the query has an offset for each partition.
   private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
-  private static final int MAX_CONNECTIONS = 4096;
+
   private static final int IDLE_TIMEOUT_SECONDS = 120;
-  private static final long BODY_BUDGET_BYTES =
-      Math.max(MAX_BODY_BYTES, Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16));
+
+  // The memory of an idle connection.
+  private static final int CONNECTION_BYTES = 4 << 10;
+  private static final int TLS_CONNECTION_BYTES = 12 << 10;
 
   private final EventLoopGroup group = Sockets.createLoop("gtflow-http");
-  private final Semaphore connectionBudget = new Semaphore(MAX_CONNECTIONS);
-  private final Semaphore bodyBudget = new Semaphore((int) BODY_BUDGET_BYTES);
-  private final List<HttpRoute> routes;
-  private final Function<String, Optional<Permission>> authenticator;
+  private final HttpRouter router;
+  private final MemoryBudget connectionMemory;
+  private final HttpMemory bodyMemory;
+  private final Counter refusalCounter;
+  private final Counter stallCounter;
   private final @Nullable SslContext tls;
   private @Nullable Channel listener;
 
@@ -46,9 +51,20 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(
       List<HttpRoute> routes,
       Function<String, Optional<Permission>> authenticator,
-      @Nullable SslContext tls) {
-    this.routes = List.copyOf(routes);
-    this.authenticator = authenticator;
+      @Nullable SslContext tls,
+      MemoryBudget nodeMemory,
+      Metrics metrics) {
+    router = new HttpRouter(List.copyOf(routes), authenticator);
+    connectionMemory = nodeMemory.createShare();
+    bodyMemory = new HttpMemory(nodeMemory.createShare(), group);
+    refusalCounter =
+        metrics.counter(
+            "gtflow_http_refused_connections_total",
+            "HTTP connections refused for lack of memory.");
+    stallCounter =
+        metrics.counter(
+            "gtflow_http_stalled_transfers_total",
+            "Stalled HTTP uploads and downloads that were aborted to free their memory.");
     this.tls = tls;
   }
 
@@ -74,11 +90,13 @@ public final class HttpServer implements AutoCloseable {
   private final class ConnectionInitializer extends ChannelInitializer<SocketChannel> {
     @Override
     protected void initChannel(SocketChannel channel) {
-      if (!connectionBudget.tryAcquire()) {
+      int byteCount = tls == null ? CONNECTION_BYTES : TLS_CONNECTION_BYTES;
+      if (!connectionMemory.tryAcquireBytes(byteCount)) {
+        refusalCounter.increment();
         channel.close();
         return;
       }
-      channel.closeFuture().addListener(closed -> connectionBudget.release());
+      channel.closeFuture().addListener(closed -> connectionMemory.releaseBytes(byteCount));
       if (tls != null) {
         channel.pipeline().addLast(tls.newHandler(channel.alloc()));
       }
@@ -89,7 +107,7 @@ public final class HttpServer implements AutoCloseable {
               new HttpServerCodec(
                   new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
               new FlowControlHandler(),
-              new HttpConnection(new HttpRouter(routes, authenticator), bodyBudget));
+              new HttpConnection(router, bodyMemory, stallCounter));
     }
   }
 }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The records of one HTTP read, and the cursor after them. */
 record SinkPage(List<SinkBatch> batches, Cursor cursor) {
@@ -32,25 +33,43 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
   private static final long SLOW_PARTITION_MILLIS = 2_000;
 
   private static final long LONG_POLL_LINGER_MILLIS = 10;
+  private static final long LAGGING_PARTITION_MILLIS = 100;
 
   /**
    * Reads one page on the main loop. If {@code waitMillis} is 0, an empty page means that the
    * cursor is at the sink's end.
+   *
+   * @param reserveMemory is called at most once, before blocks are fetched
    */
   static CompletableFuture<SinkPage> read(
       ClusterConnection connection,
       String jobName,
       String sinkName,
       Optional<Cursor> start,
-      long waitMillis) {
+      long waitMillis,
+      Supplier<CompletableFuture<Void>> reserveMemory) {
     boolean isLongPoll = waitMillis > 0;
+    CompletableFuture<Void> lag = new CompletableFuture<>();
     AsyncReader reader =
-        new AsyncReader(connection, jobName, sinkName, new ReaderOptions(isLongPoll, start));
+        new AsyncReader(
+            connection,
+            jobName,
+            sinkName,
+            new ReaderOptions(isLongPoll, start),
+            () -> lag.complete(null));
+
     Collector collector =
         new Collector(
             connection.getLoop(),
             reader,
             isLongPoll ? LONG_POLL_LINGER_MILLIS : SLOW_PARTITION_MILLIS);
+    lag.thenCompose(
+            unused -> {
+              // Otherwise busy partitions would end every page before a lagging one has answered.
+              collector.extendLinger(LAGGING_PARTITION_MILLIS);
+              return reserveMemory.get();
+            })
+        .thenRunAsync(reader::allowBulkFetches, connection.getLoop());
     if (isLongPoll) {
       collector.finishAfter(waitMillis);
     }
@@ -79,9 +98,10 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
     final CompletableFuture<SinkPage> page = new CompletableFuture<>();
     private final EventLoop loop;
     private final AsyncReader reader;
-    private final long lingerMillis;
+
     private final List<SinkBatch> batches = new ArrayList<>();
     private Cancellable timer = Cancellable.NONE;
+    private long lingerMillis;
     private long byteCount;
 
     Collector(EventLoop loop, AsyncReader reader, long lingerMillis) {
@@ -98,6 +118,13 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
     void finishAfter(long delayMillis) {
       timer.cancel();
       timer = loop.schedule(MILLISECONDS.toNanos(delayMillis), this::finishPage);
+    }
+
+    void extendLinger(long minMillis) {
+      lingerMillis = Math.max(lingerMillis, minMillis);
+      if (!batches.isEmpty()) {
+        finishAfter(lingerMillis);
+      }
     }
 
     void collectBatches() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.env.MemoryBudget;
+import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.transport.Sockets;
@@ -73,7 +75,9 @@ class DashboardTest {
         new HttpServer(
             routes,
             token -> Optional.of(Permission.READ).filter(permission -> token.equals("reader")),
-            null)) {
+            null,
+            new MemoryBudget(16 << 20),
+            new Metrics())) {
       return runBrowser(
           chromium,
           "http://127.0.0.1:" + server.bind(new Peer("127.0.0.1", 0), acceptLoop) + "/login");

@@ -3,6 +3,7 @@ package dev.gtflow.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
@@ -55,7 +56,13 @@ class HttpServerTest {
                 Permission.PRODUCE,
                 List.of("q"),
                 HttpServerTest::echoAfterDelay));
-    server = new HttpServer(routes, token -> Optional.ofNullable(TOKENS.get(token)), null);
+    server =
+        new HttpServer(
+            routes,
+            token -> Optional.ofNullable(TOKENS.get(token)),
+            null,
+            new MemoryBudget(16 << 20),
+            new Metrics());
     port = server.bind(new Peer("127.0.0.1", 0), ACCEPT_LOOP);
   }
 
@@ -166,6 +173,28 @@ class HttpServerTest {
         AUTHORIZED_POST + "Connection: close\r\nContent-Length: " + body.length() + "\r\n\r\n";
 
     assertThat(exchangeText(head + body)).startsWith("HTTP/1.1 413");
+  }
+
+  @Test
+  void stalledUploadsYieldTheirMemory() throws IOException {
+    String body = "a".repeat(3 << 20);
+    String head = AUTHORIZED_POST + "Content-Length: " + body.length() + "\r\n";
+    try (Socket stalled = new Socket("127.0.0.1", port)) {
+      stalled.setSoTimeout(30_000);
+      stalled
+          .getOutputStream()
+          .write((head + "Expect: 100-continue\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+      assertThat(stalled.getInputStream().read()).as("the upload has its memory").isEqualTo('H');
+
+      assertThat(exchangeText(head + "\r\n" + body + FINAL_REQUEST))
+          .startsWith("HTTP/1.1 200")
+          .contains(body);
+
+      assertThat(stalled.getInputStream())
+          .as("the rest until it is closed")
+          .asString(StandardCharsets.UTF_8)
+          .endsWith("Continue\r\n\r\n");
+    }
   }
 
   @Test
