@@ -30,10 +30,6 @@ public final class CheckpointDecoder {
     isSkipping = true;
   }
 
-  public static MalformedDataException createUnknownSectionError(String name) {
-    return new MalformedDataException("a checkpoint has the unknown section \"" + name + "\"");
-  }
-
   /** Consumes the log's next entry. */
   public void decodeEntry(Bytes entry) {
     CheckpointFragment fragment = CheckpointFragment.decode(entry);

@@ -1,7 +1,5 @@
 package dev.gtflow.runtime.checkpoint;
 
-import dev.gtflow.protocol.wire.Bytes;
-
 /**
  * A part of a task whose state is stored as one named section of each checkpoint entry. All
  * sections of an entry become durable atomically. Every method is called on the task's loop.
@@ -10,7 +8,7 @@ import dev.gtflow.protocol.wire.Bytes;
  * the slowest participant needs. The log is then trimmed to the first entry of the pass, so the
  * sections written from there on must be sufficient to rebuild the participant.
  */
-public interface CheckpointParticipant {
+public interface CheckpointParticipant extends SectionConsumer {
   /** Returns whether the state differs from what the sections written so far describe. */
   boolean hasChanges();
 
@@ -27,15 +25,6 @@ public interface CheckpointParticipant {
    * of the full state. Called only if {@link #hasChanges} or not {@link #isSnapshotComplete}.
    */
   CheckpointSection writeSection();
-
-  /**
-   * Applies one section, in log order. Replay starts at the task's first entry or at the first
-   * entry of a complete pass. Later passes, complete or abandoned, are replayed too, so a full
-   * image must replace what is already known.
-   *
-   * @param section immutable, but retaining it keeps the whole entry in memory
-   */
-  void restoreSection(Bytes section);
 
   /** Starts a snapshot pass with the next section. */
   void beginSnapshot();

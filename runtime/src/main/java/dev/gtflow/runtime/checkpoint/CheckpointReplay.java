@@ -1,80 +1,79 @@
 package dev.gtflow.runtime.checkpoint;
 
-import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
-import java.util.List;
+import dev.gtflow.protocol.wire.MalformedDataException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Reads a checkpoint log once, and hands each whole checkpoint's sections to their owners. */
+/** Reads one checkpoint log, and hands each whole checkpoint's sections to their owners. */
 public final class CheckpointReplay {
-  private static final int READ_BYTES = 4 << 20;
-
-  private final Map<String, CheckpointParticipant> participants;
+  private final Map<String, ? extends SectionConsumer> consumers;
+  private final Predicate<String> isUnused;
   private final SnapshotPolicy replayedCosts = new SnapshotPolicy(0);
   private final CheckpointDecoder decoder;
-  private final Predicate<String> isUnused;
   private long nextIndex;
   private boolean hasSkippedSections;
 
-  /** A section without a participant is an error, unless {@code isUnused} accepts its name. */
+  /** A section without a consumer is an error, unless {@code isUnused} accepts its name. */
   public CheckpointReplay(
-      Map<String, CheckpointParticipant> participants, Predicate<String> isUnused) {
+      Map<String, ? extends SectionConsumer> consumers, Predicate<String> isUnused) {
+    this.consumers = consumers;
     this.isUnused = isUnused;
-    this.participants = participants;
     decoder = new CheckpointDecoder(this::applySection, replayedCosts);
   }
 
-  /** Applies the next durable entries, which a standby has before it may open the log. */
-  public void applyEntries(long firstIndex, List<Bytes> entries) {
-    entries.forEach(decoder::decodeEntry);
-    nextIndex = firstIndex + entries.size();
+  /** Applies the rest of {@code source}. Another source of the same log may then continue. */
+  public CompletableFuture<Void> replaySource(RestoreSource source) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    awaitPage(source, source.readPage(nextIndex), result);
+    return result;
   }
 
   public boolean hasSkippedSections() {
     return hasSkippedSections;
   }
 
-  /** Applies the remaining entries of {@code log}, and returns the costs of all applied ones. */
-  CompletableFuture<SnapshotPolicy> replayLog(TaskLog log, Counter entryCounter) {
-    nextIndex = Math.max(nextIndex, log.getFirstIndex());
-    entryCounter.add(log.getEndIndex() - nextIndex);
-    return PageLoop.forEachPage(
-            startRead(log, nextIndex), read -> read.thenApply(entries -> applyPage(log, entries)))
-        .thenApply(ignored -> replayedCosts);
+  long getNextIndex() {
+    return nextIndex;
   }
 
-  private static CompletableFuture<List<Bytes>> startRead(TaskLog log, long index) {
-    return index < log.getEndIndex()
-        ? log.read(index, READ_BYTES)
-        : CompletableFuture.completedFuture(List.of());
+  SnapshotPolicy getReplayedCosts() {
+    return replayedCosts;
   }
 
-  /**
-   * Applies {@code entries} with the next read in flight, and returns that read; empty at the end.
-   */
-  private Optional<CompletableFuture<List<Bytes>>> applyPage(TaskLog log, List<Bytes> entries) {
-    if (nextIndex >= log.getEndIndex()) {
-      return Optional.empty();
-    }
-    if (entries.isEmpty()) {
-      throw new IllegalStateException("a later epoch has trimmed entry " + nextIndex);
-    }
-    CompletableFuture<List<Bytes>> nextRead = startRead(log, nextIndex + entries.size());
-    applyEntries(nextIndex, entries);
-    return Optional.of(nextRead);
+  /** Applies each page with the next read in flight, without a growing chain of futures. */
+  private void awaitPage(
+      RestoreSource source,
+      CompletableFuture<Optional<CheckpointPage>> read,
+      CompletableFuture<Void> result) {
+    read.thenAccept(
+            page -> {
+              if (page.isEmpty()) {
+                result.complete(null);
+                return;
+              }
+              nextIndex = page.get().getNextIndex();
+              CompletableFuture<Optional<CheckpointPage>> nextRead = source.readPage(nextIndex);
+              page.get().entries().forEach(decoder::decodeEntry);
+              awaitPage(source, nextRead, result);
+            })
+        .exceptionally(
+            failure -> {
+              result.completeExceptionally(failure);
+              return null;
+            });
   }
 
   private void applySection(String name, Bytes section) {
-    CheckpointParticipant participant = participants.get(name);
-    if (participant != null) {
-      participant.restoreSection(section);
+    SectionConsumer consumer = consumers.get(name);
+    if (consumer != null) {
+      consumer.restoreSection(section);
     } else if (isUnused.test(name)) {
       hasSkippedSections = true;
     } else {
-      throw CheckpointDecoder.createUnknownSectionError(name);
+      throw new MalformedDataException("a checkpoint has the unknown section \"" + name + "\"");
     }
   }
 }

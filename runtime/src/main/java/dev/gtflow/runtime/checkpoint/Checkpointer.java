@@ -61,7 +61,11 @@ public final class Checkpointer implements Committer {
    * Completes {@code replay} from the log. The future fails if a participant rejects its section.
    */
   public CompletableFuture<Void> restore(CheckpointReplay replay) {
-    return replay.replayLog(log, restoredEntryCounter).thenAccept(snapshotPolicy::copyCosts);
+    restoredEntryCounter.add(
+        log.getEndIndex() - Math.max(replay.getNextIndex(), log.getFirstIndex()));
+    return replay
+        .replaySource(log)
+        .thenRun(() -> snapshotPolicy.copyCosts(replay.getReplayedCosts()));
   }
 
   /** Makes a snapshot pass a change to commit. */

@@ -2,13 +2,16 @@ package dev.gtflow.runtime.checkpoint;
 
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * A fenced log, used from a task's loop. Futures complete on that loop and never fail: operations
  * are retried, and a task whose log is fenced stops.
  */
-public interface TaskLog {
+public interface TaskLog extends RestoreSource {
+  int RESTORE_PAGE_BYTES = 4 << 20;
+
   /** Returns the index of the first entry that is not trimmed. */
   long getFirstIndex();
 
@@ -29,4 +32,20 @@ public interface TaskLog {
 
   /** Completes once a write quorum has confirmed that no higher epoch has sealed the log. */
   CompletableFuture<Void> confirmOwnership();
+
+  @Override
+  default CompletableFuture<Optional<CheckpointPage>> readPage(long fromIndex) {
+    long index = Math.max(fromIndex, getFirstIndex());
+    if (index >= getEndIndex()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return read(index, RESTORE_PAGE_BYTES)
+        .thenApply(
+            entries -> {
+              if (entries.isEmpty()) {
+                throw new IllegalStateException("a later epoch has trimmed entry " + index);
+              }
+              return Optional.of(new CheckpointPage(index, entries));
+            });
+  }
 }

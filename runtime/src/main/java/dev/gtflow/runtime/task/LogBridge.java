@@ -39,10 +39,7 @@ final class LogBridge implements TaskLog {
 
   @Override
   public CompletableFuture<List<Bytes>> read(long fromIndex, int maxBytes) {
-    CompletableFuture<List<Bytes>> entries = loop.callMainLoop(() -> log.read(fromIndex, maxBytes));
-    // The read then overlaps the rest of the caller's action.
-    loop.flushOutbox();
-    return entries;
+    return loop.callMainLoopNow(() -> log.read(fromIndex, maxBytes));
   }
 
   @Override

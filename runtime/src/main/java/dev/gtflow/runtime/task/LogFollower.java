@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.runtime.task.StateTransfer.CheckpointPage;
+import dev.gtflow.runtime.checkpoint.CheckpointPage;
 import dev.gtflow.runtime.task.StateTransfer.ReadCheckpoints;
 import dev.gtflow.storage.Log;
 import java.util.Optional;
@@ -82,7 +82,8 @@ final class LogFollower {
     long deadlineNanos = loop.nowNanos() + RETRY_TIMEOUT_NANOS;
     StateTransfer.fetchPage(
             services,
-            new ReadCheckpoints(spec.id(), spec.epoch() - 1, nextIndex),
+            new ReadCheckpoints(
+                spec.id(), spec.epoch() - 1, /* needsKeyedState= */ !spec.isRetired(), nextIndex),
             () -> !isStopped && loop.nowNanos() < deadlineNanos)
         // A future would swallow an exception of the handlers.
         .whenComplete(
@@ -116,7 +117,7 @@ final class LogFollower {
         reportReady();
       }
       schedulePoll();
-    } else if (nextIndex > 0 && page.getFirstIndex() != nextIndex) {
+    } else if (nextIndex > 0 && page.firstIndex() != nextIndex) {
       onGap.run();
     } else {
       // Directly after a checkpoint, senders have the least input to replay.
@@ -124,7 +125,7 @@ final class LogFollower {
         reportReady();
       }
       emptyPageCount = 0;
-      nextIndex = page.nextIndex();
+      nextIndex = page.getNextIndex();
       nextPage.complete(Optional.of(page));
     }
   }

@@ -14,10 +14,12 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.channel.BacklogImport;
 import dev.gtflow.runtime.channel.InputBacklog;
-import dev.gtflow.runtime.checkpoint.CheckpointDecoder;
-import dev.gtflow.runtime.checkpoint.PageLoop;
+import dev.gtflow.runtime.checkpoint.CheckpointPage;
+import dev.gtflow.runtime.checkpoint.CheckpointReplay;
+import dev.gtflow.runtime.checkpoint.SectionConsumer;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -96,21 +98,21 @@ final class StateImport {
 
   private CompletableFuture<Void> importPartition(TaskId source, int oldCount) {
     BacklogImport backlog = new BacklogImport(name -> findRecordFilter(name, source, oldCount));
-    CheckpointDecoder decoder =
-        new CheckpointDecoder(
-            (name, section) -> {
-              if (name.equals(ChainDriver.SECTION_NAME)) {
-                chain
-                    .getStore()
-                    .importSection(section, routingHash -> isOwnKey(routingHash, source, oldCount));
-              } else if (name.equals(InputBacklog.SECTION_NAME)) {
-                backlog.importSection(section);
-              } else if (!TaskChannels.isChannelSection(name) && !isEndpointSection(name)) {
-                throw CheckpointDecoder.createUnknownSectionError(name);
-              }
-              checkMemory();
-            });
-    return PageLoop.forEachPage(0L, index -> importPage(source, index, decoder))
+    SectionConsumer keyedState =
+        section -> {
+          chain
+              .getStore()
+              .importSection(section, routingHash -> isOwnKey(routingHash, source, oldCount));
+          checkMemory();
+        };
+    return new CheckpointReplay(
+            Map.<String, SectionConsumer>of(
+                ChainDriver.SECTION_NAME,
+                keyedState,
+                InputBacklog.SECTION_NAME,
+                backlog::importSection),
+            name -> TaskChannels.isChannelSection(name) || isEndpointSection(name))
+        .replaySource(index -> loop.callMainLoopNow(() -> fetchPage(source, index)))
         .thenRun(() -> backlog.finishImport(chain.getInputs().getBacklog()));
   }
 
@@ -165,24 +167,15 @@ final class StateImport {
         == spec.id().partition();
   }
 
-  /** Returns the index of the next page, or empty after the last. */
-  private CompletableFuture<Optional<Long>> importPage(
-      TaskId source, long fromIndex, CheckpointDecoder decoder) {
-    return loop.callMainLoop(() -> fetchPage(source, fromIndex))
-        .thenApply(
-            page -> {
-              page.entries().forEach(decoder::decodeEntry);
-              return Optional.of(page.nextIndex()).filter(index -> index < page.endIndex());
-            });
-  }
-
-  private CompletableFuture<StateTransfer.CheckpointPage> fetchPage(TaskId source, long fromIndex) {
+  private CompletableFuture<Optional<CheckpointPage>> fetchPage(TaskId source, long fromIndex) {
     NodeServices services = handle.getServices();
     long epoch =
         services.cluster().findAssignment(source).map(TaskAssignment::epoch).orElse(Long.MAX_VALUE);
     return StateTransfer.fetchPage(
-        services,
-        new StateTransfer.ReadCheckpoints(source, epoch, fromIndex),
-        () -> !handle.isStopped());
+            services,
+            new StateTransfer.ReadCheckpoints(
+                source, epoch, /* needsKeyedState= */ true, fromIndex),
+            () -> !handle.isStopped())
+        .thenApply(page -> page.entries().isEmpty() ? Optional.empty() : Optional.of(page));
   }
 }

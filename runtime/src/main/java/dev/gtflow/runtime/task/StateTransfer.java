@@ -7,7 +7,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Permission;
-import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.checkpoint.CheckpointPage;
 import dev.gtflow.storage.Log;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,16 +24,16 @@ final class StateTransfer {
   private static final long FIRST_CALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long MAX_CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
-  /** {@code minEpoch} excludes an owner that has not yet become read-only. */
+  /**
+   * Reads a page.
+   *
+   * @param minEpoch excludes an owner that has not yet become read-only
+   * @param needsKeyedState excludes a retired task, which discards that state. An importing task
+   *     whose node has not yet seen the end of its repartitioning can still commit.
+   */
   @MessageType(id = 390)
-  record ReadCheckpoints(TaskId task, long minEpoch, long fromIndex) implements Message {}
-
-  /** Entries from the requested index, or the log's first if that is higher; none at its end. */
-  record CheckpointPage(List<Bytes> entries, long nextIndex, long endIndex) {
-    long getFirstIndex() {
-      return nextIndex - entries.size();
-    }
-  }
+  record ReadCheckpoints(TaskId task, long minEpoch, boolean needsKeyedState, long fromIndex)
+      implements Message {}
 
   private StateTransfer() {}
 
@@ -49,7 +49,9 @@ final class StateTransfer {
   private static CompletableFuture<CheckpointPage> readPage(
       @Nullable TaskHandle task, ReadCheckpoints request) {
     Log log =
-        task == null || task.getSpec().epoch() < request.minEpoch()
+        task == null
+                || task.getSpec().epoch() < request.minEpoch()
+                || (request.needsKeyedState() && task.getSpec().isRetired())
             ? null
             : task.findCheckpointLog();
     if (log == null) {
@@ -57,11 +59,8 @@ final class StateTransfer {
     }
     long index = Math.max(request.fromIndex(), log.getFirstIndex());
     return index >= log.getDurableIndex()
-        ? CompletableFuture.completedFuture(new CheckpointPage(List.of(), index, index))
-        : log.read(index, READ_BYTES)
-            .thenApply(
-                entries ->
-                    new CheckpointPage(entries, index + entries.size(), log.getDurableIndex()));
+        ? CompletableFuture.completedFuture(new CheckpointPage(index, List.of()))
+        : log.read(index, READ_BYTES).thenApply(entries -> new CheckpointPage(index, entries));
   }
 
   /** Repeats {@code request} at the task's present owner for as long as {@code isActive}. */

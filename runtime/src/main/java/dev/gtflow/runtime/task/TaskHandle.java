@@ -9,6 +9,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
+import dev.gtflow.runtime.checkpoint.CheckpointPage;
 import dev.gtflow.runtime.checkpoint.TaskLog;
 import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.storage.Log;
@@ -173,7 +174,7 @@ final class TaskHandle {
   }
 
   /** Returns a standby's next entries, or empty if the rest must come from the task's own log. */
-  CompletableFuture<Optional<StateTransfer.CheckpointPage>> readCopiedPage() {
+  CompletableFuture<Optional<CheckpointPage>> readCopiedPage() {
     return follower == null
         ? CompletableFuture.completedFuture(Optional.empty())
         : follower.readPage();

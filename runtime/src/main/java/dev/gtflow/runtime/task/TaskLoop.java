@@ -65,6 +65,13 @@ final class TaskLoop implements EventLoop {
     return result;
   }
 
+  /** Like {@link #callMainLoop}, but the operation overlaps the rest of the caller's action. */
+  <R> CompletableFuture<R> callMainLoopNow(Supplier<CompletableFuture<R>> operation) {
+    CompletableFuture<R> result = callMainLoop(operation);
+    flushOutbox();
+    return result;
+  }
+
   private void runAction(Runnable action) {
     if (!isClosed) {
       action.run();
@@ -75,7 +82,7 @@ final class TaskLoop implements EventLoop {
     }
   }
 
-  void flushOutbox() {
+  private void flushOutbox() {
     if (!outbox.isEmpty()) {
       List<Runnable> actions = outbox;
       outbox = new ArrayList<>();

@@ -5,11 +5,9 @@ import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointReplay;
 import dev.gtflow.runtime.checkpoint.Checkpointer;
 import dev.gtflow.runtime.checkpoint.Committer;
-import dev.gtflow.runtime.checkpoint.PageLoop;
 import dev.gtflow.runtime.checkpoint.TaskLog;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +40,7 @@ final class TaskRestorer {
 
   /** Applies the previous owner's checkpoints for as long as the task is a standby. */
   CompletableFuture<Void> copyCheckpoints() {
-    return PageLoop.forEachPage(
-        loop.callMainLoop(handle::readCopiedPage),
-        read -> read.thenApply(page -> page.map(this::applyCopiedPage)));
+    return replay.replaySource(index -> loop.callMainLoopNow(handle::readCopiedPage));
   }
 
   /** Loads the remaining state, and returns the committer that appends to {@code log}. */
@@ -74,15 +70,6 @@ final class TaskRestorer {
         .importState()
         .thenCompose(imported -> checkpointer.writeSnapshot())
         .thenApply(ignored -> checkpointer);
-  }
-
-  /** Applies {@code page} with the next read in flight, and returns that read. */
-  private CompletableFuture<Optional<StateTransfer.CheckpointPage>> applyCopiedPage(
-      StateTransfer.CheckpointPage page) {
-    var nextRead = loop.callMainLoop(handle::readCopiedPage);
-    loop.flushOutbox();
-    replay.applyEntries(page.getFirstIndex(), page.entries());
-    return nextRead;
   }
 
   /** A task that runs no chain restores only its sources and sinks. */

@@ -82,6 +82,18 @@ class CheckpointerTest {
     assertThatThrownBy(() -> restoreInto(new Counters())).hasMessageContaining("version is 9");
   }
 
+  @Test
+  void refusesAnUnknownSection() {
+    Counters counters = new Counters();
+    Checkpointer checkpointer = restoreInto(counters);
+    counters.incrementKey(0);
+    checkpointer.commit();
+    log.completeAppends(1);
+
+    assertThatThrownBy(() -> new CheckpointReplay(Map.of(), name -> false).replaySource(log).join())
+        .hasMessageContaining("unknown section \"c\"");
+  }
+
   private Checkpointer restoreInto(Counters counters) {
     Checkpointer checkpointer = new Checkpointer(log, Map.of("c", counters), LIMITS, new Metrics());
     checkpointer.restore(new CheckpointReplay(Map.of("c", counters), name -> false)).join();

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.client.Cursor;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +99,30 @@ class ClusterTimeTest {
     assertThat(readAll(Optional.of(end)).records()).isEmpty();
   }
 
+  @Test
+  void retentionChangesOnFullDisks() {
+    cluster.awaitResult(
+        cluster.admin.upgradeJob(
+            AdminCluster.JOB, new UpgradeOptions(Map.of(), Map.of(), /* isReset= */ true)));
+    for (String nodeId : NODE_IDS) {
+      SimulatedDisk disk = cluster.getProcess(nodeId).getDisk();
+      disk.setCapacityBytes(disk.getUsedBytes() + (40 << 20));
+    }
+    CompletableFuture<Void> send = startLargeRecords();
+    while (cluster.simulator.runUntil(send::isDone, Duration.ofSeconds(30))) {
+      send.join();
+      send = startLargeRecords();
+    }
+
+    UpgradeOptions shorter = new UpgradeOptions(Map.of(), Map.of("sums", 5_000L), false);
+    cluster.simulator.await(
+        cluster.admin.upgradeJob(AdminCluster.JOB, AdminCluster.JAR, shorter.withDataLoss()),
+        Duration.ofSeconds(5));
+
+    assertThat(cluster.getStatus().warnings())
+        .anyMatch(warning -> warning.contains("disk is full"));
+  }
+
   private AdminCluster.Page<SumJob.Sum> readAll(Optional<Cursor> cursor) {
     cluster.awaitResult(cluster.admin.flushJob(AdminCluster.JOB, AdminCluster.TIMEOUT));
     return cluster.readPage("sums", SumJob.Sum.class, cursor);
@@ -106,12 +133,15 @@ class ClusterTimeTest {
   }
 
   private void sendLargeRecords() {
-    cluster.awaitResult(
-        cluster.sendLines(
-            IntStream.range(0, RECORD_COUNT)
-                .mapToObj(index -> new BigInteger(32_000, new Random(index)).toByteArray())
-                .map(key -> HexFormat.of().formatHex(key) + ",1")
-                .toArray(String[]::new)));
+    cluster.awaitResult(startLargeRecords());
+  }
+
+  private CompletableFuture<Void> startLargeRecords() {
+    return cluster.sendLines(
+        IntStream.range(0, RECORD_COUNT)
+            .mapToObj(index -> new BigInteger(32_000, new Random(index)).toByteArray())
+            .map(key -> HexFormat.of().formatHex(key) + ",1")
+            .toArray(String[]::new));
   }
 
   private void assertTimeError(Duration expectedError) {
