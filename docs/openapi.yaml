@@ -148,6 +148,18 @@ components:
         dataDirectory: { type: string }
         httpUrl: { type: string }
         controller: { type: boolean }
+        disk: { $ref: "#/components/schemas/DiskUsage" }
+    DiskUsage:
+      type: object
+      description: All zero for a worker, and for a node that does not answer.
+      properties:
+        totalBytes: { type: integer, format: int64 }
+        freeBytes: { type: integer, format: int64 }
+        checkpointBytes: { type: integer, format: int64 }
+        historyBytes: { type: integer, format: int64 }
+        historyBytesByJob: { type: object, additionalProperties: { type: integer, format: int64 } }
+        corruptSegmentCount: { type: integer }
+        corruptionCount: { type: integer, format: int64 }
     FailoverSummary:
       type: object
       properties:

@@ -2,6 +2,7 @@ package dev.gtflow.cli;
 
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.ClusterStatus;
+import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.server.http.Json;
@@ -56,14 +57,18 @@ final class StatusCommand implements Callable<Integer> {
         status.tolerance().configured());
     status.warnings().forEach(warning -> output.println("Warning: " + warning));
     output.println();
-    TextTable table = new TextTable("NODE", "MACHINE", "ROLE", "STATE", "PID", "HTTP");
+    TextTable table =
+        new TextTable("NODE", "MACHINE", "ROLE", "STATE", "PID", "HISTORY", "DISK FREE", "HTTP");
     for (ClusterStatus.NodeSummary node : status.nodes()) {
+      boolean hasDisk = node.disk().totalBytes() > 0;
       table.addRow(
           node.id(),
           node.machine() + (node.zone().isEmpty() ? "" : " in " + node.zone()),
           node.role() + (node.controller() ? ", controller" : ""),
           node.state(),
           node.pid(),
+          hasDisk ? DiskUsage.formatBytes(node.disk().historyBytes()) : "",
+          hasDisk ? DiskUsage.formatBytes(node.disk().freeBytes()) : "",
           node.httpUrl());
     }
     table.printRows(output);

@@ -119,6 +119,7 @@ public final class Node {
                     getTaskStatuses(),
                     selfCheck.getFault(),
                     findProblem(),
+                    storage.getDiskUsage(),
                     control.listNodesUnreachableFromClients()));
     statusService = new StatusService(services, control, storage, statuses);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);

@@ -1,5 +1,6 @@
 package dev.gtflow.storage;
 
+import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.LogCatalog;
@@ -20,6 +21,7 @@ import java.util.function.Predicate;
  */
 public final class Storage {
 
+  private final ClusterView view;
   private final LogCatalog catalog;
   private final StorageSettings settings;
 
@@ -37,6 +39,7 @@ public final class Storage {
       PositionWitness witness,
       StorageSettings settings) {
 
+    this.view = view;
     this.catalog = catalog;
     this.settings = settings;
     identity = new Member(view.getLocalNodeId(), 0);
@@ -95,11 +98,25 @@ public final class Storage {
     return shardServer.findProblem();
   }
 
-  /** Returns whether a segment names another incarnation of this server. */
-  public boolean isFormerIncarnationInUse() {
+  public DiskUsage getDiskUsage() {
+    return shardServer.getDiskUsage();
+  }
+
+  /**
+   * Returns whether a segment names an earlier incarnation of this server, or lacks its full
+   * tolerance until this one is filled.
+   */
+  public boolean isAwaitingRepair() {
+    int tolerance = view.getStripeGroups().computeTolerance(view.getServers().size());
     return catalog.getSegmentLists().values().stream()
         .flatMap(segmentList -> segmentList.segments().stream())
-        .flatMap(segment -> segment.members().stream())
-        .anyMatch(member -> member.nodeId().equals(identity.nodeId()) && !member.equals(identity));
+        .filter(
+            segment ->
+                segment.members().stream()
+                    .anyMatch(member -> member.nodeId().equals(identity.nodeId())))
+        .anyMatch(
+            segment ->
+                !segment.members().contains(identity)
+                    || segment.writeQuorum() - segment.dataShardCount() < tolerance);
   }
 }

@@ -248,9 +248,9 @@ class LogTest {
     cluster.simulator.runFor(Duration.ofMillis(10));
 
     assertThat(server.getIncarnation()).isGreaterThan(Member.FIRST_INCARNATION);
-    assertThat(server.getStorage().isFormerIncarnationInUse()).isTrue();
+    assertThat(server.getStorage().isAwaitingRepair()).isTrue();
     cluster.awaitRepair(server);
-    assertThat(server.getStorage().isFormerIncarnationInUse()).isFalse();
+    assertThat(server.getStorage().isAwaitingRepair()).isFalse();
   }
 
   @Test

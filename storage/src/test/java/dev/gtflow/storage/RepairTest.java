@@ -162,6 +162,25 @@ class RepairTest {
     assertReadableWithout(cluster.servers.subList(1, 3));
   }
 
+  @Test
+  void reportsTheHistorySizeAndWarnsAtThreeQuartersOfTheSpace() {
+    startCluster(3);
+    appendEntries(100);
+    Storage storage = getServer(1).getStorage();
+    SimulatedDisk disk = getServer(1).getDisk();
+
+    disk.setCapacityBytes(disk.getUsedBytes() + 40 * ENTRY_BYTES);
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(storage.getDiskUsage().historyBytes())
+        .isBetween(100L * ENTRY_BYTES, 102L * ENTRY_BYTES);
+    assertThat(storage.getDiskUsage().freeBytes()).isEqualTo(40L * ENTRY_BYTES);
+    assertThat(storage.findProblem()).isEmpty();
+
+    appendEntries(10);
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(storage.findProblem().orElseThrow()).startsWith("disk is filling up");
+  }
+
   private void startCluster(int serverCount) {
     cluster = TestCluster.startCluster(1, serverCount, TestCluster.SMALL_FILES);
     openLog(0);

@@ -33,7 +33,8 @@ public record ClusterStatus(
       String state,
       String dataDirectory,
       String httpUrl,
-      boolean controller) {}
+      boolean controller,
+      DiskUsage disk) {}
 
   /** A recent reassignment of one node's tasks. */
   public record FailoverSummary(long timeMillis, String node, String cause, int taskCount) {}

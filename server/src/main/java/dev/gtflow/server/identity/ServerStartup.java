@@ -96,10 +96,10 @@ final class ServerStartup {
                             + "; waiting to be admitted by a majority of the servers with their current disks"));
   }
 
-  /** Returns why this run has a new incarnation, while segments still name an earlier one. */
+  /** Returns why this run has a new incarnation, until repair has replaced the earlier one. */
   Optional<String> findUnrepairedLoss() {
     return doubt
-        .filter(cause -> storage.isFormerIncarnationInUse())
+        .filter(cause -> storage.isAwaitingRepair())
         .map(cause -> "repairing lost data: " + cause);
   }
 

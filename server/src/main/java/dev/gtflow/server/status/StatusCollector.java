@@ -1,5 +1,6 @@
 package dev.gtflow.server.status;
 
+import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -44,6 +45,7 @@ public final class StatusCollector {
       List<TaskStatus> tasks,
       String fault,
       Optional<String> problem,
+      DiskUsage disk,
       List<String> unreachableNodeIds) {}
 
   private final ClusterView cluster;

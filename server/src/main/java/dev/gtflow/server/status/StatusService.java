@@ -6,6 +6,7 @@ import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.ClusterStatus.FailoverSummary;
 import dev.gtflow.protocol.admin.ClusterStatus.FaultTolerance;
 import dev.gtflow.protocol.admin.ClusterStatus.NodeSummary;
+import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.admin.GetStatus;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
@@ -75,7 +76,10 @@ public final class StatusService {
     List<String> warnings = new ArrayList<>();
     FaultTolerance tolerance =
         tolerances.computeTolerance(
-            node -> reports.containsKey(node.id()) && reports.get(node.id()).fault().isEmpty(),
+            node ->
+                reports.containsKey(node.id())
+                    && reports.get(node.id()).fault().isEmpty()
+                    && reports.get(node.id()).disk().corruptSegmentCount() == 0,
             warnings::add);
     findSharedMachine().ifPresent(warnings::add);
     findIgnoredSetting().ifPresent(warnings::add);
@@ -117,7 +121,10 @@ public final class StatusService {
                         node.isRunning() && !reports.containsKey(node.id())
                             ? silentState
                             : formatConstant(node.state()),
-                        leaderId))
+                        leaderId,
+                        reports.containsKey(node.id())
+                            ? reports.get(node.id()).disk()
+                            : DiskUsage.UNKNOWN))
             .toList(),
         cluster.getJobs().stream()
             .map(job -> new JobSummarizer(cluster, job, taskStatuses).summarizeJob())
@@ -166,7 +173,8 @@ public final class StatusService {
                     + " runs several servers, so its failure counts several times; set role=worker on all but one");
   }
 
-  private static NodeSummary summarizeNode(NodeInfo node, String state, String leaderId) {
+  private static NodeSummary summarizeNode(
+      NodeInfo node, String state, String leaderId, DiskUsage disk) {
     return new NodeSummary(
         node.id(),
         node.machine(),
@@ -177,6 +185,7 @@ public final class StatusService {
         state,
         node.dataDirectory(),
         node.httpUrl(),
-        node.id().equals(leaderId));
+        node.id().equals(leaderId),
+        disk);
   }
 }

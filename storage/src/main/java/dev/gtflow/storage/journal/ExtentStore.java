@@ -1,5 +1,6 @@
 package dev.gtflow.storage.journal;
 
+import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.SegmentId;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,10 @@ final class ExtentStore {
   /** Returns the size of the extents, which are measured in the background after a start. */
   long sumBytes() {
     return groups.values().stream().mapToLong(state -> state.byteCount).sum();
+  }
+
+  void visitBytes(ObjLongConsumer<LogId> visitor) {
+    groups.forEach((group, state) -> visitor.accept(group.segment().log(), state.byteCount));
   }
 
   List<ExtentGroup> listGroups() {

@@ -2,7 +2,9 @@ package dev.gtflow.storage.journal;
 
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.StorageSettings;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -35,6 +38,9 @@ public final class Journal {
   private static final long START_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_CALLBACK_COUNT = 1 << 16;
 
+  /** The capacity and the free space of a file system; both are 0 if they are unknown. */
+  public record DiskSpace(long totalBytes, long freeBytes) {}
+
   private record Content(JournalScanner.Result files, List<ExtentGroup> extentGroups) {}
 
   private final JournalDirectory directory;
@@ -50,6 +56,7 @@ public final class Journal {
   private final ShardReader historyReader;
   private final Compactor compactor;
   private final Scrubber scrubber;
+  private final Counter corruptionCounter;
   private Optional<String> startFailure = Optional.empty();
   private Function<SegmentId, IndexRange> publishedRanges = segment -> IndexRange.ALL;
 
@@ -117,6 +124,13 @@ public final class Journal {
         () -> (double) index.getShardCount(),
         "journal",
         directory.path());
+    corruptionCounter =
+        metrics.counter(
+            "gtflow_journal_corruptions_total",
+            "Findings of corrupt or unreadable data.",
+            "journal",
+            directory.path());
+    corruptionCounter.add(scan.damage().stream().count() + listCorruptSegments().size());
     scan.damage().ifPresent(damage -> LOG.warn("the journal is damaged: {}", damage));
     for (SegmentId segment : listCorruptSegments()) {
       LOG.warn("{} has lost shards of log {}", directory.path(), segment.log());
@@ -205,6 +219,24 @@ public final class Journal {
 
   public long sumLiveBytes() {
     return index.sumLiveBytes() + extents.sumBytes();
+  }
+
+  /** Passes on parts of {@link #sumLiveBytes}, each with its log. */
+  public void visitLiveBytes(ObjLongConsumer<LogId> visitor) {
+    index.visitLiveBytes(visitor);
+    extents.visitBytes(visitor);
+  }
+
+  public long getCorruptionCount() {
+    return corruptionCounter.get();
+  }
+
+  public void measureSpace(Consumer<DiskSpace> callback) {
+    Disk disk = directory.disk();
+    historyLoop.submit(
+        () -> new DiskSpace(disk.getTotalBytes(), disk.getFreeBytes()),
+        callback,
+        failure -> callback.accept(new DiskSpace(0, 0)));
   }
 
   /** Returns why no more shards can be stored, if that is the case. */
@@ -442,6 +474,7 @@ public final class Journal {
   }
 
   private void handleCorruption() {
+    corruptionCounter.increment();
     committer.scheduleWrite();
     compactor.moveShards();
     onCorruption.run();

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -209,6 +210,16 @@ final class ShardIndex {
 
   Optional<Long> findCorruptFileId() {
     return files.keySet().stream().filter(this::isFileCorrupt).findFirst();
+  }
+
+  void visitLiveBytes(ObjLongConsumer<LogId> visitor) {
+    segments.forEach(
+        (segment, entries) ->
+            visitor.accept(
+                segment.log(),
+                entries.values().stream()
+                    .mapToLong(entry -> estimateStoredBytes(entry.shard().header()))
+                    .sum()));
   }
 
   long sumLiveBytes() {

@@ -1,5 +1,6 @@
 package dev.gtflow.storage.shard;
 
+import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.LogId;
@@ -67,6 +68,7 @@ public final class ShardServer {
   private final MemoryBudget restoreBudget;
   private final List<Journal> journals = new ArrayList<>();
   private final Map<Peer, List<AppendResult>> unsentResults = new LinkedHashMap<>();
+  private Optional<DiskMonitor> monitor = Optional.empty();
   private @Nullable Member identity;
   private int pendingReadCount;
   private boolean isCollectionScheduled;
@@ -98,7 +100,11 @@ public final class ShardServer {
           Journal.open(environment, kind, settings, metrics, this::scheduleCorruptionReport));
     }
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-        .thenRun(() -> futures.forEach(future -> journals.add(future.join())));
+        .thenRun(
+            () -> {
+              futures.forEach(future -> journals.add(future.join()));
+              monitor = Optional.of(new DiskMonitor(loop, metrics, view, settings, journals));
+            });
   }
 
   /**
@@ -139,13 +145,20 @@ public final class ShardServer {
     return journals.stream().flatMap(journal -> journal.findRefusalCause().stream()).findFirst();
   }
 
+  public DiskUsage getDiskUsage() {
+    return monitor.map(DiskMonitor::getUsage).orElse(DiskUsage.UNKNOWN);
+  }
+
   /** Returns a description of a full, slow or corrupt disk. */
   public Optional<String> findProblem() {
     int corruptCount = listCorruptSegments().size();
     if (corruptCount > 0) {
       return Optional.of("disk is corrupt: shards of " + corruptCount + " segments await repair");
     }
-    return journals.stream().flatMap(journal -> journal.findProblem().stream()).findFirst();
+    return journals.stream()
+        .flatMap(journal -> journal.findProblem().stream())
+        .findFirst()
+        .or(() -> monitor.flatMap(DiskMonitor::findShortage));
   }
 
   private void registerHandlers() {
