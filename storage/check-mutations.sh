@@ -33,9 +33,9 @@ check_mutation w_too_small SegmentWriter \
 check_mutation k_too_large StripeShape \
   'writeQuorum - tolerance, writeQuorum' 'writeQuorum - tolerance + 1, writeQuorum'
 check_mutation delete_seal_with_segment Journal \
-  'index.deleteMarks(catalog::isDeleted);' \
-  'index.deleteMarks(log -> index.getSegmentIds().stream().noneMatch(id -> id.log().equals(log)));'
-check_mutation delete_unpublished Journal \
+  'index.deleteMarks(isDeleted);' \
+  'index.deleteMarks(log -> index.listSegmentIds().stream().noneMatch(id -> id.log().equals(log)));'
+check_mutation delete_unpublished ShardRetention \
   'segment.id().compareTo(id) > 0' 'true'
 check_mutation segment_id_is_reused OwnedSegments \
   'attemptCount++;' ''
@@ -49,12 +49,33 @@ check_mutation journal_is_not_synced JournalWriter \
   'file.sync();' ''
 check_mutation confirmation_quorum_too_small OwnershipConfirmer \
   '< delay.segment().writeQuorum()' '< 1'
+check_mutation torn_batch_is_kept FileScanner \
+  'if (!shard.header().matchesData(' 'if (false && !shard.header().matchesData('
+check_mutation second_header_is_ignored FileScanner \
+  'offset < fromOffset ? null' 'offset != chunkOffset + start ? null'
+check_mutation tail_is_evicted Compactor \
+  'header.index() < index.getMarks(header.segment().log()).durableIndex()' 'true'
+check_mutation extent_is_not_synced ExtentFile \
+  $'file.sync();\n      if (!isTableReadable' 'if (!isTableReadable'
+check_mutation empty_member_counts_as_holder RepairPolicy \
+  'Math.max(quorum - 1, remainingHolderCount)' 'quorum'
+check_mutation copy_is_published_early SegmentCopy \
+  'holders.countHolders(index) < target.writeQuorum()' 'false'
+check_mutation member_deletes_its_shards ShardRetention \
+  'noneMatch(member -> member.nodeId().equals(nodeId))' 'noneMatch(member -> false)'
 
-# Random faults seldom wipe a sealed member while the superseded owner still appends to it.
+# Random faults seldom wipe a sealed member while the superseded owner still appends to it, and
+# witnesses also expose a dropped last batch.
 run_seeds() {
-  mvn -B -q -Dquick -pl storage -am test -Dtest=LogTest
+  mvn -B -q -Dquick -pl storage -am test -Dtest=LogTest,JournalTest,RepairTest
 }
 check_mutation new_incarnation_accepts_appends ShardServer \
-  'append.incarnation() != Objects.requireNonNull(identity).incarnation()' 'false'
+  'incarnation != Objects.requireNonNull(identity).incarnation()' 'false'
+check_mutation corruption_is_a_torn_write Sectors \
+  '(isIntact && !hasStamp(sector, stamp))' '!isIntact || !hasStamp(sector, stamp)'
+check_mutation lost_shards_look_absent JournalScanner \
+  'if (hasLostBatches)' 'if (false)'
+check_mutation abandoned_segments_are_kept ShardRetention \
+  ' || isDiscarded(id)' ''
 
 exit $((undetected_count > 0))

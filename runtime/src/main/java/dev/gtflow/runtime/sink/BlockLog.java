@@ -42,8 +42,8 @@ final class BlockLog {
         : ranges.removeRangesBefore(opening.join().getFirstIndex());
   }
 
-  void restoreRanges(BlockRanges restored) {
-    ranges = restored;
+  void restoreRanges(BlockRanges suffix) {
+    ranges = ranges.replaceSuffix(suffix);
   }
 
   /** Opens the log unless that has begun. */

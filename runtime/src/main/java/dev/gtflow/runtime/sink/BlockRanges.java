@@ -2,6 +2,7 @@ package dev.gtflow.runtime.sink;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The entries of an output log that are valid blocks. Blocks are written before the checkpoint that
@@ -23,6 +24,19 @@ record BlockRanges(List<Range> ranges) {
 
   BlockRanges removeRangesBefore(long logIndex) {
     return new BlockRanges(ranges.stream().filter(range -> range.end() > logIndex).toList());
+  }
+
+  BlockRanges takeLastRanges(int maxCount) {
+    return new BlockRanges(ranges.subList(Math.max(0, ranges.size() - maxCount), ranges.size()));
+  }
+
+  /** Returns these ranges with {@code suffix} in place of those from its start on. */
+  BlockRanges replaceSuffix(BlockRanges suffix) {
+    long start = suffix.ranges.isEmpty() ? 0 : suffix.ranges.get(0).start();
+    return new BlockRanges(
+        Stream.concat(
+                ranges.stream().filter(range -> range.start() < start), suffix.ranges.stream())
+            .toList());
   }
 
   long getBlockCount() {

@@ -22,6 +22,7 @@ public final class PartitionSalvage {
   /** The records within checkpoints, by their end offset. */
   private final NavigableMap<Long, EncodedChunk> checkpointedChunks = new TreeMap<>();
 
+  private final SinkHistory history = new SinkHistory(() -> 0, 0);
   private BlockRanges blocks = BlockRanges.EMPTY;
   private long rolledOffset;
   private long endOffset;
@@ -56,8 +57,7 @@ public final class PartitionSalvage {
         new CheckpointDecoder(
             (name, section) -> {
               if (name.equals(SinkPlugin.getSectionName(sinkName))) {
-                applySection(
-                    SinkPartition.readSection(new WireReader(Bytes.wrap(section.toArray()))));
+                applySection(new WireReader(Bytes.wrap(section.toArray())));
               }
             });
     for (long index = log.getFirstIndex(); index < log.getEndIndex(); index++) {
@@ -70,8 +70,9 @@ public final class PartitionSalvage {
     }
   }
 
-  private void applySection(SinkPartition.Section section) {
-    blocks = section.blocks();
+  private void applySection(WireReader reader) {
+    SinkPartition.Section section = SinkPartition.readSection(reader, history);
+    blocks = blocks.replaceSuffix(section.blocks());
     rolledOffset = section.rolledOffset();
     Stream.concat(
             section.pendingBlocks().stream().map(Block::toChunk),
@@ -90,24 +91,25 @@ public final class PartitionSalvage {
   }
 
   private void readBlocks(OfflineLog log) {
-    nextOffset = log.getFirstIndex() == 0 ? 0 : UNKNOWN_OFFSET;
-    boolean isFirstBlock = true;
+    // Release 0.1.0 did not record the offset up to which it had trimmed.
+    boolean startsAtNextBlock = log.getFirstIndex() > 0 && history.getDeletedOffset() == 0;
+    nextOffset = startsAtNextBlock ? UNKNOWN_OFFSET : history.getDeletedOffset();
     for (BlockRanges.Range range : blocks.ranges()) {
       for (long index = Math.max(range.start(), log.getFirstIndex());
           index < range.end();
           index++) {
         Block block = log.readEntry(index).map(Block::decode).orElse(null);
         if (block != null) {
-          if (isFirstBlock) {
+          if (startsAtNextBlock) {
             nextOffset = block.header().firstOffset();
           }
           emitCheckpointedChunks(block.header().firstOffset());
           emitChunk(block.toChunk());
         }
-        isFirstBlock = false;
+        startsAtNextBlock = false;
       }
     }
-    if (isFirstBlock) {
+    if (startsAtNextBlock) {
       nextOffset = rolledOffset;
     }
   }

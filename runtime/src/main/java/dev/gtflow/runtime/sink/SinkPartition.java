@@ -26,6 +26,9 @@ import java.util.function.Predicate;
  * block when there are enough.
  */
 final class SinkPartition implements SinkWriter, CheckpointParticipant {
+  /** A failover can add a range, so only snapshots list all of them. */
+  private static final int MAX_REPEATED_RANGE_COUNT = 8;
+
   private static final WireFormat<Section> FORMAT = WireFormat.of(Section.class);
 
   /** Blocks hold the records before {@code rolledOffset}; this and earlier sections, the rest. */
@@ -71,8 +74,14 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     writer = new BlockWriter(blocks, loop, settings.bufferBytes(), this::evictUncommittedChunks);
   }
 
-  static Section readSection(WireReader reader) {
-    return FORMAT.read(reader);
+  /** Decodes a section, and applies its trailer to {@code history}. */
+  static Section readSection(WireReader reader, SinkHistory history) {
+    Section section = FORMAT.read(reader);
+    // A section of release 0.1.0 ends here.
+    if (reader.hasRemaining()) {
+      history.restoreUpdate(reader);
+    }
+    return section;
   }
 
   void setCommitListener(Runnable listener) {
@@ -132,7 +141,9 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     long startOffset = isSnapshotDue ? rolledOffset : Math.max(rolledOffset, checkpointedOffset);
     Section section =
         new Section(
-            blocks.getRanges(),
+            blocks
+                .getRanges()
+                .takeLastRanges(isSnapshotDue ? Integer.MAX_VALUE : MAX_REPEATED_RANGE_COUNT),
             rolledOffset,
             writer.listPendingBlocksAfter(startOffset),
             tail.listChunksAfter(Math.max(startOffset, writer.getEndOffset())));
@@ -159,12 +170,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   @Override
   public void restoreSection(Bytes data) {
-    WireReader reader = new WireReader(data);
-    Section section = readSection(reader);
-    // A section of release 0.1.0 ends here.
-    if (reader.hasRemaining()) {
-      history.restoreUpdate(reader);
-    }
+    Section section = readSection(new WireReader(data), history);
     blocks.restoreRanges(section.blocks());
     writer.restoreDurableOffset(section.rolledOffset());
     tail.removeChunks(0, section.rolledOffset());

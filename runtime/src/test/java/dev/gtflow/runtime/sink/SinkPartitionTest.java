@@ -103,6 +103,25 @@ class SinkPartitionTest {
   }
 
   @Test
+  void checkpointsDoNotGrowWithTheNumberOfFailovers() {
+    List<CheckpointSection> sections = new ArrayList<>();
+    for (int start = 0; start < 800; start += 40) {
+      SinkPartition owner = restorePartition(sections.toArray(CheckpointSection[]::new));
+      assertThat(readRecords(owner, 0)).isEqualTo(createRecords(0, start));
+      writeRecords(owner, start, start + 40);
+      sections.add(commitBlocks(owner));
+      writeRecords(owner, 1_000, 1_040);
+      commitBlocks(owner);
+    }
+    SinkPartition last = restorePartition(sections.toArray(CheckpointSection[]::new));
+
+    assertThat(decodeSection(last.writeSection()).blocks().ranges()).hasSize(8);
+    last.beginSnapshot();
+    assertThat(readRecords(restorePartition(last.writeSection()), 0))
+        .isEqualTo(createRecords(0, 800));
+  }
+
+  @Test
   void oneReadReturnsConsecutiveBlocksButNoAbandonedOne() {
     writeRecords(partition, 0, 120);
     CheckpointSection first = commitBlocks(partition);
@@ -140,9 +159,11 @@ class SinkPartitionTest {
         new Metrics().counter("records_total", "Records."));
   }
 
-  private SinkPartition restorePartition(CheckpointSection section) {
+  private SinkPartition restorePartition(CheckpointSection... sections) {
     SinkPartition restored = createPartition();
-    restored.restoreSection(Bytes.concatenate(section.parts()));
+    for (CheckpointSection section : sections) {
+      restored.restoreSection(Bytes.concatenate(section.parts()));
+    }
     restored.finishRestore();
     return restored;
   }

@@ -1,6 +1,7 @@
 package dev.gtflow.storage.journal;
 
 import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.env.DiskFile;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.storage.StorageSettings;
 import java.util.List;
@@ -8,15 +9,17 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Moves live shards, one step at a time: the oldest into extents when the index has too many, and
  * those of sparse or corrupt files to the end of the journal. Main loop only.
  */
 final class Compactor {
-  private static final int COMPACTION_STEP_BYTES = 2 << 20;
+  private static final int STEPS_PER_FILE = 16;
   private static final int EVICTION_STEP_BYTES = 4 << 20;
   private static final long ALLOWED_GARBAGE_FILE_COUNT = 8;
+  private static final int MAX_LIVE_RATIO_ON_FULL_DISK = 3;
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final EventLoop mainLoop;
@@ -28,6 +31,9 @@ final class Compactor {
   private final long indexedShardCount;
   private boolean isCompacting;
   private boolean isEvicting;
+
+  /** Set when the disk is full, until all files that qualify then are compacted. */
+  private boolean isReclaimingSpace;
 
   /** Shards beyond {@code indexedShardCount} are moved into extents. */
   Compactor(
@@ -57,10 +63,7 @@ final class Compactor {
     if (isCompacting) {
       return;
     }
-    boolean isDiskFull = committer.findWriteFailure().isPresent();
-    long allowedGarbageBytes =
-        (isDiskFull ? 1 : ALLOWED_GARBAGE_FILE_COUNT) * settings.journalFileBytes();
-    List<StoredShard> stored = index.selectShardsToMove(allowedGarbageBytes, COMPACTION_STEP_BYTES);
+    List<StoredShard> stored = selectShardsToCompact();
     if (stored.isEmpty()) {
       return;
     }
@@ -82,6 +85,30 @@ final class Compactor {
                         compactFiles();
                       }));
         });
+  }
+
+  private List<StoredShard> selectShardsToCompact() {
+    boolean isDiskFull = committer.findWriteFailure().isPresent();
+    if (isReclaimingSpace || isDiskFull) {
+      // A file is released only once all its shards are copied, so they must fit into the reserve.
+      long maxLiveBytes = isDiskFull ? settings.reservedDiskBytes() * 3 / 4 : Long.MAX_VALUE;
+      List<StoredShard> shards =
+          takeStep(index.streamShardsOfSparseFiles(MAX_LIVE_RATIO_ON_FULL_DISK, maxLiveBytes));
+      isReclaimingSpace = !shards.isEmpty();
+      return shards;
+    }
+    if (index.hasExcessGarbage(ALLOWED_GARBAGE_FILE_COUNT * settings.journalFileBytes())) {
+      return takeStep(index.streamShardsOfSparseFiles(1, Long.MAX_VALUE));
+    }
+    return index.findCorruptFileId().isPresent()
+        ? takeStep(index.streamShardsOfCorruptFiles())
+        : List.of();
+  }
+
+  private List<StoredShard> takeStep(Stream<StoredShard> shards) {
+    return ShardIndex.takeShards(
+        shards.iterator(),
+        Math.max(DiskFile.PAGE_BYTES, settings.journalFileBytes() / STEPS_PER_FILE));
   }
 
   private void evictShards() {

@@ -3,6 +3,7 @@ package dev.gtflow.storage.journal;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.wire.Bytes;
@@ -31,6 +32,8 @@ final class GroupCommitter {
   private static final long SLOW_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long DELAY_NANOS_PER_LOG = TimeUnit.MICROSECONDS.toNanos(600);
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+  private static final int MAX_CALLBACK_COUNT = 1 << 16;
   private static final int MAX_DELAYED_BYTES = 1 << 20;
 
   private static final class PendingBatch {
@@ -49,6 +52,7 @@ final class GroupCommitter {
   private final RandomGenerator random;
   private final JournalWriter writer;
   private final ShardIndex index;
+  private final MemoryBudget budget;
   private final int fileBytes;
   private final Runnable onCommit;
   private final Counter syncCounter;
@@ -79,6 +83,7 @@ final class GroupCommitter {
     mainLoop = environment.getMainLoop();
     random = environment.createRandom();
     writer = new JournalWriter(directory, settings);
+    budget = environment.getMemoryBudget().createShare();
     fileBytes = settings.journalFileBytes();
     syncCounter =
         metrics.counter("gtflow_journal_syncs_total", "Journal batches written and synced.");
@@ -100,8 +105,11 @@ final class GroupCommitter {
     return marks == null ? index.getMarks(log) : marks;
   }
 
-  long getQueuedBytes() {
-    return collecting.byteCount;
+  /** Returns whether the next batch is at its bound, so that requests must be dropped. */
+  boolean isOverloaded() {
+    return collecting.byteCount >= MAX_QUEUED_BYTES
+        || collecting.callbacks.size() >= MAX_CALLBACK_COUNT
+        || (collecting.byteCount >= MAX_DELAYED_BYTES && budget.getAvailableBytes() == 0);
   }
 
   /** Returns why shards cannot be written, until a periodic probe finds free space again. */
@@ -136,7 +144,9 @@ final class GroupCommitter {
       if (collecting.byteCount == 0) {
         collecting.firstShardNanos = mainLoop.nowNanos();
       }
-      collecting.byteCount += ShardIndex.estimateStoredBytes(header);
+      int byteCount = ShardIndex.estimateStoredBytes(header);
+      budget.acquireBytes(byteCount);
+      collecting.byteCount += byteCount;
       collecting.hasNewShards |= isNew;
       scheduleWrite();
     }
@@ -152,10 +162,6 @@ final class GroupCommitter {
   void forceCommit(Runnable callback) {
     collecting.isRequired = true;
     awaitCommit(callback);
-  }
-
-  int getCallbackCount() {
-    return collecting.callbacks.size();
   }
 
   /** Starts a batch after this pass of the loop, if there is anything to write or release. */
@@ -251,6 +257,7 @@ final class GroupCommitter {
       slowWriteNanos = now - writeStartNanos;
       slowReportEndNanos = now + SLOW_REPORT_NANOS;
     }
+    budget.releaseBytes(batch.byteCount);
     syncCounter.increment();
     byteCounter.add(stored.metadata().sumShardLengths());
     index.applyBatch(stored);
@@ -262,6 +269,7 @@ final class GroupCommitter {
   }
 
   private void failWrite(PendingBatch batch, IOException cause) {
+    budget.releaseBytes(batch.byteCount);
     if (writeFailure.isEmpty()) {
       LOG.warn("cannot write the journal: {}", cause.getMessage());
       recordFailure(cause);

@@ -34,9 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Journal {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
-  private static final long MAX_QUEUED_BYTES = 64 << 20;
   private static final long START_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MAX_CALLBACK_COUNT = 1 << 16;
 
   /** The capacity and the free space of a file system; both are 0 if they are unknown. */
   public record DiskSpace(long totalBytes, long freeBytes) {}
@@ -265,8 +263,7 @@ public final class Journal {
 
   /** Returns whether the write queue is at its bound, so that requests must be dropped. */
   public boolean isOverloaded() {
-    return committer.getQueuedBytes() >= MAX_QUEUED_BYTES
-        || committer.getCallbackCount() >= MAX_CALLBACK_COUNT;
+    return committer.isOverloaded();
   }
 
   /** Returns whether new shards must wait for old ones to be moved into extents. */

@@ -88,8 +88,9 @@ final class JournalWriter {
         Math.toIntExact(divideRoundingUp(sectorCount * Sectors.BYTES, alignment) * alignment);
     DiskFile file = selectFile(fileId);
     long growth = length + batchLength - allocatedLength;
-    if (growth > 0 && !mayUseReserve) {
-      requireFreeBytes(growth);
+    if (growth > 0 && !shardData.isEmpty()) {
+      // Compaction leaves an eighth of the reserve for marks and the Raft store.
+      requireFreeBytes(growth - (mayUseReserve ? reservedBytes * 7 / 8 : 0));
     }
     BatchHeader header =
         new BatchHeader(

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,7 +32,6 @@ final class ShardIndex {
     int batchCount;
     long manifestBytes;
     long liveBytes;
-    boolean isCorrupt;
 
     FileUsage(long id) {
       this.id = id;
@@ -50,6 +50,7 @@ final class ShardIndex {
   private final NavigableMap<SegmentId, NavigableMap<Long, Entry>> segments = new TreeMap<>();
   private final NavigableMap<Long, FileUsage> files = new TreeMap<>();
   private final UnreadableShards unreadableShards = new UnreadableShards();
+  private final NavigableSet<Long> corruptFileIds = new TreeSet<>();
   private long position;
   private long shardCount;
   private long nextSerialNumber;
@@ -193,23 +194,22 @@ final class ShardIndex {
 
   void removeFile(long fileId) {
     files.remove(fileId);
+    corruptFileIds.remove(fileId);
   }
 
   /** Makes compaction replace the file, if it is still in use. */
   void markFileCorrupt(long fileId) {
-    FileUsage file = files.get(fileId);
-    if (file != null) {
-      file.isCorrupt = true;
+    if (hasFile(fileId)) {
+      corruptFileIds.add(fileId);
     }
   }
 
   boolean isFileCorrupt(long fileId) {
-    FileUsage file = files.get(fileId);
-    return file != null && file.isCorrupt;
+    return corruptFileIds.contains(fileId);
   }
 
   Optional<Long> findCorruptFileId() {
-    return files.keySet().stream().filter(this::isFileCorrupt).findFirst();
+    return Optional.ofNullable(corruptFileIds.ceiling(0L));
   }
 
   void visitLiveBytes(ObjLongConsumer<LogId> visitor) {
@@ -226,31 +226,37 @@ final class ShardIndex {
     return files.values().stream().mapToLong(file -> file.liveBytes).sum();
   }
 
+  /** Returns the live shards of the complete files that are corrupt. */
+  Stream<StoredShard> streamShardsOfCorruptFiles() {
+    return getCompleteFiles().stream()
+        .filter(file -> isFileCorrupt(file.id))
+        .flatMap(file -> file.liveShards.values().stream());
+  }
+
   /**
-   * Returns up to {@code maxBytes} of shards from a corrupt file. Without one, it takes them from
-   * the files with the smallest live fraction, if the complete files' garbage exceeds both their
-   * live bytes and {@code allowedGarbageBytes}.
+   * Returns the live shards of the complete files whose live bytes are below {@code maxLiveRatio}
+   * times their garbage and below {@code maxLiveBytes}, sparsest file first.
    */
-  List<StoredShard> selectShardsToMove(long allowedGarbageBytes, int maxBytes) {
+  Stream<StoredShard> streamShardsOfSparseFiles(int maxLiveRatio, long maxLiveBytes) {
+    return getCompleteFiles().stream()
+        .filter(
+            file -> file.liveBytes < Math.min(maxLiveBytes, maxLiveRatio * file.getGarbageBytes()))
+        .sorted(Comparator.comparingDouble(file -> (double) file.liveBytes / file.length))
+        .flatMap(file -> file.liveShards.values().stream());
+  }
+
+  /**
+   * Returns whether the complete files' garbage exceeds both their live bytes and {@code
+   * allowedBytes}.
+   */
+  boolean hasExcessGarbage(long allowedBytes) {
     long garbageBytes = 0;
     long liveBytes = 0;
     for (FileUsage file : getCompleteFiles()) {
-      if (file.isCorrupt && !file.liveShards.isEmpty()) {
-        return takeShards(file.liveShards.values().iterator(), maxBytes);
-      }
       garbageBytes += file.getGarbageBytes();
       liveBytes += file.liveBytes;
     }
-    if (garbageBytes <= Math.max(liveBytes, allowedGarbageBytes)) {
-      return List.of();
-    }
-    return takeShards(
-        getCompleteFiles().stream()
-            .filter(file -> file.liveBytes < file.getGarbageBytes())
-            .sorted(Comparator.comparingDouble(file -> (double) file.liveBytes / file.length))
-            .flatMap(file -> file.liveShards.values().stream())
-            .iterator(),
-        maxBytes);
+    return garbageBytes > Math.max(liveBytes, allowedBytes);
   }
 
   /** Returns the file's live shards; none if it was released. */

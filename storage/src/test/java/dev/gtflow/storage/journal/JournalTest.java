@@ -243,6 +243,32 @@ class JournalTest {
   }
 
   @Test
+  void resumesOnAFullDiskAfterAMinorityOfItsShardsIsTrimmed() {
+    Machine machine = new Machine(1);
+    machine.settings = machine.settings.withJournalFileBytes(256 << 10);
+    machine.restartProcess();
+    machine.disk.setCapacityBytes(2 << 20);
+    long count = 0;
+    while (machine.journal.findRefusalCause().isEmpty()) {
+      for (long end = count + 30; count < end; count++) {
+        machine.journal.writeShard(
+            count % 3 == 0 ? TRIMMED : KEPT,
+            count,
+            createShard(count),
+            new LogMarks(7, 0, 0, 0),
+            isDurable -> {});
+      }
+      machine.simulator.runFor(Duration.ofMillis(20));
+    }
+
+    machine.journal.writeMarks(TRIMMED.log(), new LogMarks(7, count, count, count), () -> {});
+    machine.simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(machine.disk.getFreeBytes()).isGreaterThan(300_000);
+    assertThat(machine.writeShard(KEPT, count, 0)).isTrue();
+  }
+
+  @Test
   void knowsWhichShardsALostOlderFileHeld() throws IOException {
     Machine machine = new Machine(1);
     machine.writeKeptShards(2);
