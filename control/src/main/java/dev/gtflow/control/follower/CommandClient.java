@@ -108,7 +108,8 @@ public final class CommandClient {
         completeChange(requireNonNull(pending.remove(sequence)), outcome.get());
       }
     }
-    if (hasProgressed) {
+    // One notification can cover a registration, which ended the retries, and its revocation.
+    if (hasProgressed || (!replica.isRegistered() && retryTimer == Cancellable.NONE)) {
       retryTimer.cancel();
       retryTimer = Cancellable.NONE;
       retryCount = 0;
