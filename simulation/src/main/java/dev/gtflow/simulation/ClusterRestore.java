@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,10 +65,9 @@ final class ClusterRestore {
     cluster.getNodes().forEach(SimulatedNode::ensureRunning);
     sendRecords(schedule.getRandom().nextInt(1, 200));
 
-    List<StampedEvent> stored = readLedger(ReaderOptions.TO_END).events();
-    checkContinuation(beforeCopy, stored);
+    checkContinuation(beforeCopy);
     try {
-      checkContinuation(afterCopy, stored);
+      checkContinuation(afterCopy);
     } catch (CompletionException e) {
       if (!RequestException.from(e).getCode().equals(ReadRequest.INVALID_CURSOR)) {
         throw e;
@@ -75,10 +75,15 @@ final class ClusterRestore {
     }
   }
 
-  private void checkContinuation(Read earlier, List<StampedEvent> stored) {
+  /** The sink is read before and after, because a restored relay may still be adding records. */
+  private void checkContinuation(Read earlier) {
+    List<StampedEvent> stored = readLedger(ReaderOptions.TO_END).events();
     List<StampedEvent> events = new ArrayList<>(earlier.events());
     events.addAll(readLedger(ReaderOptions.TO_END.withCursor(earlier.cursor())).events());
-    if (events.size() != stored.size() || !new HashSet<>(events).containsAll(stored)) {
+    Set<StampedEvent> distinct = new HashSet<>(events);
+    if (distinct.size() != events.size()
+        || !distinct.containsAll(stored)
+        || !new HashSet<>(readLedger(ReaderOptions.TO_END).events()).containsAll(events)) {
       throw new Violation(
           "a cursor continued another history after a restore: its reader has %d records, and the sink %d"
               .formatted(events.size(), stored.size()));
