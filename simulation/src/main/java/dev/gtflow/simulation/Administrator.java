@@ -30,6 +30,7 @@ final class Administrator {
   private String commandName = "";
   private CompletableFuture<?> command = CompletableFuture.completedFuture(null);
   private int codeVersion;
+  private Optional<Supplier<CompletableFuture<Void>>> abandonedChange = Optional.empty();
 
   Administrator(
       SimulatedCluster cluster, RandomGenerator random, Map<String, Long> retentionMillis) {
@@ -85,27 +86,52 @@ final class Administrator {
                     unused -> admin.changeJob(ChannelTypesJob.NAME, ChangeJob.Action.RESUME)));
   }
 
+  /** Faults may keep the channels from draining, and the cluster then refuses the upgrade. */
   void upgradeJob(boolean changesCode) {
     startCommand(
         "upgrade",
-        () ->
-            admin
-                .upgradeJob(
-                    ChannelTypesJob.NAME,
-                    ChannelTypesJob.createJar(changesCode ? ++codeVersion : codeVersion),
-                    UpgradeOptions.DEFAULT)
-                // Faults may keep the channels from draining.
-                .exceptionally(cause -> tolerateRefusal(cause, AdminErrors.JOB_REJECTED)));
+        () -> tolerateAbandonment(() -> requestUpgrade(changesCode), AdminErrors.JOB_REJECTED));
   }
 
   /** Faults may make the cluster abandon the change, which must leave the job as it was. */
   void repartitionJob() {
     startCommand(
         "repartition",
-        () ->
-            admin
-                .repartitionJob(ChannelTypesJob.NAME, Optional.of(random.nextInt(1, 5)), Map.of())
-                .exceptionally(cause -> tolerateRefusal(cause, AdminErrors.REPARTITION_FAILED)));
+        () -> tolerateAbandonment(this::requestRepartitioning, AdminErrors.REPARTITION_FAILED));
+  }
+
+  /** Requires the last change that the cluster abandoned to succeed, now that faults have ended. */
+  void repeatAbandonedChange() {
+    abandonedChange.ifPresent(
+        change -> startCommand("the repeat of an abandoned change", change::get));
+  }
+
+  /**
+   * Starts a change, and aborts it at {@code trigger}. The change may fail only for that reason.
+   */
+  void startAndAbortChange(CompletableFuture<Void> trigger) {
+    startCommand(
+        "an aborted change",
+        () -> {
+          CompletableFuture<Void> change =
+              random.nextBoolean()
+                  ? tolerateAbandonment(
+                      () -> requestUpgrade(/* changesCode= */ true), AdminErrors.JOB_REJECTED)
+                  : tolerateAbandonment(
+                      this::requestRepartitioning, AdminErrors.REPARTITION_FAILED);
+          CompletableFuture<Void> abort =
+              trigger.thenCompose(
+                  unused -> admin.changeJob(ChannelTypesJob.NAME, ChangeJob.Action.ABORT));
+          // An abort is refused before the change begins and after it ends, which must then
+          // succeed.
+          return abort
+              .exceptionally(cause -> tolerateRefusal(cause, AdminErrors.INVALID_REQUEST))
+              .thenCompose(
+                  unused ->
+                      abort.isCompletedExceptionally()
+                          ? change
+                          : change.exceptionally(cause -> null));
+        });
   }
 
   /** The cluster refuses if faults have left no other node to take the tasks. */
@@ -143,6 +169,33 @@ final class Administrator {
         jobName,
         ChannelTypesJob.createJar(0),
         cluster.getShape().createDeployOptions(random, retentionMillis));
+  }
+
+  private CompletableFuture<Void> requestUpgrade(boolean changesCode) {
+    return admin.upgradeJob(
+        ChannelTypesJob.NAME,
+        ChannelTypesJob.createJar(changesCode ? ++codeVersion : codeVersion),
+        UpgradeOptions.DEFAULT);
+  }
+
+  private CompletableFuture<Void> requestRepartitioning() {
+    Map<String, Integer> stageCounts =
+        random.nextBoolean()
+            ? Map.of()
+            : Map.of("number", random.nextInt(1, 4), "scatter", random.nextInt(1, 3));
+    return admin.repartitionJob(
+        ChannelTypesJob.NAME, Optional.of(random.nextInt(1, 5)), stageCounts);
+  }
+
+  private CompletableFuture<Void> tolerateAbandonment(
+      Supplier<CompletableFuture<Void>> change, String code) {
+    return change
+        .get()
+        .exceptionally(
+            cause -> {
+              abandonedChange = Optional.of(change);
+              return tolerateRefusal(cause, code);
+            });
   }
 
   private static @Nullable Void tolerateRefusal(Throwable cause, String code) {

@@ -36,9 +36,14 @@ final class ChannelTypesJob implements Job {
   private final RandomGenerator random;
   private final String versionMark;
   private final Optional<LongSupplier> trueClock;
+  private final Runnable onChannelRecord;
 
   private ChannelTypesJob(
-      RandomGenerator random, String versionMark, Optional<LongSupplier> trueClock) {
+      RandomGenerator random,
+      String versionMark,
+      Optional<LongSupplier> trueClock,
+      Runnable onChannelRecord) {
+    this.onChannelRecord = onChannelRecord;
     this.random = random;
     this.versionMark = versionMark;
     this.trueClock = trueClock;
@@ -50,7 +55,8 @@ final class ChannelTypesJob implements Job {
   }
 
   /** If {@code isTimed}, the job's timers have delays, which it checks against the true time. */
-  static ArtifactLoader createLoader(Simulator simulator, boolean isTimed) {
+  static ArtifactLoader createLoader(
+      Simulator simulator, boolean isTimed, Runnable onChannelRecord) {
     RandomGenerator random = simulator.createRandom();
     Optional<LongSupplier> trueClock =
         isTimed ? Optional.of(simulator::getWallClockMillis) : Optional.empty();
@@ -59,7 +65,9 @@ final class ChannelTypesJob implements Job {
         jobs.computeIfAbsent(
             jar.decodeUtf8().substring(JAR_PREFIX.length()),
             versionMark ->
-                Jobs.build(new ChannelTypesJob(random, versionMark, trueClock), Map.of()));
+                Jobs.build(
+                    new ChannelTypesJob(random, versionMark, trueClock, onChannelRecord),
+                    Map.of()));
   }
 
   @Override
@@ -115,6 +123,7 @@ final class ChannelTypesJob implements Job {
 
   /** Throws if another version of the code emitted {@code event} into a channel. */
   private boolean checkVersion(StampedEvent event) {
+    onChannelRecord.run();
     if (event.padding().lastIndexOf('v') + 1 != versionMark.length()) {
       throw new IllegalStateException(
           "code version " + versionMark.length() + " received a record of another version");

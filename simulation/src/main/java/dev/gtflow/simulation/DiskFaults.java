@@ -179,6 +179,9 @@ final class DiskFaults {
           disk.setMaxSyncLatency(NORMAL_SYNC_LATENCY);
           if (fault == LastingFault.HUNG) {
             server.getProcess().losePower();
+          } else if (fault == LastingFault.UNREADABLE_SECTORS) {
+            server.replaceDisk(
+                random.nextBoolean() ? disk.copy() : schedule.getSimulator().createDisk());
           }
         });
   }

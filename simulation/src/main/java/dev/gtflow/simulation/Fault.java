@@ -50,6 +50,8 @@ enum Fault {
   UPGRADE,
   CODE_CHANGE,
   REPARTITION,
+  ABORTED_CHANGE,
+  SLOW_STAGES,
   DEPLOY_AND_DELETE,
   DRAIN_AND_RESTART,
   MEMBERSHIP_CHANGE,
@@ -61,7 +63,20 @@ enum Fault {
 
   /** The faults that find known defects. A run draws them only on request. */
   private static final Set<Fault> FAILING =
-      EnumSet.of(DAMAGED_TAIL, LATENT_CORRUPTION, LASTING_DISK_FAULT, UNMOUNTED_VOLUMES, OLD_VOLUMES, FOREIGN_VOLUMES, COPIED_CONFIGURATION, FOREIGN_ADDRESS, ROTATED_ADDRESSES, CLONED_SERVER, REPLACED_SERVER, RESIZE, ROLE_CHANGE);
+      EnumSet.of(
+          DAMAGED_TAIL,
+          LATENT_CORRUPTION,
+          LASTING_DISK_FAULT,
+          UNMOUNTED_VOLUMES,
+          OLD_VOLUMES,
+          FOREIGN_VOLUMES,
+          COPIED_CONFIGURATION,
+          FOREIGN_ADDRESS,
+          ROTATED_ADDRESSES,
+          CLONED_SERVER,
+          REPLACED_SERVER,
+          RESIZE,
+          ROLE_CHANGE);
 
   static List<Fault> listDefaults() {
     return Stream.of(values()).filter(fault -> !FAILING.contains(fault)).toList();

@@ -4,6 +4,7 @@ import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,6 +110,15 @@ final class FaultInjector {
       case UPGRADE -> administrator.upgradeJob(/* changesCode= */ false);
       case CODE_CHANGE -> administrator.upgradeJob(/* changesCode= */ true);
       case REPARTITION -> administrator.repartitionJob();
+      case ABORTED_CHANGE -> {
+        CompletableFuture<Void> trigger = new CompletableFuture<>();
+        simulator.schedule(schedule.drawDuration().toNanos() / 16, () -> trigger.complete(null));
+        administrator.startAndAbortChange(trigger);
+      }
+      case SLOW_STAGES ->
+          schedule.applyTemporarily(
+              () -> workload.setRecordCost(Duration.ofMillis(random.nextInt(1, 100))),
+              () -> workload.setRecordCost(Duration.ZERO));
       case DEPLOY_AND_DELETE -> administrator.deployAndDeleteJob();
       case DRAIN_AND_RESTART ->
           administrator.drainNode(node, () -> simulator.schedule(0, () -> restartNode(node)));

@@ -90,6 +90,8 @@ final class SeedRun {
       }
     }
     workload.finishInput(FaultSchedule.PROGRESS_TIMEOUT);
+    workload.getAdministrator().repeatAbandonedChange();
+    workload.awaitCommand();
     long recordCount = workload.verifyStoredOutput();
     if (faults.contains(Fault.CLUSTER_RESTORE)) {
       new ClusterRestore(schedule).restoreAndCheckCursors();

@@ -46,7 +46,7 @@ final class SimulatedCluster {
 
   /** Starts a cluster that loads every jar as a {@link ChannelTypesJob}. */
   SimulatedCluster(Simulator simulator, ClusterShape shape) {
-    this(simulator, shape, ChannelTypesJob.createLoader(simulator, /* isTimed= */ false));
+    this(simulator, shape, ChannelTypesJob.createLoader(simulator, /* isTimed= */ false, () -> {}));
   }
 
   SimulatedCluster(Simulator simulator, ClusterShape shape, ArtifactLoader artifactLoader) {
@@ -227,7 +227,7 @@ final class SimulatedCluster {
             .append(node.getControl().isVoter())
             .append(", connected ")
             .append(node.getControl().isConnected())
-            .append(' ')
+.append(", ").append(node.getStorage().getTolerance())            .append(' ')
             .append(node.findProblem().orElse(""));
         node.getTaskStatuses().stream()
             .filter(

@@ -48,6 +48,7 @@ final class Workload {
   private final List<ProducerInput> inputs = new ArrayList<>();
   private @Nullable ReaderClient reader;
   private @Nullable HttpProducerClient httpProducer;
+  private Duration recordCost = Duration.ZERO;
   private long checkCount;
 
   /** Starts the cluster and the deployment. The clients attach once that has finished. */
@@ -61,7 +62,8 @@ final class Workload {
         new SimulatedCluster(
             simulator,
             shape,
-            ChannelTypesJob.createLoader(simulator, options.isTimed()),
+            ChannelTypesJob.createLoader(
+                simulator, options.isTimed(), () -> simulator.chargeTime(recordCost.toNanos())),
             options.hostPrefix());
     history = new History(options.isTimed() ? Optional.of(simulator::nowNanos) : Optional.empty());
     administrator =
@@ -182,6 +184,11 @@ final class Workload {
   void stopClients() {
     requireNonNull(httpProducer).stopSending();
     cluster.killClients();
+  }
+
+  /** Sets the time that each stage behind a channel takes for a record, to build up backlogs. */
+  void setRecordCost(Duration cost) {
+    recordCost = cost;
   }
 
   void suspendInput() {
