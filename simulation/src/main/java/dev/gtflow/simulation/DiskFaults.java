@@ -78,6 +78,7 @@ final class DiskFaults {
 
   /** Only a server's peers can detect that its disk went back, so they are up when it restarts. */
   void damageDisk(Fault fault, SimulatedNode server) {
+    schedule.recordLatentCorruption();
     SimulatedDisk backup = server.getDisk().copy();
     workload.runFor(schedule.drawDuration().dividedBy(2));
     server.replaceDisk(fault == Fault.OLD_DISK ? backup : server.getDisk().copy());
@@ -102,6 +103,7 @@ final class DiskFaults {
    * those writes may return up to 8 s after it.
    */
   void damageTail(SimulatedNode server) {
+    schedule.recordLatentCorruption();
     List<SimulatedDisk> backups = new ArrayList<>();
     processes.switchMajority(
         () -> backups.add(server.getDisk().copy()),
@@ -129,6 +131,7 @@ final class DiskFaults {
    */
   void corruptServers() {
     schedule.repairCluster();
+    schedule.recordLatentCorruption();
     List<SimulatedNode> servers = schedule.drawServers();
     List<SimulatedNode> reserved = schedule.reserveServers(servers);
     for (SimulatedNode server : servers) {
@@ -136,10 +139,11 @@ final class DiskFaults {
       if (reserved.contains(server)) {
         writes.stream().limit(random.nextInt(1, 8)).forEach(write -> corruptWrite(server, write));
       } else {
-        SimulatedDisk.Write write = writes.get(0);
-        int position = write.position() + random.nextInt(Math.min(write.length(), HEADER_BYTES));
-        LOG.info("flipping a bit at {} of {} on {}", position, write, server);
-        server.getDisk().flipBit(write.path(), position);
+        // An extent holds only shards, which have no second copy on their server.
+        writes.stream()
+            .filter(write -> !write.path().endsWith(".extent"))
+            .findFirst()
+            .ifPresent(write -> flipHeaderBit(server, write));
       }
     }
     schedule.deferAction(() -> servers.forEach(SimulatedNode::restartProcess));
@@ -184,6 +188,12 @@ final class DiskFaults {
                 random.nextBoolean() ? disk.copy() : schedule.getSimulator().createDisk());
           }
         });
+  }
+
+  private void flipHeaderBit(SimulatedNode server, SimulatedDisk.Write write) {
+    int position = write.position() + random.nextInt(Math.min(write.length(), HEADER_BYTES));
+    LOG.info("flipping a bit at {} of {} on {}", position, write, server);
+    server.getDisk().flipBit(write.path(), position);
   }
 
   /** Prefers the start of a write, since headers and metadata come first, and padding last. */

@@ -64,19 +64,7 @@ enum Fault {
   /** The faults that find known defects. A run draws them only on request. */
   private static final Set<Fault> FAILING =
       EnumSet.of(
-          DAMAGED_TAIL,
-          LATENT_CORRUPTION,
-          LASTING_DISK_FAULT,
-          UNMOUNTED_VOLUMES,
-          OLD_VOLUMES,
-          FOREIGN_VOLUMES,
-          COPIED_CONFIGURATION,
-          FOREIGN_ADDRESS,
-          ROTATED_ADDRESSES,
-          CLONED_SERVER,
-          REPLACED_SERVER,
-          RESIZE,
-          ROLE_CHANGE);
+          LASTING_DISK_FAULT, OLD_VOLUMES, FOREIGN_ADDRESS, ROTATED_ADDRESSES, RESIZE, ROLE_CHANGE);
 
   static List<Fault> listDefaults() {
     return Stream.of(values()).filter(fault -> !FAILING.contains(fault)).toList();

@@ -25,6 +25,7 @@ final class FaultSchedule {
   static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(2);
 
   private static final Logger LOG = LoggerFactory.getLogger(FaultSchedule.class);
+  private static final Duration SCRUB_DURATION_PER_FILE = Duration.ofMillis(110);
   private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(8);
 
   private final Simulator simulator;
@@ -43,6 +44,7 @@ final class FaultSchedule {
   private int tolerance;
 
   private boolean isMembershipChanging;
+  private boolean hasLatentCorruption;
 
   FaultSchedule(Simulator simulator, Workload workload) {
     this.simulator = simulator;
@@ -125,6 +127,11 @@ final class FaultSchedule {
     return reserved;
   }
 
+  /** Until the scrub after a restart has found it, no status can account for corruption. */
+  void recordLatentCorruption() {
+    hasLatentCorruption = true;
+  }
+
   void recordMembershipChange() {
     isMembershipChanging = true;
     tolerance = Math.min(tolerance, cluster.getTolerance());
@@ -141,6 +148,10 @@ final class FaultSchedule {
     runDeferredActions();
     LOG.info("waiting for the repair of {}", failedServers);
     workload.awaitCommand();
+    if (hasLatentCorruption) {
+      hasLatentCorruption = false;
+      awaitScrub();
+    }
     // Writes that no peer had seen are audited and repaired a moment after a restart.
     workload.runFor(Duration.ofSeconds(failedServers.isEmpty() ? 1 : 4));
     workload.waitUntil("repair", cluster::isRepaired, REPAIR_TIMEOUT);
@@ -209,6 +220,15 @@ final class FaultSchedule {
   List<SimulatedNode> drawServers() {
     return shuffle(cluster.getServers())
         .subList(0, random.nextInt(cluster.getServers().size()) + 1);
+  }
+
+  private void awaitScrub() {
+    int fileCount =
+        failedServers.stream()
+            .mapToInt(server -> server.getDisk().listAllFiles().size())
+            .max()
+            .orElse(0);
+    workload.runFor(SCRUB_DURATION_PER_FILE.multipliedBy(fileCount));
   }
 
   /** A remedy may trigger a fault, and thereby add another remedy. */

@@ -2,6 +2,7 @@ package dev.gtflow.simulation;
 
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.simulator.SimulatedProcess;
+import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -11,6 +12,8 @@ import org.slf4j.LoggerFactory;
 final class MembershipFaults {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipFaults.class);
   private static final int MAX_SERVER_COUNT = 7;
+  private static final int MAX_OVERLAPPED_CHANGE_COUNT = 2;
+  private static final Duration CLIENT_REFRESH_TIMEOUT = Duration.ofSeconds(32);
 
   private final FaultSchedule schedule;
   private final Workload workload;
@@ -18,6 +21,7 @@ final class MembershipFaults {
   private final Administrator administrator;
   private final RandomGenerator random;
   private int changeCount;
+  private boolean hasNewServers;
 
   MembershipFaults(FaultSchedule schedule) {
     this.schedule = schedule;
@@ -29,12 +33,12 @@ final class MembershipFaults {
 
   /** Starts one addition or removal, which later faults overlap. */
   void changeMembership() {
-    if (changeCount++ >= 2) {
+    if (cluster.getServers().size() < 3 || changeCount++ >= MAX_OVERLAPPED_CHANGE_COUNT) {
       return;
     }
     schedule.repairCluster();
     if (cluster.getServers().size() <= 3 || random.nextInt(3) == 0) {
-      cluster.addServer();
+      addServer();
     } else {
       administrator.removeServer(schedule.choose(cluster.getServers()));
     }
@@ -47,6 +51,7 @@ final class MembershipFaults {
    */
   void resizeCluster() {
     schedule.repairCluster();
+    awaitClientRefresh();
     int oldSize = cluster.getServers().size();
     int step = random.nextInt(1, 3);
     int newSize =
@@ -60,7 +65,7 @@ final class MembershipFaults {
     }
     for (int index = 0; index < step; index++) {
       if (newSize > oldSize) {
-        awaitAdmission(cluster.addServer());
+        awaitAdmission(addServer());
       } else {
         administrator.removeServer(servers.get(index));
         workload.awaitCommand();
@@ -71,28 +76,29 @@ final class MembershipFaults {
       restartBareMajority();
     }
     schedule.repairCluster();
+    if (oldSize <= cluster.getTolerance()) {
+      awaitClientRefresh();
+    }
   }
 
-  /** Runs a server as a worker for a while, with or without removing it, and then as a server. */
+  /**
+   * Runs a server as a worker, with or without removing it first, and then as a server again. The
+   * cluster may refuse its old directory, and must then accept an empty one.
+   */
   void changeRole() {
-    schedule.repairCluster();
-    if (cluster.getServers().size() > 3 && random.nextBoolean()) {
-      changeRoleAfterRemoval(schedule.choose(cluster.getServers()));
+    if (cluster.getServers().size() <= 3) {
       return;
     }
-    schedule
-        .reserveServer()
-        .ifPresent(
-            server -> {
-              restartInRole(server, NodeRole.WORKER);
-              schedule.addLastingFault(server, () -> restartInRole(server, NodeRole.SERVER));
-            });
-  }
-
-  /** The cluster may refuse the old directory, and must then accept an empty one. */
-  private void changeRoleAfterRemoval(SimulatedNode server) {
-    administrator.removeServer(server);
-    workload.awaitCommand();
+    schedule.repairCluster();
+    awaitClientRefresh();
+    SimulatedNode server = schedule.choose(cluster.getServers());
+    if (random.nextBoolean()) {
+      administrator.removeServer(server);
+      workload.awaitCommand();
+    } else {
+      cluster.beginRemoval(server);
+      cluster.finishRemoval(server);
+    }
     server.setHeld(false);
     restartInRole(server, NodeRole.WORKER);
     SimulatedProcess worker = server.getProcess();
@@ -110,7 +116,23 @@ final class MembershipFaults {
       server.replaceDisk(schedule.getSimulator().createDisk());
     }
     cluster.readmitServer(server);
+    hasNewServers = true;
     schedule.repairCluster();
+  }
+
+  private SimulatedNode addServer() {
+    hasNewServers = true;
+    return cluster.addServer();
+  }
+
+  /** A client that knows none of the remaining servers is lost, so it gets time to learn them. */
+  private void awaitClientRefresh() {
+    if (hasNewServers) {
+      hasNewServers = false;
+      workload.suspendInput();
+      workload.runFor(CLIENT_REFRESH_TIMEOUT);
+      workload.resumeInput();
+    }
   }
 
   private void restartInRole(SimulatedNode node, NodeRole role) {

@@ -69,12 +69,16 @@ final class SimulatedCluster {
       addServer();
     }
     for (int index = 0; index < shape.workerCount(); index++) {
-      startNode("worker-" + index, index % machineCount, NodeRole.WORKER);
+      startNode("worker-" + index, index % machineCount, NodeRole.WORKER, serverAddresses);
     }
   }
 
   SimulatedNode addServer() {
-    servers.add(startNode("server-" + machineCount, machineCount, NodeRole.SERVER));
+    List<ServerAddress> seeds =
+        machineCount < shape.machineCount() || hasEnoughSeeds()
+            ? serverAddresses
+            : listServerAddresses();
+    servers.add(startNode("server-" + machineCount, machineCount, NodeRole.SERVER, seeds));
     machineCount++;
     return servers.get(servers.size() - 1);
   }
@@ -123,14 +127,9 @@ final class SimulatedCluster {
   /** Stops counting {@code server} as a member. It keeps running until {@link #finishRemoval}. */
   void beginRemoval(SimulatedNode server) {
     servers.remove(server);
-    // The manual says to update the lists before the last of their machines goes, and any tolerated
-    // number of them may be destroyed.
-    if (servers.stream().filter(member -> getServerPeers().contains(member.getAddress())).count()
-        <= getTolerance()) {
-      serverAddresses =
-          servers.stream()
-              .map(member -> new ServerAddress(member.getId(), member.getAddress()))
-              .toList();
+    // The manual says to update the lists before the last of their machines goes.
+    if (!hasEnoughSeeds()) {
+      serverAddresses = listServerAddresses();
       nodes.forEach(node -> node.changeConfiguration(node.getRole(), serverAddresses));
     }
   }
@@ -227,7 +226,9 @@ final class SimulatedCluster {
             .append(node.getControl().isVoter())
             .append(", connected ")
             .append(node.getControl().isConnected())
-.append(", ").append(node.getStorage().getTolerance())            .append(' ')
+            .append(", ")
+            .append(node.getStorage().getTolerance())
+            .append(' ')
             .append(node.findProblem().orElse(""));
         node.getTaskStatuses().stream()
             .filter(
@@ -238,6 +239,18 @@ final class SimulatedCluster {
       }
     }
     return text.toString();
+  }
+
+  /** Returns whether a server of the configured list survives any tolerated failure. */
+  private boolean hasEnoughSeeds() {
+    return listServerAddresses().stream().filter(serverAddresses::contains).count()
+        > getTolerance();
+  }
+
+  private List<ServerAddress> listServerAddresses() {
+    return servers.stream()
+        .map(server -> new ServerAddress(server.getId(), server.getAddress()))
+        .toList();
   }
 
   /** A new client must reach a server even after the tolerated number is destroyed. */
@@ -251,10 +264,11 @@ final class SimulatedCluster {
     return serverAddresses.stream().map(ServerAddress::address).toList();
   }
 
-  private SimulatedNode startNode(String nodeId, int machineIndex, NodeRole role) {
+  private SimulatedNode startNode(
+      String nodeId, int machineIndex, NodeRole role, List<ServerAddress> seeds) {
     ServerAddress address =
         new ServerAddress(nodeId, SimulatedNode.createAddress(hostPrefix + nodeId));
-    SimulatedNode node = createNode(address, "machine-" + machineIndex, role, serverAddresses);
+    SimulatedNode node = createNode(address, "machine-" + machineIndex, role, seeds);
     nodes.add(node);
     return node;
   }

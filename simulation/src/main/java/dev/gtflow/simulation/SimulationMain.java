@@ -55,6 +55,9 @@ public final class SimulationMain {
     System.setProperty(LOG_PROPERTY_PREFIX + "defaultLogLevel", "off");
     Queue<SeedRun.Result> results = new ConcurrentLinkedQueue<>();
     AtomicInteger failureCount = new AtomicInteger();
+    // A hook, so that an interrupted run reports too.
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> printSummary(List.copyOf(results), failureCount.get())));
     ExecutorService executor = Executors.newFixedThreadPool(threadCount);
     LongStream.range(firstSeed, firstSeed + seedCount)
         .forEach(
@@ -75,12 +78,15 @@ public final class SimulationMain {
                     }));
     executor.shutdown();
     executor.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
+    return results.size() == seedCount;
+  }
+
+  private static void printSummary(List<SeedRun.Result> results, int failureCount) {
     System.out.printf(
         "%d faults and %d input records in the passing runs%n",
         results.stream().mapToLong(SeedRun.Result::faultCount).sum(),
         results.stream().mapToLong(SeedRun.Result::recordCount).sum());
-    System.out.printf("%d passed, %d failed%n", results.size(), failureCount.get());
-    return results.size() == seedCount;
+    System.out.printf("%d passed, %d failed%n", results.size(), failureCount);
   }
 
   private static void traceSeed(long seed, List<Fault> faults) {
