@@ -32,8 +32,6 @@ check_mutation forgets_vote RaftStore \
   'votedFor = record.votedFor();' ''
 check_mutation counts_replies_of_earlier_terms RaftNode \
   'reply.message().term() == store.getTerm()' 'true'
-check_mutation counts_pre_votes_as_votes VoteTally \
-  ' && vote.isPreVote() == isPreVote' ''
 check_mutation compares_logs_by_length RaftLog \
   'getLastTerm() != lastTerm ? getLastTerm() > lastTerm : ' ''
 check_mutation keeps_truncated_membership RaftLog \

@@ -169,7 +169,7 @@ final class Broadcaster {
       rows.remove(rows.size() - 1).cancelBroadcast();
     }
     while (rows.size() < rowCount) {
-      rows.add(new RowRouter(loop, network, isRunning, settings.getHeartbeatNanos()));
+      rows.add(new RowRouter(loop, network, local, isRunning, settings.getHeartbeatNanos()));
     }
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       rows.get(rowIndex)

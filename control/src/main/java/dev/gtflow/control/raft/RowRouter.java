@@ -32,8 +32,8 @@ final class RowRouter {
   private @Nullable RaftMessage lastBroadcast;
   private @Nullable Search search;
   private long roundTripNanos = RaftSettings.RELAY_LINGER_NANOS;
-  private int gridDetourCount;
-  private int directDetourCount;
+  private int gridDetourIndex;
+  private int directDetourIndex;
 
   /** Lasts from a broadcast until the next reply from the row. */
   private static final class Search {
@@ -46,7 +46,9 @@ final class RowRouter {
     }
   }
 
-  RowRouter(EventLoop loop, RaftNetwork network, Predicate<Voter> isRunning, long heartbeatNanos) {
+  RowRouter(EventLoop loop, RaftNetwork network, Voter local, Predicate<Voter> isRunning, long heartbeatNanos) {
+    // Competing candidates must not all connect to the same member.
+    directDetourIndex = local.nodeId().hashCode();
     this.loop = loop;
     this.network = network;
     this.isRunning = isRunning;
@@ -92,8 +94,8 @@ final class RowRouter {
     }
     List<Voter> hops =
         isDirect
-            ? List.of(overdue.get(directDetourCount++ % overdue.size()))
-            : gridRoutes.get(++gridDetourCount % gridRoutes.size());
+            ? List.of(overdue.get(Math.floorMod(directDetourIndex++, overdue.size())))
+            : gridRoutes.get(Math.floorMod(++gridDetourIndex, gridRoutes.size()));
     network.sendRequest(toAddresses(hops), overdue, lastBroadcast);
   }
 
