@@ -138,9 +138,9 @@ public final class Messenger {
 
   private static MessageType getMessageType(Class<?> type) {
     MessageType messageType = type.getAnnotation(MessageType.class);
-    if (messageType == null || messageType.id() <= Network.IDENTITY_FRAME_TYPE) {
+    if (messageType == null || messageType.id() <= Network.KEEPALIVE_FRAME_TYPE) {
       throw new IllegalArgumentException(
-          type.getName() + " needs a @MessageType with an id above " + Network.IDENTITY_FRAME_TYPE);
+          type.getName() + " needs a @MessageType with an id above " + Network.KEEPALIVE_FRAME_TYPE);
     }
     return messageType;
   }

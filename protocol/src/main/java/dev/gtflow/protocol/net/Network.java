@@ -20,6 +20,9 @@ public interface Network {
   /** The first byte of a frame that the network sends for itself. No other frame starts with it. */
   int IDENTITY_FRAME_TYPE = 2;
 
+  /** Like {@link #IDENTITY_FRAME_TYPE}, for the frames that test an open connection. */
+  int KEEPALIVE_FRAME_TYPE = 3;
+
   /** Consumes inbound frames. */
   interface Receiver extends DisconnectListener {
     /** Handles one frame, and returns false if it is malformed, which ends the connection. */

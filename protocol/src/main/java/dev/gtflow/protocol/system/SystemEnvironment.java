@@ -55,7 +55,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     socketLoop = sharedLoop == null ? Sockets.createLoop("gtflow-main") : sharedLoop;
     mainLoop = new ExecutorLoop(socketLoop.next(), this::close, haltHandler);
     try {
-      network = new SocketNetwork(settings, socketLoop, mainLoop, haltHandler);
+      network = new SocketNetwork(settings, socketLoop, mainLoop, memoryBudget, haltHandler);
       network.listen();
     } catch (IOException | RuntimeException e) {
       close();

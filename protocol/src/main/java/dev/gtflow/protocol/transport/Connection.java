@@ -28,10 +28,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final SocketNetwork network;
   private final Channel channel;
   private final @Nullable PeerSession dialedSession;
-  private final FrameDecoder decoder = new FrameDecoder();
+  private final FrameDecoder decoder;
+  private final long startNanos;
   private @Nullable Handshake handshake;
   private Cancellable handshakeTimer = Cancellable.NONE;
   private @Nullable PeerSession session;
+  private ConnectionMemory.@Nullable Account memoryAccount;
+  private @Nullable TlsRecordFramer tlsFramer;
   private boolean isClosed;
 
   /**
@@ -41,6 +44,34 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.network = network;
     this.channel = channel;
     this.dialedSession = dialedSession;
+    decoder = new FrameDecoder(network.getMemory()::getPreallocationBytes);
+    startNanos = network.getLoop().nowNanos();
+  }
+
+  boolean isInbound() {
+    return dialedSession == null;
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  /** Writes as much of the session's queue as the socket accepts, and returns the byte count. */
+  long writeFrames(PeerSession source) {
+    long writtenBytes = 0;
+    while (source.getQueue().getByteCount() > 0 && channel.isWritable()) {
+      int length = (int) Math.min(source.getQueue().getByteCount(), Sockets.TRANSFER_BYTES);
+      ByteBuf buffer = WriteBuffers.acquireBuffer(length);
+      source.getQueue().drainTo(buffer, length);
+      writtenBytes += length;
+      channel.writeAndFlush(buffer, channel.voidPromise());
+    }
+    updateMemoryAccount();
+    return writtenBytes;
+  }
+
+  void closeSocket() {
+    channel.close();
   }
 
   @Override
@@ -56,6 +87,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
                         "no handshake within " + Sockets.TIMEOUT_MILLIS + " ms"));
     handshake = network.createHandshake(dialedSession, this::writeHandshakeStep);
     handshake.start();
+    if (dialedSession != null && dialedSession.isProbe()) {
+      dialedSession.getProbeResult().whenComplete((result, failure) -> close(DisconnectCause.CLOSED, "the probe has ended"));
+    }
   }
 
   @Override
@@ -82,15 +116,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (session != null && session.getPeer().isClient()) {
+    if (session != null && !session.isClosed()) {
+      boolean isWithinFrame = decoder.getAllocatedBytes() > 0 || (tlsFramer != null && tlsFramer.hasPartialRecord());
+      network.getSilenceMonitor().recordRead(session, isWithinFrame);
+    }
+    // A client's probe must not overtake its open connection, which would then count as silent.
+    if (session != null ? session.getPeer().isClient() : handshake != null && handshake.isProbedByClient()) {
       network.getClientThrottle().recordRead(channel);
     }
+    updateMemoryAccount();
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (session != null && channel.isWritable()) {
       network.scheduleFlush(session);
+      updateMemoryAccount();
     }
   }
 
@@ -150,7 +191,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void completeHandshake(Handshake.Result result) {
     if (dialedSession != null && dialedSession.isProbe()) {
       dialedSession.getProbeResult().complete(result);
-      close(DisconnectCause.CLOSED, "the probe is complete");
       return;
     }
     Optional<Refusal> localRefusal = network.getAdmission().reportRefusals(result);
@@ -159,9 +199,29 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (result.remoteRefusal().isPresent()) {
       close(DisconnectCause.UNREACHABLE, result.remoteRefusal().get().reason());
     } else {
-      session = network.attachChannel(channel, result.identity());
+      boolean isClient = result.identity().address().isClient();
+      if (isClient) {
+        Sockets.enableKeepAlive(channel);
+      }
+      tlsFramer = channel.pipeline().get(TlsRecordFramer.class);
+      memoryAccount =
+          network.getMemory().openAccount(isClient, this::closeForMemory);
+      session = network.attachConnection(this, result.identity());
       network.getAdmission().acceptPeer(session, result);
     }
+  }
+
+  private void updateMemoryAccount() {
+    if (memoryAccount != null) {
+      int outputBytes = channel.isWritable() ? 0 : Sockets.TRANSFER_BYTES;
+      memoryAccount.setHeldBytes(isClosed ? 0 : decoder.getAllocatedBytes() + outputBytes);
+    }
+  }
+
+  private void closeForMemory() {
+    String detail = "the memory for unfinished transfers is exhausted, and this was the oldest";
+    network.reportRefusal(channel.remoteAddress() + ": " + detail);
+    close(DisconnectCause.OVERFLOW, detail);
   }
 
   /** After the handshake, invalid input is corruption, which a new connection can avoid. */
@@ -198,10 +258,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     isClosed = true;
     handshakeTimer.cancel();
+    decoder.dropPartialFrame();
+    updateMemoryAccount();
     if (session != null) {
       network.closeSession(session, cause, detail);
     } else if (dialedSession != null) {
-      network.handleDialFailure(dialedSession, cause, detail);
+      network.getDialer().handleFailure(dialedSession, cause, detail);
     } else if (cause == DisconnectCause.REJECTED) {
       network.reportRefusal(channel.remoteAddress() + ": " + detail);
     }

@@ -4,41 +4,91 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.MalformedDataException;
 import dev.gtflow.protocol.wire.WireReader;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a byte stream into frames: a 4-byte length, a 4-byte CRC32C, and the content. */
 final class FrameDecoder {
   static final int HEADER_BYTES = 8;
 
+  /** A frame that is not preallocated is collected in chunks of this size, and then copied. */
+  static final int CHUNK_BYTES = 8 << 10;
+
+  private final IntSupplier preallocationBytes;
   private final byte[] header = new byte[HEADER_BYTES];
-  private byte @Nullable [] content;
+  private final ArrayList<Bytes> fullChunks = new ArrayList<>(0);
+
+  /** The array that is being filled: the header, or a chunk of the content. */
+  private byte[] target = header;
+
   private int filledBytes;
+  private int frameBytes;
+  private int allocatedBytes;
   private int expectedChecksum;
+
+  /** A frame of at most {@code preallocationBytes} is allocated before its content arrives. */
+  FrameDecoder(IntSupplier preallocationBytes) {
+    this.preallocationBytes = preallocationBytes;
+  }
+
+  /** Returns the memory that the partial frame holds. */
+  int getAllocatedBytes() {
+    return allocatedBytes;
+  }
 
   /** Consumes input up to the end of one frame. Returns null if it needs more. */
   @Nullable Bytes decodeFrame(ByteBuf input, int maxFrameBytes) {
-    if (content == null) {
-      if (!fillArray(header, input)) {
-        return null;
+    while (fillTarget(input)) {
+      if (allocatedBytes == 0) {
+        parseHeader(maxFrameBytes);
+        boolean isPreallocated =
+            frameBytes <= input.readableBytes() || frameBytes <= preallocationBytes.getAsInt();
+        allocateChunk(isPreallocated ? frameBytes : CHUNK_BYTES);
+      } else if (allocatedBytes < frameBytes) {
+        fullChunks.add(Bytes.wrap(target));
+        allocateChunk(CHUNK_BYTES);
+      } else {
+        return finishFrame();
       }
-      WireReader reader = new WireReader(Bytes.wrap(header));
-      int length = reader.readInt();
-      expectedChecksum = reader.readInt();
-      if (length <= 0 || length > maxFrameBytes) {
-        throw new MalformedDataException(
-            "frame length "
-                + length
-                + " is outside 1 to "
-                + maxFrameBytes
-                + "; check the port, and that both sides agree on TLS");
-      }
-      content = new byte[length];
     }
-    if (!fillArray(content, input)) {
-      return null;
+    return null;
+  }
+
+  void dropPartialFrame() {
+    fullChunks.clear();
+    fullChunks.trimToSize();
+    target = header;
+    filledBytes = 0;
+    allocatedBytes = 0;
+  }
+
+  private void parseHeader(int maxFrameBytes) {
+    WireReader reader = new WireReader(Bytes.wrap(header));
+    frameBytes = reader.readInt();
+    expectedChecksum = reader.readInt();
+    if (frameBytes <= 0 || frameBytes > maxFrameBytes) {
+      throw new MalformedDataException(
+          "frame length "
+              + frameBytes
+              + " is outside 1 to "
+              + maxFrameBytes
+              + "; check the port, and that both sides agree on TLS");
     }
-    Bytes frame = Bytes.wrap(content);
-    content = null;
+  }
+
+  private void allocateChunk(int maxBytes) {
+    target = new byte[Math.min(maxBytes, frameBytes - allocatedBytes)];
+    allocatedBytes += target.length;
+  }
+
+  private Bytes finishFrame() {
+    Bytes frame = Bytes.wrap(target);
+    if (!fullChunks.isEmpty()) {
+      fullChunks.add(frame);
+      frame = Bytes.concatenate(fullChunks);
+    }
+    dropPartialFrame();
     if (frame.computeChecksum() != expectedChecksum) {
       throw new MalformedDataException(
           "checksum mismatch in a frame of " + frame.length() + " bytes");
@@ -46,7 +96,7 @@ final class FrameDecoder {
     return frame;
   }
 
-  private boolean fillArray(byte[] target, ByteBuf input) {
+  private boolean fillTarget(ByteBuf input) {
     int length = Math.min(target.length - filledBytes, input.readableBytes());
     input.readBytes(target, filledBytes, length);
     filledBytes += length;

@@ -133,6 +133,10 @@ final class Handshake {
     }
   }
 
+  boolean isProbedByClient() {
+    return target == null && hello != null && hello.isProbe() && hello.process().address().isClient();
+  }
+
   int getMaxStepBytes() {
     return target != null && target.isProbe() ? MAX_PROBE_STEP_BYTES : MAX_STEP_BYTES;
   }

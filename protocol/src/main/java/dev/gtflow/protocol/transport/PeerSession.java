@@ -1,11 +1,11 @@
 package dev.gtflow.protocol.transport;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,8 +17,13 @@ import org.jspecify.annotations.Nullable;
  * both sides connected at once; it then writes to the first, so that frames stay in order.
  */
 final class PeerSession {
+  /** A dial that crosses this side's own arrives within this time after the session starts. */
+  private static final long CROSSED_DIAL_NANOS = SECONDS.toNanos(1);
+
   private final Peer peer;
-  private final List<Channel> channels = new ArrayList<>(1);
+  private final List<Connection> connections = new ArrayList<>(1);
+  private final SilenceMonitor.Activity activity = new SilenceMonitor.Activity();
+  private long establishedNanos;
   private FrameQueue queue = new FrameQueue();
   private Handshake.@Nullable Identity identity;
   private long lastReceiveNanos = Network.NEVER;
@@ -58,6 +63,10 @@ final class PeerSession {
     return peer;
   }
 
+  SilenceMonitor.Activity getActivity() {
+    return activity;
+  }
+
   FrameQueue getQueue() {
     return queue;
   }
@@ -87,26 +96,23 @@ final class PeerSession {
     lastReceiveNanos = nowNanos;
   }
 
-  void addChannel(Channel channel, Handshake.Identity channelIdentity) {
-    identity = channelIdentity;
-    channels.add(channel);
+  /** Returns whether {@code connection} shows that the peer has ended this session on its side. */
+  boolean isSupersededBy(Connection connection) {
+    return isEstablished()
+        && connection.isInbound()
+        && (connections.stream().anyMatch(Connection::isInbound)
+            || connection.getStartNanos() - establishedNanos > CROSSED_DIAL_NANOS);
+  }
+
+  void addConnection(Connection connection, Handshake.Identity connectionIdentity, long nowNanos) {
+    identity = connectionIdentity;
+    establishedNanos = nowNanos;
+    connections.add(connection);
   }
 
   /** Writes as much as the socket accepts, and returns the byte count. */
   long flush() {
-    if (channels.isEmpty()) {
-      return 0;
-    }
-    Channel channel = channels.get(0);
-    long writtenBytes = 0;
-    while (queue.getByteCount() > 0 && channel.isWritable()) {
-      int length = (int) Math.min(queue.getByteCount(), Sockets.TRANSFER_BYTES);
-      ByteBuf buffer = WriteBuffers.acquireBuffer(length);
-      queue.drainTo(buffer, length);
-      writtenBytes += length;
-      channel.writeAndFlush(buffer, channel.voidPromise());
-    }
-    return writtenBytes;
+    return connections.isEmpty() || isClosed ? 0 : connections.get(0).writeFrames(this);
   }
 
   /** Closes the sockets, and returns the byte count of the frames that it drops. */
@@ -114,7 +120,7 @@ final class PeerSession {
     long droppedBytes = queue.getByteCount();
     isClosed = true;
     queue = new FrameQueue();
-    channels.forEach(Channel::close);
+    connections.forEach(Connection::closeSocket);
     return droppedBytes;
   }
 }

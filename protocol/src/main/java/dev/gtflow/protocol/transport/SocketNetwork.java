@@ -1,6 +1,7 @@
 package dev.gtflow.protocol.transport;
 
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.identity.Membership;
 import dev.gtflow.protocol.identity.PeerPolicy;
 import dev.gtflow.protocol.identity.ProbeResult;
@@ -9,29 +10,19 @@ import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class SocketNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(SocketNetwork.class);
   private static final long REFUSAL_LOG_INTERVAL_SECONDS = 10;
-  private static final long REDIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  private static final Executor RESOLVER = createResolver();
 
   // A last resort: the protocols above bound their own unacknowledged bytes.
   private static final long MAX_QUEUED_BYTES =
@@ -54,15 +42,15 @@ public final class SocketNetwork implements Network {
   private final EventLoopGroup socketLoop;
   private final EventLoop loop;
   private final Consumer<Throwable> haltHandler;
-  private final @Nullable SslContext clientTls;
   private final long instanceId = Handshake.createInstanceId();
-  private final RecvByteBufAllocator readBuffers;
+  private final Dialer dialer;
+  private final ConnectionMemory memory;
+  private final SilenceMonitor silenceMonitor;
   private final ClientReadThrottle clientThrottle;
   private final PeerAdmission admission;
   private final Map<Peer, PeerSession> sessions = new HashMap<>();
   private final Set<PeerSession> unflushedNodes = new LinkedHashSet<>();
   private final Set<PeerSession> unflushedClients = new LinkedHashSet<>();
-  private final Set<Peer> recentlyFailedPeers = new HashSet<>();
   private @Nullable Receiver receiver;
   private boolean isFlushScheduled;
   private long nextRefusalLogNanos;
@@ -74,27 +62,27 @@ public final class SocketNetwork implements Network {
   public SocketNetwork(
       NetworkSettings settings,
       EventLoopGroup socketLoop,
-      EventLoop loop,
-      Consumer<Throwable> haltHandler)
+      EventLoop loop, MemoryBudget budget, Consumer<Throwable> haltHandler)
       throws IOException {
     this.settings = settings;
     this.socketLoop = socketLoop;
     this.loop = loop;
     this.haltHandler = haltHandler;
-    clientTls = settings.tls() == null ? null : settings.tls().createClientContext();
+    dialer = new Dialer(this, socketLoop, settings.tls() == null ? null : settings.tls().createClientContext());
     clientThrottle = new ClientReadThrottle(loop);
     admission = new PeerAdmission(this, sessions, settings.address());
-    readBuffers = Sockets.createReadBuffers(clientTls != null);
+    memory = new ConnectionMemory(budget.createShare());
+    silenceMonitor = new SilenceMonitor(this, loop, sessions.values());
   }
 
   /** Accepts connections, if the settings have a bind address. Not for the main loop. */
   public void listen() throws IOException {
     if (settings.bindAddress() != null) {
-      SslContext tls =
-          settings.tls() == null ? null : settings.tls().createServerContext(ClientAuth.OPTIONAL);
+      Consumer<Channel> tlsInstaller =
+          settings.tls() == null ? channel -> {} : new TlsAcceptor(settings.tls().createServerContext(ClientAuth.OPTIONAL))::addHandlers;
       Sockets.bind(
           Sockets.createServerBootstrap(socketLoop, socketLoop)
-              .childHandler(createInitializer(tls, null)),
+              .childHandler(createInitializer(null, tlsInstaller)),
           settings.bindAddress());
     }
   }
@@ -139,8 +127,8 @@ public final class SocketNetwork implements Network {
   @Override
   public void send(Peer peer, List<Bytes> parts, boolean isUrgent) {
     PeerSession session = sessions.computeIfAbsent(peer, key -> startDialing(new PeerSession(key)));
-    queuedBytes += session.getQueue().add(parts, isUrgent);
-    scheduleFlush(session);
+    silenceMonitor.recordSend(session);
+    enqueueFrame(session, parts, isUrgent);
   }
 
   @Override
@@ -173,8 +161,20 @@ public final class SocketNetwork implements Network {
     return clientThrottle;
   }
 
+  Dialer getDialer() {
+    return dialer;
+  }
+
+  ConnectionMemory getMemory() {
+    return memory;
+  }
+
+  SilenceMonitor getSilenceMonitor() {
+    return silenceMonitor;
+  }
+
   boolean usesTls() {
-    return clientTls != null;
+    return settings.tls() != null;
   }
 
   void halt(Throwable cause) {
@@ -195,16 +195,16 @@ public final class SocketNetwork implements Network {
   }
 
   /** Adds an authenticated socket to its peer's session. */
-  PeerSession attachChannel(Channel channel, Handshake.Identity identity) {
+  PeerSession attachConnection(Connection connection, Handshake.Identity identity) {
     PeerSession previous = sessions.get(identity.address());
     if (previous != null && !previous.matchesIdentity(identity)) {
       closeSession(previous, DisconnectCause.CLOSED, "the peer restarted");
+    } else if (previous != null && previous.isSupersededBy(connection)) {
+      closeSession(previous, DisconnectCause.CLOSED, "the peer reconnected");
     }
-    if (identity.address().isClient()) {
-      Sockets.enableKeepAlive(channel);
-    }
+    dialer.recordSuccess(identity.address());
     PeerSession session = sessions.computeIfAbsent(identity.address(), PeerSession::new);
-    session.addChannel(channel, identity);
+    session.addConnection(connection, identity, loop.nowNanos());
     session.recordReceive(loop.nowNanos());
     scheduleFlush(session);
     return session;
@@ -213,10 +213,17 @@ public final class SocketNetwork implements Network {
   void deliverFrame(PeerSession session, Bytes frame) {
     if (frame.array()[frame.offset()] == IDENTITY_FRAME_TYPE) {
       admission.handleIdentityFrame(session, frame);
+    } else if (frame.array()[frame.offset()] == KEEPALIVE_FRAME_TYPE) {
+      silenceMonitor.handleKeepalive(session, frame);
     } else if (receiver != null
         && !receiver.onFrame(session.getPeer(), session.getPermission(), frame)) {
       closeSession(session, DisconnectCause.MALFORMED, "the peer sent a malformed message");
     }
+  }
+
+  void enqueueFrame(PeerSession session, List<Bytes> parts, boolean isUrgent) {
+    queuedBytes += session.getQueue().add(parts, isUrgent);
+    scheduleFlush(session);
   }
 
   void scheduleFlush(PeerSession session) {
@@ -230,20 +237,13 @@ public final class SocketNetwork implements Network {
     }
   }
 
-  void handleDialFailure(PeerSession session, DisconnectCause cause, String detail) {
+  /** Ends a session that could not connect, unless its peer has connected meanwhile. */
+  void failSession(PeerSession session, DisconnectCause cause, String detail) {
     if (session.isProbe()) {
-      session
-          .getProbeResult()
-          .completeExceptionally(new RequestException(RequestException.DISCONNECTED, detail));
-      return;
+      session.getProbeResult().completeExceptionally(new RequestException(RequestException.DISCONNECTED, detail));
+    } else if (!session.isEstablished()) {
+      closeSession(session, cause, detail);
     }
-    if (session.isEstablished()) {
-      return;
-    }
-    if (recentlyFailedPeers.add(session.getPeer())) {
-      loop.schedule(REDIAL_DELAY_NANOS, () -> recentlyFailedPeers.remove(session.getPeer()));
-    }
-    closeSession(session, cause, detail);
   }
 
   void closeSession(PeerSession session, DisconnectCause cause, String detail) {
@@ -292,76 +292,21 @@ public final class SocketNetwork implements Network {
   }
 
   private PeerSession startDialing(PeerSession session) {
-    Peer peer = session.getPeer();
-    if (peer.isClient()) {
-      loop.execute(
-          () -> handleDialFailure(session, DisconnectCause.CLOSED, "the client is not connected"));
-    } else {
-      // A name lookup can block for seconds, which the main loop must not.
-      Runnable resolve =
-          () -> {
-            InetSocketAddress address = new InetSocketAddress(peer.host(), peer.port());
-            loop.execute(() -> dial(session, address));
-          };
-      loop.schedule(
-          recentlyFailedPeers.contains(peer) ? REDIAL_DELAY_NANOS : 0,
-          () -> RESOLVER.execute(resolve));
-    }
+    dialer.startDialing(session);
     return session;
   }
 
-  private void dial(PeerSession session, InetSocketAddress address) {
-    if (address.isUnresolved()) {
-      handleDialFailure(
-          session, DisconnectCause.UNREACHABLE, "unknown host " + address.getHostString());
-    } else if (!session.isEstablished() && !session.isClosed()) {
-      Sockets.createBootstrap(socketLoop)
-          .handler(createInitializer(clientTls, session))
-          .connect(address)
-          .addListener(
-              result -> {
-                if (!result.isSuccess()) {
-                  handleDialFailure(
-                      session,
-                      Connection.classifyFailure(result.cause()),
-                      String.valueOf(result.cause().getMessage()));
-                }
-              });
-    }
-  }
-
-  static SslHandler createTlsHandler(SslContext tls, ByteBufAllocator allocator) {
-    SslHandler handler = tls.newHandler(allocator);
-    // Connection's timer covers this handshake too, and reports the peer as unreachable.
-    handler.setHandshakeTimeoutMillis(0);
-    return handler;
-  }
-
-  private ChannelInitializer<Channel> createInitializer(
-      @Nullable SslContext tls, @Nullable PeerSession dialedSession) {
+  /** Sets up an outbound socket for {@code dialedSession}, or inbound ones if that is null. */
+  ChannelInitializer<Channel> createInitializer(
+      @Nullable PeerSession dialedSession, Consumer<Channel> tlsInstaller) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        Sockets.configure(channel, readBuffers);
-        if (tls != null) {
-          channel.pipeline().addLast(createTlsHandler(tls, channel.alloc()));
-        }
+        Sockets.configure(channel);
+        tlsInstaller.accept(channel);
         channel.pipeline().addLast(new Connection(SocketNetwork.this, channel, dialedSession));
       }
     };
-  }
-
-  private static Executor createResolver() {
-    ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
-            4,
-            4,
-            5,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("gtflow-resolver", true));
-    executor.allowCoreThreadTimeOut(true);
-    return executor;
   }
 
   /** Logs a refused inbound connection, rarely, because a misconfigured peer keeps retrying. */

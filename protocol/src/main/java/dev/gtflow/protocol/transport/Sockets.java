@@ -9,10 +9,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -48,6 +48,11 @@ public final class Sockets {
   private static final long POLL_INTERVAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Long.getLong("gtflow.socketPollIntervalMillis", 0));
 
+  private static final RecvByteBufAllocator READ_BUFFERS = new SharedReadBuffer().maxMessagesPerRead(8);
+
+  /** Low, so that a socket that holds a transfer buffer is unwritable and gets no second one. */
+  private static final WriteBufferWaterMark WRITE_WATER_MARK = new WriteBufferWaterMark(4 << 10, 8 << 10);
+
   private Sockets() {}
 
   /** Creates a loop with one daemon thread. */
@@ -67,11 +72,12 @@ public final class Sockets {
   /** Returns a bootstrap for a listening socket that can reuse a killed process's port. */
   public static ServerBootstrap createServerBootstrap(
       EventLoopGroup acceptLoop, EventLoopGroup connectionLoop) {
-    return new ServerBootstrap()
+    ServerBootstrap bootstrap = new ServerBootstrap()
         .group(acceptLoop, connectionLoop)
         .channel(
             Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true);
+    return Epoll.isAvailable() ? bootstrap.option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptBatchAllocator()) : bootstrap;
   }
 
   /** Binds, and names the address if that fails. */
@@ -91,14 +97,12 @@ public final class Sockets {
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TIMEOUT_MILLIS);
   }
 
-  /** Returns the source of read buffers for one loop. SslHandler keeps its incomplete input. */
-  static RecvByteBufAllocator createReadBuffers(boolean usesTls) {
-    return (usesTls ? new FixedRecvByteBufAllocator(TRANSFER_BYTES) : new SharedReadBuffer())
-        .maxMessagesPerRead(8);
-  }
-
-  static void configure(Channel channel, RecvByteBufAllocator readBuffers) {
-    channel.config().setAllocator(ALLOCATOR).setRecvByteBufAllocator(readBuffers);
+  static void configure(Channel channel) {
+    channel
+        .config()
+        .setAllocator(ALLOCATOR)
+        .setRecvByteBufAllocator(READ_BUFFERS)
+        .setWriteBufferWaterMark(WRITE_WATER_MARK);
     // Without this, TCP's retransmission back-off would outlast a healed partition by minutes.
     if (channel instanceof EpollSocketChannel socket) {
       socket.config().setTcpUserTimeout(TIMEOUT_MILLIS);

@@ -16,7 +16,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class FramingTest {
-  private static final int MAX_FRAME_BYTES = 4096;
+  private static final int MAX_FRAME_BYTES = 32 << 10;
 
   @Property(tries = 200)
   void decodesFramesHoweverTheStreamIsSplit(@ForAll long seed) {
@@ -25,7 +25,7 @@ class FramingTest {
     FrameQueue queue = new FrameQueue();
     expected.forEach(
         frame -> queue.add(List.of(frame.slice(0, 1), frame.slice(1, frame.length() - 1)), false));
-    FrameDecoder decoder = new FrameDecoder();
+    FrameDecoder decoder = new FrameDecoder(() -> MAX_FRAME_BYTES);
     List<Bytes> decoded = new ArrayList<>();
     while (queue.getByteCount() > 0) {
       decodeAll(
@@ -47,11 +47,27 @@ class FramingTest {
     stream.setByte(position, stream.getByte(position) ^ random.nextInt(1, 256));
     List<Bytes> decoded = new ArrayList<>();
     try {
-      decodeAll(new FrameDecoder(), stream, decoded);
+      decodeAll(new FrameDecoder(() -> MAX_FRAME_BYTES), stream, decoded);
     } catch (MalformedDataException e) {
       assertThat(e).hasMessageContaining("frame");
     }
     assertThat(decoded).hasSizeLessThan(frames.size()).isEqualTo(frames.subList(0, decoded.size()));
+  }
+
+  @Property(tries = 50)
+  void decodesFramesThatAreNotPreallocated(@ForAll long seed) {
+    Random random = new Random(seed);
+    byte[] content = new byte[random.nextInt(1, 4) * FrameDecoder.CHUNK_BYTES + random.nextInt(-1, 2)];
+    random.nextBytes(content);
+    List<Bytes> expected = List.of(Bytes.wrap(content), Bytes.wrap(content));
+    FrameQueue queue = new FrameQueue();
+    expected.forEach(frame -> queue.add(List.of(frame), false));
+    FrameDecoder decoder = new FrameDecoder(() -> 0);
+    List<Bytes> decoded = new ArrayList<>();
+    while (queue.getByteCount() > 0) {
+      decodeAll(decoder, drain(queue, (int) Math.min(queue.getByteCount(), 1000)), decoded);
+    }
+    assertThat(decoded).isEqualTo(expected);
   }
 
   @Test
@@ -63,7 +79,7 @@ class FramingTest {
     queue.add(List.of(Bytes.encodeUtf8("urgent")), true);
     queue.drainTo(stream, (int) queue.getByteCount());
     List<Bytes> decoded = new ArrayList<>();
-    decodeAll(new FrameDecoder(), stream, decoded);
+    decodeAll(new FrameDecoder(() -> MAX_FRAME_BYTES), stream, decoded);
     assertThat(decoded).map(Bytes::decodeUtf8).containsExactly("started", "urgent", "queued");
   }
 

@@ -20,6 +20,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class SocketNetworkTest {
@@ -93,7 +96,7 @@ class SocketNetworkTest {
     SslContext tls = SslContextBuilder.forClient().build();
 
     assertThat(
-            SocketNetwork.createTlsHandler(tls, ByteBufAllocator.DEFAULT)
+            Dialer.createTlsHandler(tls, ByteBufAllocator.DEFAULT, /* isNode= */ false)
                 .getHandshakeTimeoutMillis())
         .isZero();
   }
@@ -196,8 +199,87 @@ class SocketNetworkTest {
     assertThat(responses).allSatisfy(response -> assertThat(response.join()).isEqualTo(greeting));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replacesAConnectionThatOnlyTheCallerKnowsToBeClosed(boolean isClient) throws IOException {
+    try (TestProxy proxy = restartNodeBehindProxy()) {
+      Endpoint caller = isClient ? startClient("produce-token") : startNode(findFreeAddress());
+      caller.call(address, greeting).join();
+
+      proxy.resetCallers();
+
+      assertThat(measureUntilResponse(caller)).isLessThan(Duration.ofSeconds(2));
+    }
+  }
+
+  @Test
+  void redialsASilentConnection() throws IOException {
+    try (TestProxy proxy = restartNodeBehindProxy()) {
+      Endpoint client = startClient("produce-token");
+      client.call(address, greeting).join();
+
+      proxy.silenceConnections();
+
+      assertThat(measureUntilResponse(client)).isLessThan(Duration.ofSeconds(6));
+    }
+  }
+
+  @Test
+  void keepsTheConnectionToAPausedNode() throws IOException, InterruptedException {
+    Endpoint client = startClient("produce-token");
+    client.call(address, greeting).join();
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    CompletableFuture<Void> pause = new CompletableFuture<>();
+    node.environment().getMainLoop().execute(() -> {
+      pause.complete(null);
+      resumption.join();
+    });
+    pause.join();
+
+    CompletableFuture<Echo> response = client.call(address, greeting);
+    Thread.sleep(4500);
+    resumption.complete(null);
+
+    assertThat(response.join()).isEqualTo(greeting);
+  }
+
+  @Test
+  void opensNoConnectionAfterAMessageThatNeedsNoResponse() throws IOException, InterruptedException {
+    try (TestProxy proxy = restartNodeBehindProxy()) {
+      NetworkSettings settings = NetworkSettings.forClient("produce-token", null);
+      startClient(settings).call(address, greeting).join();
+
+      // The last message is the client's response.
+      node.call(settings.address(), greeting).join();
+      Thread.sleep(3500);
+
+      assertThat(proxy.getConnectionCount()).isOne();
+    }
+  }
+
+  private Duration measureUntilResponse(Endpoint caller) {
+    long startNanos = System.nanoTime();
+    boolean hasResponse = false;
+    while (!hasResponse) {
+      hasResponse = caller.call(address, greeting).handle((echo, failure) -> failure == null).join();
+    }
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  private TestProxy restartNodeBehindProxy() throws IOException {
+    node.environment().close();
+    TestProxy proxy = new TestProxy(address.port());
+    node = startNode(proxy.getAddress(), address);
+    address = proxy.getAddress();
+    return proxy;
+  }
+
   private Endpoint startNode(Peer peer) throws IOException {
-    NetworkSettings settings = NetworkSettings.forNode(peer, peer, TOKENS, null);
+    return startNode(peer, peer);
+  }
+
+  private Endpoint startNode(Peer peer, Peer bindAddress) throws IOException {
+    NetworkSettings settings = NetworkSettings.forNode(peer, bindAddress, TOKENS, null);
     return startEndpoint(
         SystemEnvironment.createForNode(settings, directory.resolve("node-" + peer.port())));
   }

@@ -6,6 +6,7 @@ import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.transport.Sockets;
+import dev.gtflow.protocol.transport.TlsAcceptor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -44,7 +45,7 @@ public final class HttpServer implements AutoCloseable {
   private final HttpMemory bodyMemory;
   private final Counter refusalCounter;
   private final Counter stallCounter;
-  private final @Nullable SslContext tls;
+  private final @Nullable TlsAcceptor tls;
   private @Nullable Channel listener;
 
   /** The {@code authenticator} maps a bearer token to its permission. */
@@ -65,7 +66,7 @@ public final class HttpServer implements AutoCloseable {
         metrics.counter(
             "gtflow_http_stalled_transfers_total",
             "Stalled HTTP uploads and downloads that were aborted to free their memory.");
-    this.tls = tls;
+    this.tls = tls == null ? null : new TlsAcceptor(tls);
   }
 
   /**
@@ -98,7 +99,7 @@ public final class HttpServer implements AutoCloseable {
       }
       channel.closeFuture().addListener(closed -> connectionMemory.releaseBytes(byteCount));
       if (tls != null) {
-        channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        tls.addHandlers(channel);
       }
       channel
           .pipeline()

@@ -1,0 +1,121 @@
+package dev.gtflow.protocol.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.DisconnectCause;
+import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Closes a connection to a node that has fallen silent although a new connection works, as after a
+ * NAT or proxy has lost its state. The next message then opens a new one.
+ *
+ * <p>A node that has not answered a message by the second tick is pinged, and from the third its
+ * address is probed. A node that is merely paused fails the probe too, and keeps its connections.
+ * Counting ticks keeps a pause of this process from looking like silence.
+ */
+final class SilenceMonitor {
+  private static final long TICK_NANOS = SECONDS.toNanos(1);
+  private static final int PING_TICK = 2;
+  private static final Bytes PING = Bytes.wrap(new byte[] {Network.KEEPALIVE_FRAME_TYPE, 1});
+  private static final Bytes PONG = Bytes.wrap(new byte[] {Network.KEEPALIVE_FRAME_TYPE, 0});
+
+  /** The state of one session. */
+  static final class Activity {
+    private boolean isAwaitingInput;
+    private int silentTickCount;
+    private @Nullable CompletableFuture<?> probe;
+    private long lastSendNanos = Network.NEVER;
+    private long firstUnansweredReadNanos = Network.NEVER;
+  }
+
+  private final SocketNetwork network;
+  private final EventLoop loop;
+  private final Collection<PeerSession> sessions;
+  private boolean isTickScheduled;
+
+  SilenceMonitor(SocketNetwork network, EventLoop loop, Collection<PeerSession> sessions) {
+    this.network = network;
+    this.loop = loop;
+    this.sessions = sessions;
+  }
+
+  void recordSend(PeerSession session) {
+    Activity activity = session.getActivity();
+    activity.lastSendNanos = loop.nowNanos();
+    // A client cannot be dialed, so it is the client that watches its connections.
+    if (!session.getPeer().isClient()) {
+      activity.isAwaitingInput = true;
+      scheduleTick();
+    }
+  }
+
+  /** On a slow link a ping waits behind the data, so input is acknowledged without being asked. */
+  void recordRead(PeerSession session, boolean isWithinFrame) {
+    Activity activity = session.getActivity();
+    activity.isAwaitingInput = session.getQueue().getByteCount() > 0 && activity.isAwaitingInput;
+    activity.silentTickCount = 0;
+    if (activity.probe != null) {
+      activity.probe.cancel(false);
+      activity.probe = null;
+    }
+    long now = loop.nowNanos();
+    if (activity.firstUnansweredReadNanos <= activity.lastSendNanos) {
+      activity.firstUnansweredReadNanos = now;
+    }
+    long sinceNanos = isWithinFrame ? activity.lastSendNanos : activity.firstUnansweredReadNanos;
+    if (now - sinceNanos > TICK_NANOS) {
+      sendKeepalive(session, PONG);
+    }
+  }
+
+  /** Handles a frame that starts with {@link Network#KEEPALIVE_FRAME_TYPE}. */
+  void handleKeepalive(PeerSession session, Bytes frame) {
+    if (frame.equals(PING)) {
+      sendKeepalive(session, PONG);
+    }
+  }
+
+  private void sendKeepalive(PeerSession session, Bytes frame) {
+    session.getActivity().lastSendNanos = loop.nowNanos();
+    network.enqueueFrame(session, List.of(frame), /* isUrgent= */ true);
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled) {
+      isTickScheduled = true;
+      // Aligned, so that the clients that share a loop wake it once.
+      loop.schedule(TICK_NANOS - loop.nowNanos() % TICK_NANOS, this::runTick);
+    }
+  }
+
+  private void runTick() {
+    isTickScheduled = false;
+    for (PeerSession session : sessions.stream().filter(candidate -> candidate.getActivity().isAwaitingInput).toList()) {
+      scheduleTick();
+      if (session.isEstablished() && !session.isClosed()) {
+        checkSession(session);
+      }
+    }
+  }
+
+  private void checkSession(PeerSession session) {
+    Activity activity = session.getActivity();
+    activity.silentTickCount++;
+    if (activity.silentTickCount == PING_TICK) {
+      sendKeepalive(session, PING);
+    } else if (activity.silentTickCount > PING_TICK) {
+      if (activity.probe == null || activity.probe.isCompletedExceptionally()) {
+        activity.probe = network.startProbe(session.getPeer());
+      } else if (activity.probe.isDone()) {
+        network.closeSession(
+            session, DisconnectCause.UNREACHABLE, "the connection is silent, but a new one works");
+      }
+    }
+  }
+}
