@@ -94,7 +94,7 @@ public final class ControlPlane {
         new MetadataFollower(
             context,
             describeNode(Incarnations.NONE),
-            () -> findUpstream().isPresent(),
+            () -> raft != null && raft.isCurrent(),
             this::getClusterId);
     channel = new LeaderChannel(context, this::findUpstream, follower, this::handleLeaderInput);
     client = new CommandClient(context, channel);
@@ -141,7 +141,7 @@ public final class ControlPlane {
             incarnation,
             witness);
     raft = group;
-    MetadataFeed feed = new MetadataFeed(context, () -> group.findLeader().isPresent());
+    MetadataFeed feed = new MetadataFeed(context, group::isCurrent);
     replica.addListener(() -> updateController(group));
     replica.addListener(
         new HeartbeatMonitor(context, group, feed, reachability, channel)::updateWatchedNodes);

@@ -203,6 +203,20 @@ class MembershipTest {
   }
 
   @Test
+  void serverThatRestartsOnFullDiskFollowsTheMetadata() {
+    TestNode node = cluster.listFollowers().get(0);
+    node.getProcess().kill();
+    cluster.createJob("missed", 1);
+    node.disk.setCapacityBytes(node.disk.getUsedBytes());
+    node.startProcess();
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    JobInfo created = cluster.createJob("later", 1);
+
+    assertThat(node.getView().getJobs()).contains(created);
+  }
+
+  @Test
   void refusesRemovalThatWouldLeaveNoMajority() {
     TestNode leader = cluster.getLeader();
     cluster.listFollowers().get(0).getProcess().kill();

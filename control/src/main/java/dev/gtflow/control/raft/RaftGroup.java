@@ -58,9 +58,9 @@ public final class RaftGroup {
     replica.waitUntil(() -> getClusterId() != 0).thenRun(() -> store.setClusterId(getClusterId()));
   }
 
-  /** Returns the leader, unless this server has lost contact with it. */
-  public Optional<Voter> findLeader() {
-    return node.findLeader();
+  /** Returns whether this server has a leader, whose commits reach the replica. */
+  public boolean isCurrent() {
+    return node.isCurrent();
   }
 
   /** Returns the next server on the route to the leader: the leader itself, or a relay. */

@@ -61,14 +61,17 @@ final class RaftNode implements RaftNetwork.Receiver {
     runWhenDurableInRole(() -> transitionToUnattached(0));
   }
 
-  /** Returns the leader, unless this member has lost contact with it. */
-  Optional<Voter> findLeader() {
+  /**
+   * Returns whether commits reach the state machine. A follower that lacks an entry and cannot
+   * write hears the leader, but gets no catch-up, because its replies wait for the disk.
+   */
+  boolean isCurrent() {
     return role instanceof Leader
-        ? Optional.of(local)
-        : findFollowerRole(settings.electionTimeoutNanos()).map(follower -> follower.leader);
+        || (role instanceof Role.Follower follower
+            && loop.nowNanos() - follower.matchNanos <= settings.electionTimeoutNanos());
   }
 
-  /** Returns the next server on the route to {@link #findLeader}. */
+  /** Returns the next server on the route to the leader, unless contact with that is lost. */
   Optional<Peer> findUpstream() {
     return role instanceof Leader
         ? Optional.of(local.address())
@@ -122,10 +125,14 @@ final class RaftNode implements RaftNetwork.Receiver {
     follower.contactNanos = loop.nowNanos();
     follower.refusedPreVote = Optional.empty();
     Membership membership = log.getMembership();
-    if (request.message() instanceof RaftMessage.Append append) {
-      sendReply(request, replicatedLog.acceptEntries(append));
-    } else if (request.message() instanceof RaftMessage.InstallSnapshot install) {
-      sendReply(request, replicatedLog.acceptSnapshot(install.snapshot()));
+    RaftMessage reply =
+        request.message() instanceof RaftMessage.Append append
+            ? replicatedLog.acceptEntries(append)
+            : replicatedLog.acceptSnapshot(
+                ((RaftMessage.InstallSnapshot) request.message()).snapshot());
+    sendReply(request, reply);
+    if (reply instanceof RaftMessage.AppendAccepted) {
+      follower.matchNanos = loop.nowNanos();
     }
     if (!membership.equals(log.getMembership())) {
       broadcaster.setMembers(log.getMembership(), List.of());

@@ -1,5 +1,6 @@
 package dev.gtflow.control.raft;
 
+import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import java.util.Optional;
 
@@ -20,6 +21,9 @@ sealed interface Role
     Peer upstream;
 
     long contactNanos;
+
+    /** When the log last matched a request of the leader. */
+    long matchNanos = Network.NEVER;
 
     /** The pre-vote refused since {@code contactNanos}, to be granted if the leader is lost. */
     Optional<RaftNetwork.Request> refusedPreVote = Optional.empty();

@@ -46,7 +46,12 @@ final class RowRouter {
     }
   }
 
-  RowRouter(EventLoop loop, RaftNetwork network, Voter local, Predicate<Voter> isRunning, long heartbeatNanos) {
+  RowRouter(
+      EventLoop loop,
+      RaftNetwork network,
+      Voter local,
+      Predicate<Voter> isRunning,
+      long heartbeatNanos) {
     // Competing candidates must not all connect to the same member.
     directDetourIndex = local.nodeId().hashCode();
     this.loop = loop;

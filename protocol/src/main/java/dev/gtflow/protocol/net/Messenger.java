@@ -140,7 +140,9 @@ public final class Messenger {
     MessageType messageType = type.getAnnotation(MessageType.class);
     if (messageType == null || messageType.id() <= Network.KEEPALIVE_FRAME_TYPE) {
       throw new IllegalArgumentException(
-          type.getName() + " needs a @MessageType with an id above " + Network.KEEPALIVE_FRAME_TYPE);
+          type.getName()
+              + " needs a @MessageType with an id above "
+              + Network.KEEPALIVE_FRAME_TYPE);
     }
     return messageType;
   }

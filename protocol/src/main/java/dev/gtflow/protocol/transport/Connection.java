@@ -88,7 +88,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     handshake = network.createHandshake(dialedSession, this::writeHandshakeStep);
     handshake.start();
     if (dialedSession != null && dialedSession.isProbe()) {
-      dialedSession.getProbeResult().whenComplete((result, failure) -> close(DisconnectCause.CLOSED, "the probe has ended"));
+      dialedSession
+          .getProbeResult()
+          .whenComplete((result, failure) -> close(DisconnectCause.CLOSED, "the probe has ended"));
     }
   }
 
@@ -117,11 +119,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     if (session != null && !session.isClosed()) {
-      boolean isWithinFrame = decoder.getAllocatedBytes() > 0 || (tlsFramer != null && tlsFramer.hasPartialRecord());
+      boolean isWithinFrame =
+          decoder.getAllocatedBytes() > 0 || (tlsFramer != null && tlsFramer.hasPartialRecord());
       network.getSilenceMonitor().recordRead(session, isWithinFrame);
     }
     // A client's probe must not overtake its open connection, which would then count as silent.
-    if (session != null ? session.getPeer().isClient() : handshake != null && handshake.isProbedByClient()) {
+    if (session != null
+        ? session.getPeer().isClient()
+        : handshake != null && handshake.isProbedByClient()) {
       network.getClientThrottle().recordRead(channel);
     }
     updateMemoryAccount();
@@ -204,8 +209,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         Sockets.enableKeepAlive(channel);
       }
       tlsFramer = channel.pipeline().get(TlsRecordFramer.class);
-      memoryAccount =
-          network.getMemory().openAccount(isClient, this::closeForMemory);
+      memoryAccount = network.getMemory().openAccount(isClient, this::closeForMemory);
       session = network.attachConnection(this, result.identity());
       network.getAdmission().acceptPeer(session, result);
     }

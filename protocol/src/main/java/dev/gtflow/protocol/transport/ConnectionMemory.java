@@ -24,7 +24,10 @@ final class ConnectionMemory {
 
   /** Returns the size up to which a frame may get its array when its header arrives. */
   int getPreallocationBytes() {
-    return (int) Math.max(0, Math.min(budget.getAvailableBytes(), MAX_PREALLOCATED_BYTES - budget.getUsedBytes()));
+    return (int)
+        Math.max(
+            0,
+            Math.min(budget.getAvailableBytes(), MAX_PREALLOCATED_BYTES - budget.getUsedBytes()));
   }
 
   /** {@code evictionHandler} must close the connection. */
@@ -34,7 +37,9 @@ final class ConnectionMemory {
 
   private void evictClients() {
     // Whatever other components hold, the largest frame must get through.
-    while (budget.getAvailableBytes() == 0 && clientBytes > Network.MAX_FRAME_BYTES && clientAccountsByAge.size() > 1) {
+    while (budget.getAvailableBytes() == 0
+        && clientBytes > Network.MAX_FRAME_BYTES
+        && clientAccountsByAge.size() > 1) {
       Account oldest = clientAccountsByAge.iterator().next();
       oldest.setHeldBytes(0);
       oldest.evictionHandler.run();

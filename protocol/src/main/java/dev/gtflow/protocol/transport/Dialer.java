@@ -56,14 +56,18 @@ final class Dialer {
     Failure failure = failuresByAge.get(session.getPeer());
     long now = loop.nowNanos();
     if (session.getPeer().isClient()) {
-      loop.execute(() -> network.failSession(session, DisconnectCause.CLOSED, "the client is not connected"));
+      loop.execute(
+          () ->
+              network.failSession(session, DisconnectCause.CLOSED, "the client is not connected"));
     } else if (failure == null || now >= failure.retryNanos()) {
       resolveAddress(session);
     } else if (failure.retryNanos() - now <= REDIAL_DELAY_NANOS) {
       loop.schedule(REDIAL_DELAY_NANOS, () -> resolveAddress(session));
     } else {
       // The caller does not wait for the backoff, since it may have other addresses to try.
-      loop.schedule(REDIAL_DELAY_NANOS, () -> network.failSession(session, failure.cause(), failure.detail()));
+      loop.schedule(
+          REDIAL_DELAY_NANOS,
+          () -> network.failSession(session, failure.cause(), failure.detail()));
     }
   }
 
@@ -71,7 +75,9 @@ final class Dialer {
     failuresByAge.remove(peer);
   }
 
-  /** Only clients back off: they are many, and a node must not mistake a restarted peer for dead. */
+  /**
+   * Only clients back off: they are many, and a node must not mistake a restarted peer for dead.
+   */
   void handleFailure(PeerSession session, DisconnectCause cause, String detail) {
     if (!session.isProbe() && !session.isEstablished()) {
       long now = loop.nowNanos();
@@ -80,10 +86,14 @@ final class Dialer {
         oldest.remove();
       }
       Failure previous = failuresByAge.remove(session.getPeer());
-      Backoff backoff = previous == null || !network.getLocalPeer().isClient()
-              ? new Backoff(Duration.ofNanos(REDIAL_DELAY_NANOS), MAX_CLIENT_BACKOFF) : previous.backoff();
-      long delayNanos = ThreadLocalRandom.current().nextLong(REDIAL_DELAY_NANOS, backoff.takeDelayNanos() + 1);
-      failuresByAge.put(session.getPeer(), new Failure(cause, detail, now, backoff, now + delayNanos));
+      Backoff backoff =
+          previous == null || !network.getLocalPeer().isClient()
+              ? new Backoff(Duration.ofNanos(REDIAL_DELAY_NANOS), MAX_CLIENT_BACKOFF)
+              : previous.backoff();
+      long delayNanos =
+          ThreadLocalRandom.current().nextLong(REDIAL_DELAY_NANOS, backoff.takeDelayNanos() + 1);
+      failuresByAge.put(
+          session.getPeer(), new Failure(cause, detail, now, backoff, now + delayNanos));
     }
     network.failSession(session, cause, detail);
   }
@@ -100,7 +110,8 @@ final class Dialer {
 
   private void connectSocket(PeerSession session, InetSocketAddress address) {
     if (address.isUnresolved()) {
-      handleFailure(session, DisconnectCause.UNREACHABLE, "unknown host " + address.getHostString());
+      handleFailure(
+          session, DisconnectCause.UNREACHABLE, "unknown host " + address.getHostString());
     } else if (!session.isEstablished() && !session.isClosed()) {
       Sockets.createBootstrap(socketLoop)
           .handler(network.createInitializer(session, this::addTlsHandlers))
@@ -120,7 +131,9 @@ final class Dialer {
   private void addTlsHandlers(Channel channel) {
     if (tls != null) {
       boolean isNode = !network.getLocalPeer().isClient();
-      channel.pipeline().addLast(new TlsRecordFramer(), createTlsHandler(tls, channel.alloc(), isNode));
+      channel
+          .pipeline()
+          .addLast(new TlsRecordFramer(), createTlsHandler(tls, channel.alloc(), isNode));
     }
   }
 
@@ -139,7 +152,12 @@ final class Dialer {
   private static Executor createResolver() {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
-            4, 4, 5, SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory("gtflow-resolver", true));
+            4,
+            4,
+            5,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("gtflow-resolver", true));
     executor.allowCoreThreadTimeOut(true);
     return executor;
   }

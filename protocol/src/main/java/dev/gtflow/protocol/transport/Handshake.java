@@ -134,7 +134,10 @@ final class Handshake {
   }
 
   boolean isProbedByClient() {
-    return target == null && hello != null && hello.isProbe() && hello.process().address().isClient();
+    return target == null
+        && hello != null
+        && hello.isProbe()
+        && hello.process().address().isClient();
   }
 
   int getMaxStepBytes() {

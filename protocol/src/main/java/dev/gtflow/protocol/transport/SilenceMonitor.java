@@ -96,7 +96,8 @@ final class SilenceMonitor {
 
   private void runTick() {
     isTickScheduled = false;
-    for (PeerSession session : sessions.stream().filter(candidate -> candidate.getActivity().isAwaitingInput).toList()) {
+    for (PeerSession session :
+        sessions.stream().filter(candidate -> candidate.getActivity().isAwaitingInput).toList()) {
       scheduleTick();
       if (session.isEstablished() && !session.isClosed()) {
         checkSession(session);

@@ -62,13 +62,17 @@ public final class SocketNetwork implements Network {
   public SocketNetwork(
       NetworkSettings settings,
       EventLoopGroup socketLoop,
-      EventLoop loop, MemoryBudget budget, Consumer<Throwable> haltHandler)
+      EventLoop loop,
+      MemoryBudget budget,
+      Consumer<Throwable> haltHandler)
       throws IOException {
     this.settings = settings;
     this.socketLoop = socketLoop;
     this.loop = loop;
     this.haltHandler = haltHandler;
-    dialer = new Dialer(this, socketLoop, settings.tls() == null ? null : settings.tls().createClientContext());
+    dialer =
+        new Dialer(
+            this, socketLoop, settings.tls() == null ? null : settings.tls().createClientContext());
     clientThrottle = new ClientReadThrottle(loop);
     admission = new PeerAdmission(this, sessions, settings.address());
     memory = new ConnectionMemory(budget.createShare());
@@ -79,7 +83,10 @@ public final class SocketNetwork implements Network {
   public void listen() throws IOException {
     if (settings.bindAddress() != null) {
       Consumer<Channel> tlsInstaller =
-          settings.tls() == null ? channel -> {} : new TlsAcceptor(settings.tls().createServerContext(ClientAuth.OPTIONAL))::addHandlers;
+          settings.tls() == null
+              ? channel -> {}
+              : new TlsAcceptor(settings.tls().createServerContext(ClientAuth.OPTIONAL))
+                  ::addHandlers;
       Sockets.bind(
           Sockets.createServerBootstrap(socketLoop, socketLoop)
               .childHandler(createInitializer(null, tlsInstaller)),
@@ -240,7 +247,9 @@ public final class SocketNetwork implements Network {
   /** Ends a session that could not connect, unless its peer has connected meanwhile. */
   void failSession(PeerSession session, DisconnectCause cause, String detail) {
     if (session.isProbe()) {
-      session.getProbeResult().completeExceptionally(new RequestException(RequestException.DISCONNECTED, detail));
+      session
+          .getProbeResult()
+          .completeExceptionally(new RequestException(RequestException.DISCONNECTED, detail));
     } else if (!session.isEstablished()) {
       closeSession(session, cause, detail);
     }

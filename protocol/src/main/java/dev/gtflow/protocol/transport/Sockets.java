@@ -48,10 +48,12 @@ public final class Sockets {
   private static final long POLL_INTERVAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Long.getLong("gtflow.socketPollIntervalMillis", 0));
 
-  private static final RecvByteBufAllocator READ_BUFFERS = new SharedReadBuffer().maxMessagesPerRead(8);
+  private static final RecvByteBufAllocator READ_BUFFERS =
+      new SharedReadBuffer().maxMessagesPerRead(8);
 
   /** Low, so that a socket that holds a transfer buffer is unwritable and gets no second one. */
-  private static final WriteBufferWaterMark WRITE_WATER_MARK = new WriteBufferWaterMark(4 << 10, 8 << 10);
+  private static final WriteBufferWaterMark WRITE_WATER_MARK =
+      new WriteBufferWaterMark(4 << 10, 8 << 10);
 
   private Sockets() {}
 
@@ -72,12 +74,15 @@ public final class Sockets {
   /** Returns a bootstrap for a listening socket that can reuse a killed process's port. */
   public static ServerBootstrap createServerBootstrap(
       EventLoopGroup acceptLoop, EventLoopGroup connectionLoop) {
-    ServerBootstrap bootstrap = new ServerBootstrap()
-        .group(acceptLoop, connectionLoop)
-        .channel(
-            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-        .option(ChannelOption.SO_REUSEADDR, true);
-    return Epoll.isAvailable() ? bootstrap.option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptBatchAllocator()) : bootstrap;
+    ServerBootstrap bootstrap =
+        new ServerBootstrap()
+            .group(acceptLoop, connectionLoop)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true);
+    return Epoll.isAvailable()
+        ? bootstrap.option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptBatchAllocator())
+        : bootstrap;
   }
 
   /** Binds, and names the address if that fails. */

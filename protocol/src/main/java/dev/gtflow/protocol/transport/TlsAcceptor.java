@@ -17,8 +17,9 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds TLS to the accepted sockets of one loop. It bounds the share of that loop that the handshakes of clients take, so that thousands of them
- * cannot delay heartbeats or established connections. Nodes bypass the queue.
+ * Adds TLS to the accepted sockets of one loop. It bounds the share of that loop that the
+ * handshakes of clients take, so that thousands of them cannot delay heartbeats or established
+ * connections. Nodes bypass the queue.
  *
  * <p>The newest handshake goes first. Under overload, the oldest is the one whose client is about
  * to time out, and one that times out while queued has cost nothing.
@@ -52,7 +53,8 @@ public final class TlsAcceptor {
   /** Takes about as long as the loop's other work has taken since the previous slice. */
   private void runSlice(EventExecutor loop, long scheduledNanos) {
     long startNanos = System.nanoTime();
-    long sliceNanos = Math.max(MIN_SLICE_NANOS, Math.min(MAX_SLICE_NANOS, startNanos - scheduledNanos));
+    long sliceNanos =
+        Math.max(MIN_SLICE_NANOS, Math.min(MAX_SLICE_NANOS, startNanos - scheduledNanos));
     do {
       waitingGates.removeLast().admit();
     } while (!waitingGates.isEmpty() && System.nanoTime() - startNanos < sliceNanos);
@@ -103,7 +105,12 @@ public final class TlsAcceptor {
     void admit() {
       ChannelHandlerContext context = requireNonNull(waitingContext);
       if (!isClosed()) {
-        context.pipeline().remove(this).addFirst(new TlsRecordFramer(), tls.newHandler(context.alloc())).fireChannelRead(hello).fireChannelReadComplete();
+        context
+            .pipeline()
+            .remove(this)
+            .addFirst(new TlsRecordFramer(), tls.newHandler(context.alloc()))
+            .fireChannelRead(hello)
+            .fireChannelReadComplete();
       }
     }
   }

@@ -47,7 +47,8 @@ class ConnectionMemoryTest {
       openAccount("client", /* isClient= */ true, 0).setHeldBytes(decoder.getAllocatedBytes());
     }
 
-    assertThat(budget.getUsedBytes()).isLessThan(8L * MIB + connectionCount * FrameDecoder.CHUNK_BYTES);
+    assertThat(budget.getUsedBytes())
+        .isLessThan(8L * MIB + connectionCount * FrameDecoder.CHUNK_BYTES);
     assertThat(evicted).isEmpty();
   }
 }

@@ -57,7 +57,8 @@ class FramingTest {
   @Property(tries = 50)
   void decodesFramesThatAreNotPreallocated(@ForAll long seed) {
     Random random = new Random(seed);
-    byte[] content = new byte[random.nextInt(1, 4) * FrameDecoder.CHUNK_BYTES + random.nextInt(-1, 2)];
+    byte[] content =
+        new byte[random.nextInt(1, 4) * FrameDecoder.CHUNK_BYTES + random.nextInt(-1, 2)];
     random.nextBytes(content);
     List<Bytes> expected = List.of(Bytes.wrap(content), Bytes.wrap(content));
     FrameQueue queue = new FrameQueue();

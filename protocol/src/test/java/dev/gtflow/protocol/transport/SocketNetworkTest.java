@@ -230,10 +230,13 @@ class SocketNetworkTest {
     client.call(address, greeting).join();
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     CompletableFuture<Void> pause = new CompletableFuture<>();
-    node.environment().getMainLoop().execute(() -> {
-      pause.complete(null);
-      resumption.join();
-    });
+    node.environment()
+        .getMainLoop()
+        .execute(
+            () -> {
+              pause.complete(null);
+              resumption.join();
+            });
     pause.join();
 
     CompletableFuture<Echo> response = client.call(address, greeting);
@@ -244,7 +247,8 @@ class SocketNetworkTest {
   }
 
   @Test
-  void opensNoConnectionAfterAMessageThatNeedsNoResponse() throws IOException, InterruptedException {
+  void opensNoConnectionAfterAMessageThatNeedsNoResponse()
+      throws IOException, InterruptedException {
     try (TestProxy proxy = restartNodeBehindProxy()) {
       NetworkSettings settings = NetworkSettings.forClient("produce-token", null);
       startClient(settings).call(address, greeting).join();
@@ -261,7 +265,8 @@ class SocketNetworkTest {
     long startNanos = System.nanoTime();
     boolean hasResponse = false;
     while (!hasResponse) {
-      hasResponse = caller.call(address, greeting).handle((echo, failure) -> failure == null).join();
+      hasResponse =
+          caller.call(address, greeting).handle((echo, failure) -> failure == null).join();
     }
     return Duration.ofNanos(System.nanoTime() - startNanos);
   }

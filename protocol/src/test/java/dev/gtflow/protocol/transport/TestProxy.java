@@ -60,7 +60,8 @@ final class TestProxy implements AutoCloseable {
 
   private @Nullable Void acceptConnections(int targetPort) throws IOException {
     while (!listener.isClosed()) {
-      Link link = new Link(listener.accept(), new Socket(LOOPBACK, targetPort), new AtomicBoolean());
+      Link link =
+          new Link(listener.accept(), new Socket(LOOPBACK, targetPort), new AtomicBoolean());
       links.add(link);
       threads.submit(() -> forwardBytes(link.caller(), link.target(), link.isSilent()));
       threads.submit(() -> forwardBytes(link.target(), link.caller(), link.isSilent()));
