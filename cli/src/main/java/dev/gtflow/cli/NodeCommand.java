@@ -3,6 +3,8 @@ package dev.gtflow.cli;
 import dev.gtflow.server.NodeConfig;
 import dev.gtflow.server.NodeProcess;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,6 +32,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    System.setErr(new PrintStream(new NonBlockingOutput(System.err), true, StandardCharsets.UTF_8));
     NodeProcess.runNode(NodeConfig.load(configFile, overrides), () -> {});
     return 0;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.PrepareMove;
 import dev.gtflow.protocol.env.EventLoop;
@@ -27,6 +28,7 @@ final class TestNode {
   final Peer address;
   NodeRole role;
   SimulatedDisk disk;
+  NodeProfile profile = NodeProfile.DEFAULT;
   long incarnation = Member.FIRST_INCARNATION;
 
   /** The response to every request to prepare a move. */
@@ -59,7 +61,9 @@ final class TestNode {
     metrics = new Metrics();
     Messenger messenger = new Messenger(process);
     messenger.serve(PrepareMove.class, Permission.NODE, (peer, request) -> preparation);
-    ControlPlane plane = new ControlPlane(process, messenger, metrics, settingsByRole.apply(role));
+    ControlPlane plane =
+        new ControlPlane(
+            process, messenger, metrics, settingsByRole.apply(role).withProfile(profile));
     control = plane;
     if (role == NodeRole.WORKER) {
       plane.joinCluster(Incarnations.NONE);

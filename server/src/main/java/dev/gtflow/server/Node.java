@@ -95,7 +95,11 @@ public final class Node {
     connection = new ClusterConnection(environment, messenger, identity);
 
     selfCheck =
-        new SelfCheck(environment, settings.storage().reservedDiskBytes(), control::setFault);
+        new SelfCheck(
+            environment,
+            settings.storage().reservedDiskBytes(),
+            storage::findDiskFault,
+            control::setFault);
     ArtifactClient artifacts = new ArtifactClient(services);
     JobBuilder builder = new JobBuilder(environment, artifactLoader);
     artifactHost = new ArtifactHost(services);
@@ -111,6 +115,7 @@ public final class Node {
             settings.tasks(),
             settings.control().hasHotStandbys());
 
+    control.setHealthSources(selfCheck::runCheck, taskHost::sampleLoads);
     StatusCollector statuses =
         new StatusCollector(
             services,

@@ -89,8 +89,11 @@ class LargeClusterTest {
     runPhase(
         "36% silent", () -> drawVictims(36, random).forEach(node -> node.getProcess().pause()));
 
-    assertThat(getController().getClusterView().getNodes())
-        .filteredOn(NodeInfo::isRunning)
+    var status = workload.getAdmin().getStatus();
+    workload.awaitOperation("status", status);
+    reportPhase("status");
+    assertThat(status.join().nodes())
+        .filteredOn(node -> node.state().equals("up"))
         .hasSize(MACHINE_COUNT - MACHINE_COUNT * 9 / 100 - MACHINE_COUNT * 36 / 100);
   }
 

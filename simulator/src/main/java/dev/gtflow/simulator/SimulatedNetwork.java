@@ -1,5 +1,7 @@
 package dev.gtflow.simulator;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import java.time.Duration;
@@ -15,6 +17,24 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNetwork {
   private record Link(Peer source, Peer target) {}
 
+  /** A machine's network interface that is slower than the others. */
+  private static final class SlowInterface {
+    final long bytesPerSecond;
+    final long delayNanos;
+    long idleNanos;
+
+    SlowInterface(long bytesPerSecond, long delayNanos) {
+      this.bytesPerSecond = bytesPerSecond;
+      this.delayNanos = delayNanos;
+    }
+
+    /** Queues a frame, and returns the time until it has passed. */
+    long queueFrame(int length, long nowNanos) {
+      idleNanos = Math.max(idleNanos, nowNanos) + SECONDS.toNanos(length) / bytesPerSecond;
+      return idleNanos - nowNanos + delayNanos;
+    }
+  }
+
   private final Simulator simulator;
   private final RandomGenerator random;
   private final Map<Peer, SimulatedEndpoint> endpoints = new HashMap<>();
@@ -22,6 +42,7 @@ public final class SimulatedNetwork {
   private final Set<Peer> isolatedPeers = new HashSet<>();
   private final Map<Peer, Peer> redirections = new HashMap<>();
   private FrameListener frameListener = (source, target) -> {};
+  private final Map<Peer, SlowInterface> slowInterfaces = new HashMap<>();
   private NetworkFaults faults = NetworkFaults.NONE;
   private long minLatencyNanos = 100_000;
   private long maxLatencyNanos = 700_000;
@@ -59,6 +80,11 @@ public final class SimulatedNetwork {
     maxConnectDelayNanos = maxDelay.toNanos();
   }
 
+  /** Limits the traffic of {@code peer} in both directions together, and delays each frame. */
+  public void slowDownInterface(Peer peer, long bytesPerSecond, Duration delay) {
+    slowInterfaces.put(peer, new SlowInterface(bytesPerSecond, delay.toNanos()));
+  }
+
   /** Charges one end of a new connection, and returns when the connection is usable. */
   long chargeConnection() {
     simulator.chargeTime(connectCostNanos);
@@ -87,9 +113,10 @@ public final class SimulatedNetwork {
     isolatedPeers.add(peer);
   }
 
-  /** Ends every partition; {@link NetworkFaults} stay. */
+  /** Ends every partition and slowdown; {@link NetworkFaults} stay. */
   public void heal() {
     blockedLinks.clear();
+    slowInterfaces.clear();
     isolatedPeers.clear();
   }
 
@@ -152,7 +179,10 @@ public final class SimulatedNetwork {
   long transmitFrame(Peer source, Peer target, int length, long earliestNanos, Runnable arrival) {
     frameCount++;
     byteCount += length;
-    long delayNanos = Math.max(drawLatency(), earliestNanos - simulator.nowNanos());
+    long delayNanos =
+        Math.max(
+            drawLatency() + passInterface(source, length) + passInterface(target, length),
+            earliestNanos - simulator.nowNanos());
     if (random.nextDouble() >= faults.lossRate()) {
       boolean isDelayed = random.nextDouble() < faults.delayRate();
       transmit(source, target, delayNanos + (isDelayed ? drawExtraDelay() : 0), arrival);
@@ -178,6 +208,11 @@ public final class SimulatedNetwork {
     return (blockedLinks.isEmpty() || !blockedLinks.contains(new Link(source, target)))
         && (isolatedPeers.isEmpty()
             || !(isolatedPeers.contains(source) || isolatedPeers.contains(target)));
+  }
+
+  private long passInterface(Peer peer, int length) {
+    SlowInterface slow = slowInterfaces.isEmpty() ? null : slowInterfaces.get(peer);
+    return slow == null ? 0 : slow.queueFrame(length, simulator.nowNanos());
   }
 
   private long drawLatency() {

@@ -2,15 +2,16 @@ package dev.gtflow.control.failure;
 
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Timeouts;
+import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,12 +51,16 @@ public final class Prober {
   @MessageType(id = 153, urgent = true)
   record ProbeResults(List<ProbeResult> results) implements Message {}
 
+  private record RemoteProbe(String observerId, CompletableFuture<Result> future) {}
+
   private static final class Probe {
     final ProbeRequest request;
     final CompletableFuture<Result> future = new CompletableFuture<>();
+    final long durationNanos;
     int reconnectCount;
 
-    Probe(ProbeRequest request) {
+    Probe(ProbeRequest request, long durationNanos) {
+      this.durationNanos = durationNanos;
       this.request = request;
     }
   }
@@ -63,9 +68,10 @@ public final class Prober {
   private final EventLoop loop;
   private final Messenger messenger;
   private final Timeouts timeouts;
+  private final ClusterView view;
 
   private final MessageBatcher<ProbeRequest> requestBatcher;
-  private final Map<Long, CompletableFuture<Result>> remoteProbes = new HashMap<>();
+  private final Map<Long, RemoteProbe> remoteProbes = new LinkedHashMap<>();
   private final Map<Long, Probe> probes = new LinkedHashMap<>();
 
   /** Answers the leader's probe at once, since the transport delays a dial after a refused one. */
@@ -77,6 +83,7 @@ public final class Prober {
     loop = context.getLoop();
     messenger = context.messenger();
     timeouts = context.timeouts();
+    view = context.replica();
     long startId = context.replica().getLocalStartId();
     nextProbeId = startId;
     messenger.subscribe(
@@ -105,7 +112,7 @@ public final class Prober {
     messenger.addDisconnectListener((peer, cause, detail) -> handleDisconnect(peer, cause));
   }
 
-  /** Pings {@code node} for up to {@code durationNanos}. */
+  /** Pings {@code node} for up to {@code durationNanos}, and the time to connect. */
   public CompletableFuture<Result> probeNode(NodeInfo node, long durationNanos) {
     return startProbe(new ProbeRequest(0, node.address(), node.startId(), durationNanos));
   }
@@ -115,7 +122,7 @@ public final class Prober {
       NodeInfo observer, NodeInfo node, long durationNanos) {
     long requestId = nextProbeId++;
     CompletableFuture<Result> future = new CompletableFuture<>();
-    remoteProbes.put(requestId, future);
+    remoteProbes.put(requestId, new RemoteProbe(observer.id(), future));
     requestBatcher.addItem(
         observer.address(),
         new ProbeRequest(requestId, node.address(), node.startId(), durationNanos));
@@ -126,17 +133,29 @@ public final class Prober {
   }
 
   private void finishRemoteProbe(ProbeResult result) {
-    CompletableFuture<Result> future = remoteProbes.remove(result.requestId());
-    if (future != null) {
-      future.complete(result.result());
+    RemoteProbe probe = remoteProbes.remove(result.requestId());
+    if (probe != null) {
+      probe.future().complete(result.result());
     }
+  }
+
+  /** Ends the probes that wait for an observer which may have failed itself. */
+  public void cancelProbesFrom(String observerId) {
+    List<Long> requestIds =
+        remoteProbes.entrySet().stream()
+            .filter(probe -> probe.getValue().observerId().equals(observerId))
+            .map(Map.Entry::getKey)
+            .toList();
+    requestIds.forEach(requestId -> finishRemoteProbe(new ProbeResult(requestId, Result.UNKNOWN)));
   }
 
   private CompletableFuture<Result> startProbe(ProbeRequest request) {
     if (recentlyExitedStartIds.contains(request.startId())) {
       return CompletableFuture.supplyAsync(() -> Result.EXITED, loop);
     }
-    Probe probe = new Probe(request);
+    boolean isConnected = messenger.getLastReceiveNanos(request.address()) != Network.NEVER;
+    long connectNanos = isConnected ? 0 : timeouts.getConnectNanos(view.getServers().size()) / 2;
+    Probe probe = new Probe(request, request.durationNanos() + connectNanos);
     long probeId = nextProbeId++;
     probes.put(probeId, probe);
     sendPings(probeId, PING_COUNT);
@@ -149,8 +168,7 @@ public final class Prober {
       finishProbe(probeId, Result.SILENT);
     } else if (probe != null) {
       messenger.send(probe.request.address(), new Ping(probeId));
-      loop.schedule(
-          probe.request.durationNanos() / PING_COUNT, () -> sendPings(probeId, remainingCount - 1));
+      loop.schedule(probe.durationNanos / PING_COUNT, () -> sendPings(probeId, remainingCount - 1));
     }
   }
 

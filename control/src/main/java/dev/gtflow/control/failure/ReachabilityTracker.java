@@ -10,7 +10,6 @@ import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.route.UnreachableOwnerReport;
@@ -182,13 +181,8 @@ public final class ReachabilityTracker implements FailureReporter {
 
   private void probeNode(Suspicion suspicion) {
     if (isRunning(suspicion.node)) {
-      boolean isConnecting =
-          !suspicion.isUnreachable
-              && context.messenger().getLastReceiveNanos(suspicion.node.address()) == Network.NEVER;
-      long connectNanos =
-          isConnecting ? context.timeouts().getConnectNanos(replica.getServers().size()) : 0;
       prober
-          .probeNode(suspicion.node, (context.timeouts().getFailureNanos() + connectNanos) / 2)
+          .probeNode(suspicion.node, context.timeouts().getFailureNanos() / 2)
           .thenAccept(result -> handleResult(suspicion, result));
     } else {
       suspicions.remove(suspicion.node.id(), suspicion);

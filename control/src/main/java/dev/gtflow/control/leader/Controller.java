@@ -196,6 +196,7 @@ public final class Controller {
         command -> {
           draft.applyCommand(draftIndex, command);
           batch.add(command);
+          health.observeCommand(command);
           reportCommand(draft, command);
         };
     proposals.drainBatch(draft, appender);

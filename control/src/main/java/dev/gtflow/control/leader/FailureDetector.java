@@ -86,6 +86,7 @@ final class FailureDetector {
     if (!node.isRunning() || suspicions.putIfAbsent(node.id(), suspicion) != null) {
       return;
     }
+    prober.cancelProbesFrom(node.id());
     List<NodeInfo> otherWorkers =
         context.replica().getNodes().stream()
             .filter(

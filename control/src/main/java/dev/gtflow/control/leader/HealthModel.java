@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class HealthModel {
   private static final Logger LOG = LoggerFactory.getLogger(HealthModel.class);
 
+  private static final long START_NANOS = SECONDS.toNanos(10);
   private static final long SETTLE_NANOS = SECONDS.toNanos(3);
 
   /** The penalty of a first incident. A node is quarantined while its penalty is higher. */
@@ -63,6 +64,7 @@ final class HealthModel {
     long startId;
     NodeState state = NodeState.DOWN;
     long downNanos = Network.NEVER;
+
     long settledNanos;
     long penaltyEndNanos = Network.NEVER;
     boolean wasFalselyDeclaredDown;
@@ -76,6 +78,9 @@ final class HealthModel {
   /** When the token bucket, which limits confirmations, is full again. */
   private long bucketFullNanos;
 
+  private int recentStartCount;
+  private long lastStartNanos = Network.NEVER;
+  private long massStartNanos = Network.NEVER;
   private boolean isQuarantineCommon;
   private boolean isFalseFailoverCommon;
 
@@ -150,6 +155,7 @@ final class HealthModel {
       updateRun(node, health);
       expireSymptoms(health);
     }
+
     isQuarantineCommon = isPenaltyCommon(this::isQuarantined);
     isFalseFailoverCommon = isPenaltyCommon(health -> health.wasFalselyDeclaredDown);
   }
@@ -176,7 +182,30 @@ final class HealthModel {
 
   /** Returns the node's failure timeout, which a false failover doubles while the penalty lasts. */
   long getFailureNanos(String nodeId) {
-    return toNanos(isFalseFailoverCommon || getHealth(nodeId).wasFalselyDeclaredDown ? 2 : 1);
+    NodeHealth health = getHealth(nodeId);
+
+    return toNanos(isFalseFailoverCommon || health.wasFalselyDeclaredDown ? 2 : 1)
+        + getHandshakeNanos();
+  }
+
+  /** Records that {@code count} nodes or tasks have started, each of which opens connections. */
+  void recordStarts(int count) {
+    long now = loop.nowNanos();
+    recentStartCount = count + (now - lastStartNanos < START_NANOS ? recentStartCount : 0);
+    lastStartNanos = now;
+    if (recentStartCount > nodes.size() / NODES_PER_PENALIZED_NODE) {
+      recentStartCount = 0;
+      massStartNanos = now;
+    }
+  }
+
+  /**
+   * Returns for how long handshakes may block a node now, after a mass start in a large cluster.
+   */
+  long getHandshakeNanos() {
+    return loop.nowNanos() - massStartNanos < START_NANOS
+        ? timeouts.getConnectNanos(replica.getServers().size())
+        : 0;
   }
 
   private void updateRun(NodeInfo node, NodeHealth health) {
@@ -194,6 +223,7 @@ final class HealthModel {
     if (!isSameRun || !node.isRunning()) {
       health.symptoms.clear();
     }
+
     health.startId = node.startId();
     health.state = node.state();
   }

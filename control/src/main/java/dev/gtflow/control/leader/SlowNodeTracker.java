@@ -91,7 +91,10 @@ final class SlowNodeTracker {
             && 2 * (replica.getSlowNodes().size() + pendingCauses.size() + 1)
                 < replica.getNodes().size();
     if (!health.recordSymptom(
-        nodeId, Symptom.SLOW, loop.nowNanos(), mayConfirm ? restoreNanos : Long.MAX_VALUE / 2)) {
+        nodeId,
+        Symptom.SLOW,
+        loop.nowNanos(),
+        mayConfirm ? restoreNanos + health.getHandshakeNanos() : Long.MAX_VALUE / 2)) {
       return false;
     }
     pendingCauses.put(nodeId, cause.get());

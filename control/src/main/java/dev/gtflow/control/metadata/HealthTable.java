@@ -75,8 +75,11 @@ public final class HealthTable {
         || (previous.nodeId().equals(failure.nodeId()) && previous.epoch() + 1 < failure.epoch())) {
       return Outcome.SUCCESS;
     }
-    failures.remove(failure.task());
-    return Outcome.createFailure(RECURRING_FAILURE, "it also failed on " + previous.nodeId());
+    // No epoch is 0, so the task stays. If rebalancing moves it, its next failure recurs too.
+    failures.put(
+        failure.task(),
+        new Change.FailTask(failure.task(), 0, "", /* isNodeFault= */ false, failure.timeMillis()));
+    return Outcome.createFailure(RECURRING_FAILURE, "the task has failed on another node too");
   }
 
   void removeObsoleteEntries(NodeTable nodes, JobTable jobs) {

@@ -105,6 +105,7 @@ public final class SourcePlugin implements TaskPlugin {
         };
     int byteCount =
         Math.max(message.batch().records().length(), message.batch().uncompressedBytes());
+    router.recordInput(task, byteCount, message.lagNanos());
     router.recordProducerBacklog(task.jobId(), byteCount, message.backlogNanos());
     boolean isAccepted =
         (byteCount == 0 || message.isFlush())

@@ -35,6 +35,7 @@ public final class SpillFile {
   private long permittedSize;
   private long blockCount;
   private volatile boolean isAccessingDisk;
+  private volatile boolean hasFailedWrite;
 
   public SpillFile(Disk disk, String path) {
     this.disk = disk;
@@ -44,6 +45,11 @@ public final class SpillFile {
   /** Returns whether the task's thread is in a file operation. Any thread may ask. */
   public boolean isAccessingDisk() {
     return isAccessingDisk;
+  }
+
+  /** Returns whether the disk refused the last block. Any thread may ask. */
+  public boolean hasFailedWrite() {
+    return hasFailedWrite;
   }
 
   /** Returns the position of a new block, or -1 if the disk cannot take it. */
@@ -58,8 +64,10 @@ public final class SpillFile {
         file.write(position, content.asByteBuffer());
         blockCount++;
       }
+      hasFailedWrite = position < 0;
       return position;
     } catch (IOException e) {
+      hasFailedWrite = true;
       LOG.debug("cannot spill to {}; the block stays in memory", path, e);
       return -1;
     } finally {
@@ -77,12 +85,7 @@ public final class SpillFile {
       }
     } catch (IOException e) {
       // An Error, so that a dead-letter channel cannot blame the record for it.
-      throw new IOError(
-          new IOException(
-              "cannot read spilled state from "
-                  + path
-                  + "; resuming the job restores it from the log",
-              e));
+      throw new IOError(new IOException("cannot read spilled state from " + path, e));
     } finally {
       isAccessingDisk = false;
     }

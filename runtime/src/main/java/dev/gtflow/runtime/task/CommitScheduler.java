@@ -1,15 +1,24 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Network;
 import dev.gtflow.runtime.checkpoint.Committer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Decides when a task commits: at the tick that follows a change, or earlier on request. */
 final class CommitScheduler {
   static final long NO_CHANGE = -1;
+
+  /**
+   * The last finished commit, and the start of the oldest one in flight or {@link Network#NEVER}.
+   */
+  record Timing(long lastDurationNanos, long lastEndNanos, long pendingStartNanos) {
+    static final Timing NONE = new Timing(0, Network.NEVER, Network.NEVER);
+  }
 
   private final Committer committer;
   private final EventLoop loop;
@@ -19,6 +28,8 @@ final class CommitScheduler {
   /** When each commit in flight saw its first change. */
   private final Deque<Long> inFlightChangeNanos = new ArrayDeque<>();
 
+  private final Deque<Long> inFlightStartNanos = new ArrayDeque<>();
+  private Timing timing = Timing.NONE;
   private CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> nextCommit = new CompletableFuture<>();
   private long firstChangeNanos = NO_CHANGE;
@@ -41,6 +52,10 @@ final class CommitScheduler {
   CompletableFuture<Void> flush() {
     requestCommit();
     return committer.hasChanges() ? nextCommit : lastCommit;
+  }
+
+  Timing getTiming() {
+    return timing;
   }
 
   long getCommitCount() {
@@ -78,6 +93,10 @@ final class CommitScheduler {
     lastCommit = result;
     nextCommit = new CompletableFuture<>();
     inFlightChangeNanos.add(firstChangeNanos);
+    inFlightStartNanos.add(loop.nowNanos());
+    timing =
+        new Timing(
+            timing.lastDurationNanos(), timing.lastEndNanos(), inFlightStartNanos.getFirst());
     firstChangeNanos = NO_CHANGE;
     isCommitDue = false;
     committed.whenComplete(
@@ -87,6 +106,12 @@ final class CommitScheduler {
             return;
           }
           inFlightChangeNanos.removeFirst();
+          long nowNanos = loop.nowNanos();
+          timing =
+              new Timing(
+                  nowNanos - inFlightStartNanos.removeFirst(),
+                  nowNanos,
+                  Objects.requireNonNullElse(inFlightStartNanos.peekFirst(), Network.NEVER));
           commitCount++;
           result.complete(null);
         });

@@ -92,6 +92,14 @@ final class LocalTasks implements TaskRouter {
   }
 
   @Override
+  public void recordInput(TaskId task, int byteCount, long lagNanos) {
+    TaskHandle handle = findLive(task);
+    if (handle != null) {
+      handle.recordInput(byteCount, lagNanos);
+    }
+  }
+
+  @Override
   public void recordProducerBacklog(long jobId, int byteCount, long backlogNanos) {
     ProducerBacklog backlog = backlogsByJob.get(jobId);
     if (backlog != null) {

@@ -60,6 +60,9 @@ final class Task implements TaskContext, ChannelContext {
   private @Nullable TaskDrain drain;
   private TaskPhase phase;
 
+  /** Whether the task has failed, and waits to be restarted on another node. */
+  private boolean isMoving;
+
   Task(TaskSpec spec, NodeServices services, StateMemory stateMemory, TaskHandle handle) {
     this.spec = spec;
     this.services = services;
@@ -94,7 +97,7 @@ final class Task implements TaskContext, ChannelContext {
         .whenComplete(
             (ignored, failure) -> {
               if (failure != null) {
-                suspendAfterFailure("restore failed", failure);
+                handleFailure("restore failed", failure);
                 // A partly restored task would show readers and peers less than was committed.
                 closeComponents();
               }
@@ -295,7 +298,7 @@ final class Task implements TaskContext, ChannelContext {
 
   private TaskState getState() {
     if (suspensionCause != null) {
-      return TaskState.SUSPENDED;
+      return isMoving ? TaskState.RESTORING : TaskState.SUSPENDED;
     }
     if (commits == null) {
       return TaskState.RESTORING;
@@ -406,17 +409,36 @@ final class Task implements TaskContext, ChannelContext {
       // Any loop of this process may have been affected.
       throw e;
     } catch (StageFailure e) {
-      LOG.error("task {}: job code failed", spec.id(), e);
-      suspend("job code failed: " + e.getMessage());
+      handleFailure("job code failed", e);
     } catch (Throwable e) {
-      suspendAfterFailure("the task failed outside its stages", e);
+      handleFailure("the task failed outside its stages", e);
     }
     monitor.leaveUserCode();
   }
 
-  private void suspendAfterFailure(String summary, Throwable failure) {
+  private void handleFailure(String summary, Throwable failure) {
     LOG.error("task {}: {}", spec.id(), summary, failure);
-    suspend(summary + ": " + RequestException.from(failure).getMessage());
+    String cause =
+        summary
+            + ": "
+            + (failure instanceof StageFailure ? failure : RequestException.from(failure))
+                .getMessage();
+    FailureOrigin origin = FailureOrigin.classifyFailure(failure);
+    if (origin == FailureOrigin.JOB) {
+      suspend(cause);
+    } else if (suspensionCause == null) {
+      suspensionCause = "it moves to another node, because " + cause;
+      isMoving = true;
+      executeOnMainLoop(
+          () ->
+              handle.reportFailure(
+                  origin == FailureOrigin.NODE,
+                  () -> {
+                    suspensionCause = null;
+                    isMoving = false;
+                    suspend(cause);
+                  }));
+    }
   }
 
   private Optional<String> findStallCause() {
@@ -431,6 +453,9 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   private RequestException createNotProcessingError() {
+    if (isMoving) {
+      return LocalTasks.createUnavailableError(spec.id(), "is moving");
+    }
     String reason = suspensionCause == null ? "is read-only" : "is suspended: " + suspensionCause;
     return new RequestException(TaskHost.TASK_NOT_PROCESSING, "task " + spec.id() + " " + reason);
   }

@@ -6,6 +6,7 @@ import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
@@ -106,6 +107,35 @@ final class TaskHandle {
     task.getLoop().execute(() -> task.suspend(cause));
   }
 
+  /** Has the task restarted on another node, or runs {@code onRecurrence} on its loop. */
+  void reportFailure(boolean isNodeFault, Runnable onRecurrence) {
+    if (services
+        .cluster()
+        .findAssignment(spec.id())
+        .filter(owner -> owner.epoch() == spec.epoch())
+        .isEmpty()) {
+      stop("it failed as a standby");
+    } else {
+      services
+          .failureReporter()
+          .reportTaskFailure(
+              spec.id(), spec.epoch(), isNodeFault, () -> task.getLoop().execute(onRecurrence));
+    }
+  }
+
+  void recordInput(int byteCount, long lagNanos) {
+    task.getMonitor()
+        .getMeter()
+        .recordInput(services.getMainLoop().nowNanos(), byteCount, lagNanos);
+  }
+
+  /** Returns nothing unless the task runs, since its state may be incomplete. */
+  Optional<TaskLoad> sampleLoad() {
+    return isStopped()
+        ? Optional.empty()
+        : task.getMonitor().sampleLoad(services.getMainLoop().nowNanos());
+  }
+
   boolean isStopped() {
     return stopReason != null;
   }
@@ -142,7 +172,7 @@ final class TaskHandle {
   /** Returns false if the mailbox is full. */
   boolean offer(Consumer<Task> action, int byteCount, boolean isBatched) {
     // Senders keep probing a blocked task, so the report is repeated for as long as it matters.
-    if (task.getMonitor().isBlockedOnDisk(services.getMainLoop().nowNanos())) {
+    if (task.getMonitor().hasDiskFault(services.getMainLoop().nowNanos())) {
       services.failureReporter().reportCommitStall(spec.id(), spec.epoch());
     }
     return mailbox.offer(() -> action.accept(task), byteCount, isBatched);

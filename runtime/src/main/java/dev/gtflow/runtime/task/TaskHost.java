@@ -6,13 +6,13 @@ import dev.gtflow.protocol.cluster.PrepareMove;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.state.StateMemory;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts and stops this node's tasks as the cluster metadata assigns them, and keeps them informed
@@ -92,6 +93,11 @@ public final class TaskHost {
     standbys.close();
   }
 
+  /** Returns the load of each running task since the previous call. */
+  public List<TaskLoad> sampleLoads() {
+    return tasks.getAll().stream().flatMap(task -> task.sampleLoad().stream()).toList();
+  }
+
   /** Returns the status of each local task, also of one that is blocked in user code. */
   public List<TaskStatus> getTaskStatuses() {
     return tasks.getAll().stream().map(TaskHandle::getStatus).toList();
@@ -120,7 +126,9 @@ public final class TaskHost {
         disk.delete(TaskSpec.SPILL_DIRECTORY + "/" + name);
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      // The self-check reports a broken disk.
+      LoggerFactory.getLogger(TaskHost.class)
+          .warn("cannot delete old spill files: {}", e.toString());
     }
   }
 

@@ -2,6 +2,7 @@ package dev.gtflow.runtime.task;
 
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.runtime.state.SpillFile;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +33,7 @@ final class TaskMonitor {
   private final TaskSpec spec;
   private final SpillFile spillFile;
   private final long startNanos;
+  private final TaskMeter meter;
   private volatile Progress progress =
       new Progress(TaskState.RESTORING, Optional.empty(), 0, 0, 0, 0, CommitScheduler.NO_CHANGE);
   private volatile Supplier<List<RecordCount>> recordCounts = List::of;
@@ -41,6 +43,16 @@ final class TaskMonitor {
     this.spec = spec;
     this.spillFile = spillFile;
     this.startNanos = startNanos;
+    meter = new TaskMeter(startNanos);
+  }
+
+  TaskMeter getMeter() {
+    return meter;
+  }
+
+  /** Returns whether the task needs a disk that does not work. */
+  boolean hasDiskFault(long nowNanos) {
+    return isBlockedOnDisk(nowNanos) || spillFile.hasFailedWrite();
   }
 
   long getStartNanos() {
@@ -72,6 +84,15 @@ final class TaskMonitor {
     return spillFile.isAccessingDisk() && getUserCodeNanos(nowNanos) >= DISK_TIMEOUT_NANOS;
   }
 
+  Optional<TaskLoad> sampleLoad(long nowNanos) {
+    Progress current = progress;
+    boolean isStalled = current.stallCause().isPresent();
+    // A task in a long call of job code cannot finish commits, which says nothing about its node.
+    return current.state() == TaskState.RUNNING && getUserCodeNanos(nowNanos) < DISK_TIMEOUT_NANOS
+        ? Optional.of(meter.takeSample(spec, nowNanos, isStalled))
+        : Optional.empty();
+  }
+
   /** Of several stall causes, reports the one that the others follow from. */
   TaskStatus createStatus(
       long nowNanos, @Nullable String stopReason, Optional<String> logStallCause) {
@@ -96,7 +117,9 @@ final class TaskMonitor {
         recordCounts.get(),
         hasChanges
             ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNanos - current.oldestChangeNanos()))
-            : 0);
+            : 0,
+        meter.getInputLagMillis(nowNanos),
+        meter.getBusyPermille());
   }
 
   private Optional<String> findBlockedUserCode(long nowNanos) {

@@ -40,6 +40,12 @@ public interface TaskRouter {
   void recordProducerBacklog(long jobId, int byteCount, long backlogNanos);
 
   /**
+   * Records a batch for {@code task}, whose oldest unacknowledged record has waited {@code
+   * lagNanos}.
+   */
+  void recordInput(TaskId task, int byteCount, long lagNanos);
+
+  /**
    * Runs {@code request} on the task's loop. The result completes on the main loop, and fails with
    * {@link RequestException#UNAVAILABLE} if the component is absent or the task stops first.
    */

@@ -14,6 +14,8 @@ import java.util.Optional;
  * @param retainedOutputBytes emitted to channels but not acknowledged
  * @param checkpointCount entries made durable in this epoch
  * @param lagMillis age of the oldest change that is not yet durable, or 0
+ * @param inputLagMillis how long input has waited at its producers without an acknowledgment
+ * @param busyPermille the share of the time that its thread works
  */
 public record TaskStatus(
     TaskId task,
@@ -25,4 +27,6 @@ public record TaskStatus(
     long retainedOutputBytes,
     long checkpointCount,
     List<RecordCount> recordCounts,
-    long lagMillis) {}
+    long lagMillis,
+    long inputLagMillis,
+    int busyPermille) {}

@@ -82,6 +82,8 @@ final class ArtifactLog {
         0,
         0,
         List.of(),
+        0,
+        0,
         0);
   }
 

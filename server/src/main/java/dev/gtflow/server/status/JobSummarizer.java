@@ -1,5 +1,7 @@
 package dev.gtflow.server.status;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.api.graph.Channel;
 import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.graph.StageKind;
@@ -35,6 +37,8 @@ final class JobSummarizer {
 
   /** Task states, from the least to the most likely to be a cause rather than an effect. */
   private static final List<String> CAUSE_RANKING = List.of("restoring", UNKNOWN, "suspended");
+
+  private static final long WARNING_LAG_MILLIS = 2000;
 
   private final ClusterView cluster;
   private final JobInfo job;
@@ -140,6 +144,40 @@ final class JobSummarizer {
             .orElse("a method call"));
   }
 
+  private String describeMissingOwner(TaskId task) {
+    long stateBytes = cluster.getStateBytes(task);
+    return "it waits for a running node"
+        + (stateBytes == 0
+            ? ""
+            : " with memory for its %d MiB of state; start or add one".formatted(stateBytes >> 20));
+  }
+
+  /** Names the task at which input waits longest, unless a stall explains that already. */
+  Optional<String> findLagWarning(JobSummary summary) {
+    if (summary.stallCause() != null) {
+      return Optional.empty();
+    }
+    return summary.tasks().stream()
+        .filter(task -> task.lagMillis() > WARNING_LAG_MILLIS)
+        .max(Comparator.comparingLong(TaskSummary::lagMillis))
+        .map(
+            task -> {
+              int busyPercent =
+                  requireNonNull(statuses.get(new TaskId(job.id(), task.group(), task.partition())))
+                          .busyPermille()
+                      / 10;
+              return "%s: job %s is at least %d ms behind at %s; %s"
+                  .formatted(
+                      task.node(),
+                      job.name(),
+                      task.lagMillis(),
+                      task.name(),
+                      busyPercent > 50
+                          ? "CPU: its thread works " + busyPercent + "% of the time"
+                          : "network: its thread mostly waits");
+            });
+  }
+
   private TaskSummary summarizeTask(TaskId task, String groupName, List<String> stages) {
     String name = groupName + "[" + task.partition() + "]";
     Optional<TaskAssignment> assignment = cluster.findAssignment(task);
@@ -150,7 +188,7 @@ final class JobSummarizer {
       String cause =
           isNodeUp
               ? "its node does not answer, or has not started it yet"
-              : "it waits for a running node";
+              : describeMissingOwner(task);
       long epoch = assignment.map(TaskAssignment::epoch).orElse(0L);
       return new TaskSummary(
           name,
@@ -178,6 +216,6 @@ final class JobSummarizer {
         status.processedRecordCount(),
         status.queuedInputBytes(),
         status.retainedOutputBytes(),
-        status.lagMillis());
+        Math.max(status.lagMillis(), status.inputLagMillis()));
   }
 }

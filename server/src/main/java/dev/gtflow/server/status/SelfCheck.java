@@ -9,8 +9,10 @@ import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +30,7 @@ public final class SelfCheck {
 
   private final Environment environment;
   private final long reservedBytes;
+  private final Supplier<Optional<String>> journalFault;
   private final Consumer<String> faultListener;
   private final EventLoop diskLoop;
   private CompletableFuture<Boolean> check = CompletableFuture.completedFuture(true);
@@ -38,7 +41,12 @@ public final class SelfCheck {
   private boolean hasCreatedFile;
 
   /** {@code faultListener} receives each change of the fault, which is empty after a success. */
-  public SelfCheck(Environment environment, long reservedBytes, Consumer<String> faultListener) {
+  public SelfCheck(
+      Environment environment,
+      long reservedBytes,
+      Supplier<Optional<String>> journalFault,
+      Consumer<String> faultListener) {
+    this.journalFault = journalFault;
     this.environment = environment;
     this.reservedBytes = reservedBytes;
     this.faultListener = faultListener;
@@ -59,8 +67,8 @@ public final class SelfCheck {
           CompletableFuture.supplyAsync(this::findDiskFault, diskLoop)
               .thenApplyAsync(
                   result -> {
-                    setFault(result);
-                    return result.isEmpty();
+                    setFault(result.isEmpty() ? journalFault.get().orElse("") : result);
+                    return fault.isEmpty();
                   },
                   environment.getMainLoop());
     }

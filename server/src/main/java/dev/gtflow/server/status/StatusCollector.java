@@ -8,11 +8,12 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.runtime.task.NodeServices;
 import dev.gtflow.runtime.task.TaskStatus;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,15 +22,28 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Gathers what only each node knows, with one request per node. Main loop only. */
 public final class StatusCollector {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-  // Opening 1,000 connections in one pass would block the main loop for seconds.
-  private static final int REQUESTS_PER_BATCH = 16;
-  private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long RELAY_TIMEOUT_NANOS = CALL_TIMEOUT_NANOS + TimeUnit.SECONDS.toNanos(1);
+
+  /** Beyond this many nodes, a relay asks each group of adjacent identifiers. */
+  private static final int MAX_DIRECT_COUNT = 64;
+
+  /** The length of a row in the Raft grid of the largest clusters, whose members are connected. */
+  private static final int RELAY_GROUP_SIZE = 32;
+
+  private static final int FALLBACK_RELAY_COUNT = 4;
+
+  @MessageType(id = 539, urgent = true)
+  record GetNodeReports(List<String> nodeIds) implements Message {}
+
+  record NodeReports(Map<String, NodeReport> reports) {}
 
   @MessageType(id = 530, urgent = true)
   record GetNodeReport() implements Message {}
@@ -61,6 +75,15 @@ public final class StatusCollector {
         GetNodeReport.class,
         Permission.NODE,
         (peer, request) -> CompletableFuture.completedFuture(localReport.get()));
+    messenger.serve(
+        GetNodeReports.class,
+        Permission.NODE,
+        (peer, request) ->
+            collectDirectly(
+                    request.nodeIds().stream()
+                        .flatMap(nodeId -> cluster.findNode(nodeId).stream())
+                        .toList())
+                .thenApply(NodeReports::new));
   }
 
   /** Returns the statuses of those {@code tasks} whose owners answer in time. Never fails. */
@@ -79,23 +102,62 @@ public final class StatusCollector {
 
   /** Returns the reports of those running {@code nodes} that answer in time. */
   CompletableFuture<Map<String, NodeReport>> collectReports(Collection<NodeInfo> nodes) {
-    Map<String, NodeReport> reports = new TreeMap<>();
-    List<CompletableFuture<Void>> requests = new ArrayList<>();
-    CompletableFuture<Void> batchStart = CompletableFuture.completedFuture(null);
-    for (NodeInfo node : nodes.stream().filter(NodeInfo::isRunning).toList()) {
-      requests.add(
-          batchStart
-              .thenCompose(started -> requestReport(node))
-              .thenAccept(report -> reports.put(node.id(), report))
-              .exceptionally(failure -> null));
-      if (requests.size() % REQUESTS_PER_BATCH == 0) {
-        batchStart =
-            batchStart.thenRunAsync(
-                () -> {}, action -> loop.schedule(BATCH_INTERVAL_NANOS, action));
-      }
+    List<NodeInfo> runningNodes = nodes.stream().filter(NodeInfo::isRunning).toList();
+    if (runningNodes.size() <= MAX_DIRECT_COUNT) {
+      return collectDirectly(runningNodes);
     }
-    return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
-        .thenApply(done -> reports);
+    Set<NodeInfo> selection = Set.copyOf(runningNodes);
+    List<NodeInfo> allNodes = List.copyOf(cluster.getNodes());
+    return mergeReports(
+        IntStream.iterate(0, index -> index < allNodes.size(), index -> index + RELAY_GROUP_SIZE)
+            .mapToObj(
+                index ->
+                    allNodes.stream()
+                        .skip(index)
+                        .limit(RELAY_GROUP_SIZE)
+                        .filter(selection::contains)
+                        .toList())
+            .filter(group -> !group.isEmpty())
+            .map(this::collectThroughRelay)
+            .toList());
+  }
+
+  private CompletableFuture<Map<String, NodeReport>> collectDirectly(List<NodeInfo> nodes) {
+    return mergeReports(
+        nodes.stream()
+            .map(node -> requestReport(node).thenApply(report -> Map.of(node.id(), report)))
+            .toList());
+  }
+
+  private CompletableFuture<Map<String, NodeReport>> collectThroughRelay(List<NodeInfo> group) {
+    GetNodeReports request = new GetNodeReports(group.stream().map(NodeInfo::id).toList());
+    List<Peer> relays =
+        group.stream()
+            .map(NodeInfo::address)
+            .sorted(Comparator.comparingLong(messenger::getLastReceiveNanos).reversed())
+            .toList();
+    Function<Peer, CompletableFuture<Map<String, NodeReport>>> callRelay =
+        relay ->
+            messenger
+                .call(relay, request, NodeReports.class, RELAY_TIMEOUT_NANOS)
+                .thenApply(NodeReports::reports);
+    return callRelay
+        .apply(relays.get(0))
+        .exceptionallyCompose(
+            failure ->
+                mergeReports(
+                    relays.stream().skip(1).limit(FALLBACK_RELAY_COUNT).map(callRelay).toList()));
+  }
+
+  /** Ignores the requests that fail. */
+  private static CompletableFuture<Map<String, NodeReport>> mergeReports(
+      List<CompletableFuture<Map<String, NodeReport>>> requests) {
+    Map<String, NodeReport> reports = new TreeMap<>();
+    return CompletableFuture.allOf(
+            requests.stream()
+                .map(request -> request.thenAccept(reports::putAll))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((done, failure) -> reports);
   }
 
   /** Omits statuses of superseded epochs. */

@@ -8,7 +8,9 @@ import dev.gtflow.protocol.admin.ClusterStatus.FaultTolerance;
 import dev.gtflow.protocol.admin.ClusterStatus.NodeSummary;
 import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.admin.GetStatus;
+import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -96,6 +98,19 @@ public final class StatusService {
                 warnings.add(
                     "%s: a client cannot reach it at %s, although other nodes can"
                         .formatted(node.id(), node.address())));
+    cluster
+        .getSlowNodes()
+        .forEach(
+            (nodeId, cause) ->
+                warnings.add(
+                    nodeId + ": slow, so it gets no tasks until it passes a test; " + cause));
+    List<JobSummary> jobs = new ArrayList<>();
+    for (JobInfo job : cluster.getJobs()) {
+      JobSummarizer summarizer = new JobSummarizer(cluster, job, taskStatuses);
+      JobSummary summary = summarizer.summarizeJob();
+      jobs.add(summary);
+      summarizer.findLagWarning(summary).ifPresent(warnings::add);
+    }
     boolean hasMajority =
         control
                 .getVoters()
@@ -126,9 +141,7 @@ public final class StatusService {
                             ? reports.get(node.id()).disk()
                             : DiskUsage.UNKNOWN))
             .toList(),
-        cluster.getJobs().stream()
-            .map(job -> new JobSummarizer(cluster, job, taskStatuses).summarizeJob())
-            .toList(),
+        jobs,
         control.getRecentFailovers().stream()
             .map(
                 failover ->

@@ -53,6 +53,14 @@ final class ToleranceCalculator {
           "fault tolerance is %d instead of %d until all machines are up and repair is complete"
               .formatted(present, logs.configured()));
     }
-    return new FaultTolerance(logs.configured(), Math.max(0, present));
+    StateCapacity capacity = new StateCapacity(control.getClusterView());
+    int stateTolerance = capacity.countToleratedFailures(Math.max(0, present));
+    if (stateTolerance < present) {
+      warnings.accept(
+          "fault tolerance is %d instead of %d, because the other nodes could not hold or restore the keyed state; add nodes or raise the heap size"
+              .formatted(stateTolerance, logs.configured()));
+    }
+    capacity.listWarnings().forEach(warnings);
+    return new FaultTolerance(logs.configured(), stateTolerance);
   }
 }

@@ -1,0 +1,122 @@
+package dev.gtflow.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.NodeProfile;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskLoad;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Placement by the loads that each test makes the nodes report. */
+class LoadTest {
+  private static final long MEBIBYTE = 1 << 20;
+
+  private final TestCluster cluster = TestCluster.startCluster(1, 5, 0);
+  private final JobInfo job = cluster.createJob("job", 10);
+
+  @Test
+  void slowLeaderLosesItsTasksAndItsRoleUntilItPassesATest() {
+    TestNode slow = cluster.getLeader();
+    reportLoads(cluster, owner -> createLoad(owner, 300, 100, 0));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    cluster.simulator.getNetwork().slowDownInterface(slow.address, 100_000, Duration.ZERO);
+    reportLoads(
+        cluster, owner -> createLoad(owner, owner.nodeId().equals(slow.id) ? 2000 : 300, 100, 0));
+
+    assertThat(cluster.waitUntilOwned(job, cluster.listNodesExcept(slow)))
+        .isLessThan(Duration.ofSeconds(4));
+    List<Long> epochs = cluster.listEpochs(job);
+    cluster.simulator.runFor(Duration.ofMinutes(15));
+    assertThat(cluster.getLeader()).isNotSameAs(slow);
+    assertThat(cluster.listEpochs(job)).isEqualTo(epochs);
+
+    cluster.simulator.getNetwork().heal();
+    reportLoads(cluster, owner -> createLoad(owner, 300, 100, 0));
+    cluster.simulator.runFor(Duration.ofSeconds(140));
+    assertThat(cluster.listTaskCounts()).containsOnly(2);
+  }
+
+  @Test
+  void equalOverloadOfAllNodesMovesNothing() {
+    for (long lagMillis : new long[] {300, 20_000, 300}) {
+      reportLoads(cluster, owner -> createLoad(owner, lagMillis, 100, 0));
+      cluster.simulator.runFor(Duration.ofMinutes(1));
+    }
+
+    assertThat(cluster.listEpochs(job)).containsOnly(1L);
+  }
+
+  @Test
+  void heavyTaskIsNoEvidenceAgainstItsNode() {
+    reportLoads(
+        cluster,
+        owner ->
+            owner.task().partition() == 0
+                ? createLoad(owner, 20_000, 950, 0)
+                : createLoad(owner, 300, 100, 0));
+    cluster.simulator.runFor(Duration.ofMinutes(2));
+
+    assertThat(cluster.listEpochs(job)).containsOnly(1L);
+  }
+
+  @Test
+  void heavyTaskFailsOverToAnIdleNode() {
+    TestCluster wide = TestCluster.startCluster(1, 3, 27);
+    JobInfo wideJob = wide.createJob("job", 20, 4);
+    reportLoads(wide, owner -> createLoad(owner, 300, owner.task().groupId() == 1 ? 400 : 10, 0));
+    wide.simulator.runFor(Duration.ofSeconds(5));
+
+    wide.nodes.stream()
+        .filter(
+            node ->
+                node.getView().getLocalAssignments().stream()
+                    .anyMatch(owner -> owner.task().groupId() == 1))
+        .findFirst()
+        .orElseThrow()
+        .getProcess()
+        .kill();
+    wide.waitUntilOwned(wideJob, wide.listActiveNodes());
+
+    assertThat(wide.listTaskCounts()).containsOnly(0, 1);
+  }
+
+  @Test
+  void taskThatFitsNowhereWaitsForItsNodeUnderANewLeader() {
+    TestCluster full = new TestCluster(1, 3, 0);
+    full.nodes.forEach(node -> node.profile = new NodeProfile("", 1, 100 * MEBIBYTE));
+    full.nodes.forEach(TestNode::startProcess);
+    full.waitUntilConnected();
+    JobInfo fullJob = full.createJob("job", 3);
+    reportLoads(full, owner -> createLoad(owner, 0, 0, 92 * MEBIBYTE));
+    full.simulator.runFor(Duration.ofSeconds(5));
+
+    TestNode leader = full.getLeader();
+    leader.getProcess().kill();
+    full.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(full.listTaskCounts()).containsExactly(1, 1);
+
+    leader.startProcess();
+    full.waitUntilOwned(fullJob, full.nodes);
+    assertThat(full.listTaskCounts()).containsOnly(1);
+  }
+
+  private static TaskLoad createLoad(
+      TaskAssignment owner, long lagMillis, int busyPermille, long stateBytes) {
+    return new TaskLoad(
+        owner.task(), owner.epoch(), lagMillis, 50_000, 10, busyPermille, stateBytes);
+  }
+
+  private static void reportLoads(TestCluster target, Function<TaskAssignment, TaskLoad> loads) {
+    for (TestNode node : target.nodes) {
+      node.getControl()
+          .setHealthSources(
+              () -> CompletableFuture.completedFuture(true),
+              () -> node.getView().getLocalAssignments().stream().map(loads).toList());
+    }
+  }
+}

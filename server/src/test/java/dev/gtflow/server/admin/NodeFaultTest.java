@@ -1,0 +1,65 @@
+package dev.gtflow.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.simulator.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A fault of a node moves its tasks, and only a fault of the job suspends them. */
+class NodeFaultTest {
+  private static final String[] LINES =
+      IntStream.range(0, 30).mapToObj(index -> "key" + index + ",1").toArray(String[]::new);
+
+  private final AdminCluster cluster = new AdminCluster(1);
+
+  @ParameterizedTest
+  @CsvSource({"a, false", "c, false", "a, true", "ab, true"})
+  void failureOnSomeNodesMovesTheTask(String failingNodes, String isDiskError) {
+    cluster.awaitResult(
+        cluster.deployJob(Map.of("failingNodes", failingNodes, "isDiskError", isDiskError)));
+
+    cluster.simulator.await(cluster.sendLines(LINES), Duration.ofSeconds(5));
+
+    assertThat(cluster.flushAndReadTotals().values()).hasSize(LINES.length).containsOnly(1L);
+  }
+
+  @Test
+  void failureOnTwoHealthyNodesSuspendsTheTask() {
+    cluster.awaitResult(cluster.deployJob(Map.of("failingNodes", "abc")));
+    cluster.sendLines("key,1");
+    cluster.simulator.runFor(Duration.ofSeconds(60));
+
+    List<TaskSummary> tasks = cluster.getJob().tasks();
+    assertThat(tasks)
+        .filteredOn(task -> task.state().equals("suspended"))
+        .singleElement()
+        .matches(task -> task.epoch() >= 2);
+    cluster.simulator.runFor(Duration.ofSeconds(60));
+    assertThat(cluster.getJob().tasks())
+        .extracting(TaskSummary::epoch)
+        .isEqualTo(tasks.stream().map(TaskSummary::epoch).toList());
+    assertThat(cluster.getJob().stallCause()).contains("example/Missing");
+  }
+
+  @Test
+  void nodeWithAFullDiskHasNoTasksUntilItPassesItsCheck() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    SimulatedDisk disk = cluster.getProcess("c").getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes());
+
+    for (int seconds : new int[] {3, 120}) {
+      cluster.simulator.runFor(Duration.ofSeconds(seconds));
+      assertThat(cluster.getJob().tasks()).extracting(TaskSummary::node).containsOnly("a", "b");
+    }
+    disk.setCapacityBytes(1L << 40);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getJob().tasks()).extracting(TaskSummary::node).contains("c");
+  }
+}
