@@ -248,7 +248,7 @@ public final class ControlPlane {
 
   private CompletableFuture<Void> registerNode(NodeInfo node) {
     follower.fetchMetadata();
-    client.registerNode(node);
+    client.registerNode(node.withFault(faultPublisher.getFault()));
     replica.waitUntil(replica::isRegistered).thenRun(loadReporter::scheduleSample);
     replica
         .waitUntil(() -> replica.getMetadata().getNodeTable().isRemoved(node))

@@ -21,6 +21,9 @@ import java.util.function.Predicate;
 
 /** Fails and restores nodes of a local cluster under load. Each action opens a stall window. */
 public final class FaultInjector {
+  private static final long SLOW_PAUSE_MILLIS = 450;
+  private static final long SLOW_RUN_MILLIS = 20;
+
   private final LocalCluster cluster;
   private final JobHandle job;
   private final LoadRun run;
@@ -84,6 +87,26 @@ public final class FaultInjector {
       cluster.pauseNode(node);
     }
     return window;
+  }
+
+  /**
+   * Lets {@code nodes} run for about 4% of {@code durationNanos}, too often to be declared down.
+   */
+  public void slowDownNodes(List<LocalNode> nodes, long durationNanos)
+      throws IOException, InterruptedException {
+    openFaultWindow("slow", nodes, fetchStatus());
+    long endNanos = run.getClock().getElapsedNanos() + durationNanos;
+    while (run.getClock().getElapsedNanos() < endNanos) {
+      for (LocalNode node : nodes) {
+        cluster.pauseNode(node);
+      }
+      Thread.sleep(SLOW_PAUSE_MILLIS);
+      for (LocalNode node : nodes) {
+        cluster.resumeNode(node);
+      }
+      Thread.sleep(SLOW_RUN_MILLIS);
+    }
+    openRepairWindow("resume", nodes);
   }
 
   public StallWindow resumeNodes(List<LocalNode> nodes) throws IOException, InterruptedException {

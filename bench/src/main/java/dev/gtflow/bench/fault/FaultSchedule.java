@@ -24,6 +24,8 @@ public final class FaultSchedule {
     KILL,
     /** SIGSTOP, and SIGCONT after the fault's duration. */
     PAUSE,
+    /** SIGSTOP for 450 ms at a time with 20 ms in between, for the fault's duration. */
+    SLOW,
     /** SIGKILL and an immediate start. */
     RESTART,
     /** One of the faults above each time, with a random part of the duration. */
@@ -96,6 +98,8 @@ public final class FaultSchedule {
       injector.pauseNodes(nodes);
       TimeUnit.NANOSECONDS.sleep(durationNanos);
       injector.resumeNodes(nodes);
+    } else if (chosenKind == Kind.SLOW) {
+      injector.slowDownNodes(nodes, durationNanos);
     } else if (chosenKind == Kind.RESTART) {
       injector.restartNodes(nodes);
     } else {

@@ -24,6 +24,10 @@ public final class FaultPublisher {
     replica.addListener(this::publishFault);
   }
 
+  public String getFault() {
+    return fault;
+  }
+
   public void setFault(String newFault) {
     fault = newFault;
     publishFault();

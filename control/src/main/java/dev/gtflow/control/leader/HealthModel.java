@@ -153,6 +153,11 @@ final class HealthModel {
       NodeHealth health = getHealth(node.id());
       health.wasFalselyDeclaredDown &= getPenaltyNanos(health) > 0;
       updateRun(node, health);
+      if (node.isRunning()
+          && node.hasFault()
+          && (!node.fault().equals(NodeInfo.STARTING) || loop.nowNanos() >= health.settledNanos)) {
+        recordSymptom(node.id(), Symptom.FAULT);
+      }
       expireSymptoms(health);
     }
 
@@ -164,10 +169,10 @@ final class HealthModel {
     NodeHealth health = getHealth(node.id());
     // A run that is only now being registered has none of its predecessor's symptoms.
     boolean isKnownRun = health.startId == node.startId() && health.state != NodeState.DOWN;
+
     if (node.state() == NodeState.DRAINING) {
       return Condition.DRAINING;
-    } else if (node.hasFault()
-        || isSlow
+    } else if (isSlow
         || (isKnownRun && health.symptoms.values().stream().anyMatch(each -> each.isConfirmed))) {
       return Condition.UNFIT;
     } else if (isKnownRun && (isSilent || !health.symptoms.isEmpty())) {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /** Evidence against a node that still answers probes. */
 enum Symptom {
   BROKEN_LINK("its links to other nodes are broken", 0, 4),
+  /** Disks often fill together, and a task that moved then could not open its logs. */
+  FAULT("it fails its self-check", 0.75, 2),
   /** Within the first timeout, a failed log member would be replaced. */
   COMMIT_STALL("its tasks cannot commit", 1.9, 3),
   /** Clients report every 2 s, and the third report confirms. */

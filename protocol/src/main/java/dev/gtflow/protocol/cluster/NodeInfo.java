@@ -28,6 +28,9 @@ public record NodeInfo(
     @Since(FormatLevel.V2) NodeProfile profile,
     @Since(FormatLevel.V2) String fault,
     @Since(FormatLevel.V2) long voterIncarnation) {
+  /** The fault of a run from its registration until its first self-check. */
+  public static final String STARTING = "it has not finished starting";
+
   public NodeInfo {
     // Release 0.1.0 had one incarnation for both stores.
     voterIncarnation = voterIncarnation == 0 ? incarnation : voterIncarnation;

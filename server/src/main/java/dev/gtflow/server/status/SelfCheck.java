@@ -2,6 +2,7 @@ package dev.gtflow.server.status;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.DiskFile;
@@ -35,7 +36,8 @@ public final class SelfCheck {
   private final EventLoop diskLoop;
   private CompletableFuture<Boolean> check = CompletableFuture.completedFuture(true);
   private int pendingPollCount;
-  private String fault = "";
+  private int missingPassCount;
+  private String fault = NodeInfo.STARTING;
 
   /** Accessed on the disk loop only. */
   private boolean hasCreatedFile;
@@ -51,6 +53,7 @@ public final class SelfCheck {
     this.reservedBytes = reservedBytes;
     this.faultListener = faultListener;
     diskLoop = environment.createLoop("self-check");
+    faultListener.accept(fault);
   }
 
   /** A server checks continually. Hundreds of workers may share a disk, so they check on demand. */
@@ -67,7 +70,14 @@ public final class SelfCheck {
           CompletableFuture.supplyAsync(this::findDiskFault, diskLoop)
               .thenApplyAsync(
                   result -> {
-                    setFault(result.isEmpty() ? journalFault.get().orElse("") : result);
+                    // A disk that has timed out must be quick several times in a row.
+                    missingPassCount =
+                        pendingPollCount > 0 && missingPassCount > 0
+                            ? TIMEOUT_POLL_COUNT
+                            : Math.max(0, missingPassCount - 1);
+                    if (missingPassCount == 0) {
+                      setFault(result.isEmpty() ? journalFault.get().orElse("") : result);
+                    }
                     return fault.isEmpty();
                   },
                   environment.getMainLoop());
@@ -87,6 +97,7 @@ public final class SelfCheck {
             POLL_INTERVAL_NANOS,
             () -> {
               if (!check.isDone() && ++pendingPollCount == TIMEOUT_POLL_COUNT) {
+                missingPassCount = TIMEOUT_POLL_COUNT;
                 setFault(
                     "disk does not respond: a write has taken over " + TIMEOUT_POLL_COUNT + " s");
               } else if (role == NodeRole.SERVER || !fault.isEmpty()) {
@@ -98,8 +109,10 @@ public final class SelfCheck {
 
   private void setFault(String newFault) {
     if (!newFault.equals(fault)) {
+      if (!newFault.isEmpty() || !fault.equals(NodeInfo.STARTING)) {
+        LOG.warn("self-check: {}", newFault.isEmpty() ? "the fault has ended" : newFault);
+      }
       fault = newFault;
-      LOG.warn("self-check: {}", fault.isEmpty() ? "the fault has ended" : fault);
       faultListener.accept(fault);
     }
   }

@@ -4,7 +4,6 @@ import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
-import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Messenger;
@@ -64,12 +63,11 @@ public final class StatusCollector {
 
   private final ClusterView cluster;
   private final Messenger messenger;
-  private final EventLoop loop;
 
   /** Also serves {@code localReport} to other nodes. */
   public StatusCollector(NodeServices services, Supplier<NodeReport> localReport) {
     cluster = services.cluster();
-    loop = services.getMainLoop();
+
     messenger = services.messenger();
     messenger.serve(
         GetNodeReport.class,

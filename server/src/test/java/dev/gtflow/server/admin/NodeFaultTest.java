@@ -54,7 +54,7 @@ class NodeFaultTest {
     SimulatedDisk disk = cluster.getProcess("c").getDisk();
     disk.setCapacityBytes(disk.getUsedBytes());
 
-    for (int seconds : new int[] {3, 120}) {
+    for (int seconds : new int[] {5, 120}) {
       cluster.simulator.runFor(Duration.ofSeconds(seconds));
       assertThat(cluster.getJob().tasks()).extracting(TaskSummary::node).containsOnly("a", "b");
     }
