@@ -9,10 +9,10 @@ import dev.gtflow.api.graph.StateSpec;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.KeyedTimer;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
-import dev.gtflow.api.operator.Timer;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
@@ -88,8 +88,8 @@ final class DeclarationContext implements KeyedContext<Object> {
   }
 
   @Override
-  public Timer getTimer(String name, LongConsumer onTimer) {
-    return declareState(Timer.class, name, StateSpec.Kind.TIMER);
+  public KeyedTimer getTimer(String name, LongConsumer onTimer) {
+    return declareState(KeyedTimer.class, name, StateSpec.Kind.TIMER);
   }
 
   @Override
@@ -116,8 +116,8 @@ final class DeclarationContext implements KeyedContext<Object> {
   }
 
   @Override
-  public Timer getDefaultTimer() {
-    return createHandle(Timer.class);
+  public KeyedTimer getDefaultTimer() {
+    return createHandle(KeyedTimer.class);
   }
 
   @Override

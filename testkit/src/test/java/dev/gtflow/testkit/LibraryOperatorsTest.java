@@ -25,8 +25,8 @@ import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.KeyedTimer;
 import dev.gtflow.api.operator.OneInputOperator;
-import dev.gtflow.api.operator.Timer;
 import dev.gtflow.api.operator.TwoInputOperator;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.testkit.TestJobs.Item;
@@ -160,9 +160,9 @@ class LibraryOperatorsTest {
         createKeyedJob(
             context -> {
               Emitter<Item> emitter = context.getEmitter(ITEMS);
-              Timer slow =
+              KeyedTimer slow =
                   context.getTimer("slow", time -> emitter.emit(new Item(context.getKey(), 30)));
-              Timer fast =
+              KeyedTimer fast =
                   context.getTimer("fast", time -> emitter.emit(new Item(context.getKey(), 10)));
               IdleTimer idle =
                   context.getIdleTimer(

@@ -4,10 +4,10 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.KeyedTimer;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
-import dev.gtflow.api.operator.Timer;
 import dev.gtflow.api.state.KeyedState;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
@@ -32,7 +32,7 @@ final class ExpiringContext<K> implements KeyedContext<K> {
   private final RowState<Field> legacyRow;
   private final IdleTimer expiryTimer;
   private final List<KeyedState> states = new ArrayList<>();
-  private final List<Timer> timers = new ArrayList<>();
+  private final List<KeyedTimer> timers = new ArrayList<>();
 
   ExpiringContext(KeyedContext<K> delegate, Duration timeToLive) {
     this.delegate = delegate;
@@ -62,7 +62,7 @@ final class ExpiringContext<K> implements KeyedContext<K> {
   }
 
   @Override
-  public Timer getTimer(String name, LongConsumer onTimer) {
+  public KeyedTimer getTimer(String name, LongConsumer onTimer) {
     return trackTimer(
         delegate.getTimer(name, timeMillis -> runCallback(() -> onTimer.accept(timeMillis))));
   }
@@ -93,7 +93,7 @@ final class ExpiringContext<K> implements KeyedContext<K> {
   }
 
   @Override
-  public Timer getDefaultTimer() {
+  public KeyedTimer getDefaultTimer() {
     return delegate.getDefaultTimer();
   }
 
@@ -145,7 +145,7 @@ final class ExpiringContext<K> implements KeyedContext<K> {
   /** No idle timer fires while a resumption is pending, so only timers can defer expiry. */
   private void expireKey() {
     timers.stream()
-        .filter(Timer::isSet)
+        .filter(KeyedTimer::isSet)
         .mapToLong(
             timer ->
                 Math.max(
@@ -175,7 +175,7 @@ final class ExpiringContext<K> implements KeyedContext<K> {
     return state;
   }
 
-  private <T extends Timer> T trackTimer(T timer) {
+  private <T extends KeyedTimer> T trackTimer(T timer) {
     timers.add(timer);
     return timer;
   }

@@ -24,13 +24,13 @@ public interface KeyedContext<K> extends StageContext {
   <F extends Enum<F>> RowState<F> getRowState(String name, Class<F> fields);
 
   /** Returns a timer that passes its deadline to {@code onTimer}, with the timer's key selected. */
-  Timer getTimer(String name, LongConsumer onTimer);
+  KeyedTimer getTimer(String name, LongConsumer onTimer);
 
   /** Returns a timer that calls {@code onIdle} for a key that has not restarted it in time. */
   IdleTimer getIdleTimer(String name, Duration timeout, Runnable onIdle);
 
   /** Returns the timer that every keyed stage has, which calls {@link Operator#onTimer}. */
-  Timer getDefaultTimer();
+  KeyedTimer getDefaultTimer();
 
   /**
    * Returns a checkpointed count of records that need an operator's attention, such as {@code

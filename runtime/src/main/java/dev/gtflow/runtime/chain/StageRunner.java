@@ -7,11 +7,11 @@ import dev.gtflow.api.graph.StateSpec;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.KeyedTimer;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
-import dev.gtflow.api.operator.Timer;
 import dev.gtflow.api.operator.TwoInputOperator;
 import dev.gtflow.api.plan.StageCode;
 import dev.gtflow.api.state.ListState;
@@ -39,7 +39,7 @@ final class StageRunner implements KeyedContext<Object> {
   private final List<Emitter<Object>> outputs;
   private final @Nullable DeadLetterGuard guard;
   private final StageTimers timers;
-  private final @Nullable Timer defaultTimer;
+  private final @Nullable KeyedTimer defaultTimer;
   private final Map<String, LongSupplier> recordCountsByName = new LinkedHashMap<>();
   private final @Nullable TimerColumn resumptions;
   private final Operator operator;
@@ -173,12 +173,12 @@ final class StageRunner implements KeyedContext<Object> {
   }
 
   @Override
-  public Timer getDefaultTimer() {
+  public KeyedTimer getDefaultTimer() {
     return Objects.requireNonNull(defaultTimer);
   }
 
   @Override
-  public Timer getTimer(String name, LongConsumer onTimer) {
+  public KeyedTimer getTimer(String name, LongConsumer onTimer) {
     return createTimer(StateNames.ofState(stage, name), onTimer);
   }
 
@@ -221,7 +221,7 @@ final class StageRunner implements KeyedContext<Object> {
     Objects.requireNonNull(resumptions).setLast();
   }
 
-  private Timer createTimer(String columnName, LongConsumer onTimer) {
+  private KeyedTimer createTimer(String columnName, LongConsumer onTimer) {
     return timers.addTimer(
         invocation.store.createTimers(columnName),
         timeMillis -> runCallback(() -> onTimer.accept(timeMillis)));

@@ -2,10 +2,10 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
-import dev.gtflow.api.operator.Timer;
+import dev.gtflow.api.operator.KeyedTimer;
 
 /** At most one deadline for each key, ordered across keys. */
-public final class TimerColumn extends UpdatedColumn implements Timer, TimerQueue {
+public final class TimerColumn extends UpdatedColumn implements KeyedTimer, TimerQueue {
   private final DeadlineQueue queue;
   private long maxDeadline;
 

@@ -1,7 +1,7 @@
 package dev.gtflow.api.operator;
 
 /** A checkpointed deadline for each key, in the cluster's time. It refers to the current key. */
-public interface Timer {
+public interface KeyedTimer {
   /** Sets the deadline, in milliseconds since the Unix epoch, replacing any earlier one. */
   void set(long timeMillis);
 
