@@ -72,7 +72,7 @@ run_seeds() {
 check_mutation new_incarnation_accepts_appends ShardServer \
   'incarnation != Objects.requireNonNull(identity).incarnation()' 'false'
 check_mutation corruption_is_a_torn_write Sectors \
-  '(isIntact && !hasStamp(sector, stamp))' '!isIntact || !hasStamp(sector, stamp)'
+  '(isIntact(sector) && !hasStamp(sector, stamp))' '!isIntact(sector) || !hasStamp(sector, stamp)'
 check_mutation lost_shards_look_absent JournalScanner \
   'if (hasLostBatches)' 'if (false)'
 check_mutation abandoned_segments_are_kept ShardRetention \

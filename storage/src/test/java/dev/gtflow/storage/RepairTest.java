@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,6 +180,45 @@ class RepairTest {
     appendEntries(10);
     cluster.simulator.runFor(Duration.ofSeconds(3));
     assertThat(storage.findProblem().orElseThrow()).startsWith("disk is filling up");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesOverAndTrimsOnFullDisks(boolean isServerDown) {
+    cluster =
+        TestCluster.startCluster(1, 3, TestCluster.SMALL_FILES.withJournalFileBytes(64 << 10));
+    openLog(0);
+    appendEntries(50);
+    getServer(2).getDisk().setCapacityBytes(getServer(2).getDisk().getUsedBytes() + (64 << 10));
+    appendEntries(1);
+    getServer(1).getDisk().setCapacityBytes(getServer(1).getDisk().getUsedBytes() + (64 << 10));
+    IntStream.range(0, 20).forEach(unused -> log.append(createEntry()));
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    if (isServerDown) {
+      getServer(0).powerOff();
+    }
+
+    openLog(1);
+
+    assertThat(log.getEndIndex()).isEqualTo(51);
+    log.trim(50);
+    appendEntries(5);
+    assertThat(cluster.awaitResult(log.read(50, 1))).containsExactly(entries.get(50));
+  }
+
+  @Test
+  void resumesAfterATrimWhileAllDisksAreFull() {
+    startCluster(3);
+    appendEntries(50);
+    cluster.servers.forEach(
+        server -> server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes() + (16 << 10)));
+    CompletableFuture<Void> append = log.append(createEntry());
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(append).isNotDone();
+
+    log.trim(40);
+
+    cluster.awaitResult(append);
   }
 
   private void startCluster(int serverCount) {

@@ -59,8 +59,7 @@ final class FileScanner implements Closeable {
     }
     return header.equals(readHeader(batch.offset()))
         && (header.format() == FileFormat.V1
-            || header.equals(
-                readHeader(batch.getEndOffset() - Sectors.BYTES + BatchHeader.SECOND_COPY_OFFSET)));
+            || header.equals(readSecondHeader(batch.getEndOffset())));
   }
 
   /** Returns whether the write of the journal's last batch was interrupted. */
@@ -68,7 +67,7 @@ final class FileScanner implements Closeable {
     for (StoredShard shard : batch.listShards()) {
       if (!shard.header().matchesData(shard.readData(this::readBytes))) {
         return shard.format() == FileFormat.V1
-            || hasUnwrittenSector(batch.offset(), batch.getEndOffset());
+            || findUnwrittenSector(batch.offset()) < batch.getEndOffset();
       }
     }
     return false;
@@ -79,17 +78,24 @@ final class FileScanner implements Closeable {
    * no metadata.
    */
   boolean hasCorruptBatch(long offset) throws IOException {
-    BatchHeader header = readHeader(offset);
+    int stamp = Sectors.computeStamp(fileId, offset);
+    long endOffset = findUnwrittenSector(offset);
     // A write that is interrupted within the header reaches no second sector.
-    long endOffset = offset + (header == null ? 2L * Sectors.BYTES : header.batchLength());
-    if (hasUnwrittenSector(offset, endOffset)) {
+    if (endOffset < offset + 2L * Sectors.BYTES) {
+      return false;
+    }
+    BatchHeader header = readHeader(offset);
+    if (header != null) {
+      return endOffset >= offset + header.batchLength();
+    }
+    Bytes lastSector = readBytes(endOffset - Sectors.BYTES, Sectors.BYTES);
+    if (Sectors.isIntact(lastSector) && readSecondHeader(endOffset) == null) {
       return false;
     }
     // Without an earlier batch, only a stamp shows that the file has sectors.
-    int stamp = Sectors.computeStamp(fileId, offset);
     return offset > 0
         || Sectors.hasStamp(readBytes(0, Sectors.BYTES), stamp)
-        || Sectors.hasStamp(readBytes(endOffset - Sectors.BYTES, Sectors.BYTES), stamp);
+        || Sectors.hasStamp(lastSector, stamp);
   }
 
   @Override
@@ -97,15 +103,17 @@ final class FileScanner implements Closeable {
     file.close();
   }
 
-  private boolean hasUnwrittenSector(long batchOffset, long endOffset) throws IOException {
+  /**
+   * Returns the offset of the first sector that the batch at {@code batchOffset} has not reached.
+   */
+  private long findUnwrittenSector(long batchOffset) throws IOException {
     int stamp = Sectors.computeStamp(fileId, batchOffset);
-    for (long offset = batchOffset; offset < endOffset; offset += Sectors.BYTES) {
-      if (offset + Sectors.BYTES > length
-          || Sectors.isUnwritten(readBytes(offset, Sectors.BYTES), stamp)) {
-        return true;
-      }
+    long offset = batchOffset;
+    while (offset + Sectors.BYTES <= length
+        && !Sectors.isUnwritten(readBytes(offset, Sectors.BYTES), stamp)) {
+      offset += Sectors.BYTES;
     }
-    return false;
+    return offset;
   }
 
   /** Returns the first batch that starts at or after {@code fromOffset}. */
@@ -138,6 +146,10 @@ final class FileScanner implements Closeable {
       }
     }
     return null;
+  }
+
+  private @Nullable BatchHeader readSecondHeader(long batchEndOffset) throws IOException {
+    return readHeader(batchEndOffset - Sectors.BYTES + BatchHeader.SECOND_COPY_OFFSET);
   }
 
   private @Nullable BatchHeader readHeader(long offset) throws IOException {

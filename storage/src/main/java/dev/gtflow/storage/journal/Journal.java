@@ -293,7 +293,10 @@ public final class Journal {
     }
   }
 
-  /** Stores a shard with its log's marks, and reports whether both became durable. */
+  /**
+   * Stores a shard with its log's marks, and reports whether both became durable. While {@link
+   * #findRefusalCause} is present, it uses the disk's reserve.
+   */
   public void writeShard(
       SegmentId segment, long entryIndex, Shard shard, LogMarks marks, Consumer<Boolean> callback) {
     committer.addMarks(segment.log(), marks);
@@ -308,7 +311,7 @@ public final class Journal {
               data.length(),
               data.computeChecksum()),
           data,
-          true);
+          findRefusalCause().isEmpty());
     }
     committer.awaitCommit(() -> callback.accept(isStoredOrDeleted(segment, entryIndex)));
   }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final int STEP_BYTES = 2 << 20;
+  private static final int MIN_STEP_BYTES = 128 << 10;
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
 
@@ -69,8 +71,10 @@ final class Scrubber {
     }
   }
 
-  private void scheduleNextStep() {
-    diskLoop.mainLoop().schedule(STEP_NANOS, this::runNextStep);
+  private void scheduleNextStep(long byteCount) {
+    diskLoop
+        .mainLoop()
+        .schedule(STEP_NANOS * Math.max(MIN_STEP_BYTES, byteCount) / STEP_BYTES, this::runNextStep);
   }
 
   private void scrubMetadata(FileSummary file) {
@@ -107,7 +111,10 @@ final class Scrubber {
     if (remaining.hasNext()) {
       steps.push(() -> scrubShards(remaining));
     }
-    reader.readShards(shards, unused -> scheduleNextStep());
+    reader.readShards(
+        shards,
+        unused ->
+            scheduleNextStep(shards.stream().mapToLong(shard -> shard.header().length()).sum()));
   }
 
   private void scrubGroup(ExtentGroup group) {
@@ -119,7 +126,7 @@ final class Scrubber {
                   steps.push(() -> scrubExtent(group.segment(), ExtentFile.getRange(firstIndex))));
           runNextStep();
         },
-        failure -> scheduleNextStep());
+        failure -> scheduleNextStep(0));
   }
 
   private void scrubExtent(SegmentId segment, IndexRange range) {
@@ -132,7 +139,11 @@ final class Scrubber {
             IndexRange remaining = range.sliceFrom(shards.lastKey() + 1);
             steps.push(() -> scrubExtent(segment, remaining));
           }
-          scheduleNextStep();
+          scheduleNextStep(
+              shards.values().stream()
+                  .flatMap(Optional::stream)
+                  .mapToLong(shard -> shard.data().length())
+                  .sum());
         });
   }
 }

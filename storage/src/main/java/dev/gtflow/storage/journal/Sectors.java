@@ -40,9 +40,11 @@ final class Sectors {
 
   /** Returns whether {@code sector} has content from before the batch with {@code stamp}. */
   static boolean isUnwritten(Bytes sector, int stamp) {
-    boolean isIntact =
-        sector.slice(CHECKED_BYTES, Integer.BYTES).asByteBuffer().getInt()
-            == sector.slice(0, CHECKED_BYTES).computeChecksum();
-    return sector.equals(ZEROS) || (isIntact && !hasStamp(sector, stamp));
+    return sector.equals(ZEROS) || (isIntact(sector) && !hasStamp(sector, stamp));
+  }
+
+  static boolean isIntact(Bytes sector) {
+    return sector.slice(CHECKED_BYTES, Integer.BYTES).asByteBuffer().getInt()
+        == sector.slice(0, CHECKED_BYTES).computeChecksum();
   }
 }

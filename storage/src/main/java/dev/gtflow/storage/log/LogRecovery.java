@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /**
  * Seals a log's last segment and finds its tail: the entries that may have been acknowledged, but
- * that no member knows to be durable.
+ * that are not known to be on a write quorum.
  *
  * <p>The log ends at the first entry that cannot be read and that n - w + 1 sealed members never
  * stored, since that entry has no write quorum and can never get one.
@@ -80,7 +80,11 @@ final class LogRecovery {
       return;
     }
     LogMarks marks = mergeReportedMarks();
-    readTail(new Result(marks.trimIndex(), marks.durableIndex(), new ArrayList<>()));
+    long durableIndex = marks.durableIndex();
+    while (hasWriteQuorum(durableIndex)) {
+      durableIndex++;
+    }
+    readTail(new Result(marks.trimIndex(), durableIndex, new ArrayList<>()));
   }
 
   private LogMarks mergeReportedMarks() {
@@ -101,7 +105,7 @@ final class LogRecovery {
   private void readTail(Result result) {
     long fromIndex = result.durableIndex() + result.tail().size();
     long endIndex = fromIndex;
-    while (countHolders(endIndex) >= segment.dataShardCount()) {
+    while (countHolders(endIndex) >= segment.dataShardCount() && !isRefusedByFullDisks(endIndex)) {
       endIndex++;
     }
     if (endIndex == fromIndex) {
@@ -143,6 +147,26 @@ final class LogRecovery {
   private boolean provesAbsence(MarksReply reply, long index) {
     boolean hasWholeHistory = segment.members().contains(reply.sender().server());
     return hasWholeHistory && index >= reply.marks().durableIndex() && !holdsEntry(reply, index);
+  }
+
+  /**
+   * Such an entry was never durable. Its rewrite would wait for space, which only trimming the open
+   * log can free.
+   */
+  private boolean isRefusedByFullDisks(long index) {
+    return poll.getReplies().stream()
+            .filter(reply -> reply.isFull() && provesAbsence(reply, index))
+            .count()
+        > segment.members().size() - segment.writeQuorum();
+  }
+
+  private boolean hasWriteQuorum(long index) {
+    return poll.getReplies().stream()
+            .filter(
+                reply ->
+                    segment.members().contains(reply.sender().server()) && holdsEntry(reply, index))
+            .count()
+        >= segment.writeQuorum();
   }
 
   private long countHolders(long index) {

@@ -101,6 +101,15 @@ final class OwnedSegments {
     publishSegments(segments, trimIndex);
   }
 
+  /** Publishes a higher trim index, unless a publication is in progress. */
+  void publishTrim(long trimIndex) {
+    if (!isPublishing
+        && !getSegments().isEmpty()
+        && getSegments().get(0).firstIndex() < trimIndex) {
+      publishSegments(getSegments(), trimIndex);
+    }
+  }
+
   private void recordPublication(Segment segment) {
     unpublishedSegment = null;
     lastPublishedAttempt = segment.id().attempt();

@@ -35,6 +35,9 @@ final class SegmentWriter {
 
   /** Receives the writer's events. */
   interface Listener {
+    /** Returns whether the entries are the rewritten tail of an earlier owner. */
+    boolean isRecovering();
+
     /** The quorum index has risen. */
     void onProgress();
 
@@ -219,7 +222,12 @@ final class SegmentWriter {
             .send(
                 address,
                 new AppendShard(
-                    segment.id(), member.incarnation(), marks.get(), entry.index, shard));
+                    segment.id(),
+                    member.incarnation(),
+                    marks.get(),
+                    entry.index,
+                    shard,
+                    listener.isRecovering()));
       }
     }
   }

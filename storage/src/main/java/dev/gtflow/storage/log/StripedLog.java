@@ -161,6 +161,11 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   }
 
   @Override
+  public boolean isRecovering() {
+    return !opened.isDone();
+  }
+
+  @Override
   public void onProgress() {
     SegmentWriter current = writer;
     if (current == null) {
@@ -203,6 +208,10 @@ final class StripedLog implements Log, SegmentWriter.Listener {
       delay
           .listMissingMembers()
           .forEach(member -> context.failures().reportUnresponsive(member.nodeId()));
+    }
+    // Neither appends nor an unpublished segment can carry the trim that would free the disks.
+    if (delay.fullMask() != 0) {
+      segmentList.publishTrim(trimIndex);
     }
     replaceUnusableMembers();
   }

@@ -15,10 +15,20 @@ import java.util.Map;
 public final class ShardMessages {
   private ShardMessages() {}
 
-  /** Stores a shard at the member that has {@code incarnation}. */
+  /**
+   * Stores a shard at the member that has {@code incarnation}.
+   *
+   * @param isRecovered whether a takeover rewrites the entry. That may use a full disk's reserve,
+   *     since only an open log can be trimmed
+   */
   @MessageType(id = 200)
   public record AppendShard(
-      SegmentId segment, long incarnation, LogMarks marks, long index, Shard shard)
+      SegmentId segment,
+      long incarnation,
+      LogMarks marks,
+      long index,
+      Shard shard,
+      boolean isRecovered)
       implements Message {}
 
   /** The outcome of an append. */
@@ -47,8 +57,10 @@ public final class ShardMessages {
    * A member's marks after an update.
    *
    * @param tailIndexes the segment's stored indexes from {@code marks.durableIndex()} on, ascending
+   * @param isFull whether the member refuses new shards
    */
-  public record MarksReply(ServerPosition sender, LogMarks marks, long[] tailIndexes) {}
+  public record MarksReply(
+      ServerPosition sender, LogMarks marks, long[] tailIndexes, boolean isFull) {}
 
   /** Reads a member's shards of consecutive entries. */
   @MessageType(id = 203)

@@ -54,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardServer {
   private static final int MAX_READ_BYTES = 4 << 20;
   private static final int MAX_PENDING_READ_COUNT = 1024;
+  private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long CORRUPTION_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -71,6 +72,7 @@ public final class ShardServer {
   private Optional<DiskMonitor> monitor = Optional.empty();
   private @Nullable Member identity;
   private int pendingReadCount;
+  private long readProgressNanos;
   private boolean isCollectionScheduled;
   private boolean isReportScheduled;
 
@@ -184,8 +186,10 @@ public final class ShardServer {
     Journal journal = getJournal(append.segment());
     Optional<AppendStatus> refusal =
         findRefusal(append.segment(), append.incarnation(), append.marks());
-    if (refusal.isPresent()) {
-      sendResult(owner, append, refusal.get());
+    if (refusal
+        .filter(status -> status != AppendStatus.DISK_FULL || !append.isRecovered())
+        .isPresent()) {
+      sendResult(owner, append, refusal.orElseThrow());
     } else if (!journal.isOverloaded() && !journal.isIndexFull()) {
       journal.writeShard(
           append.segment(),
@@ -205,7 +209,11 @@ public final class ShardServer {
         () -> {
           LogMarks marks = journal.getMarks(segment.log());
           result.complete(
-              new MarksReply(publishPosition(), marks, journal.listTailIndexes(segment)));
+              new MarksReply(
+                  publishPosition(),
+                  marks,
+                  journal.listTailIndexes(segment),
+                  journal.findRefusalCause().isPresent()));
         };
     if (rejectStaleEpoch(segment, request.marks())) {
       reply.run();
@@ -224,7 +232,7 @@ public final class ShardServer {
         .readShards(request.segment(), request.fromIndex(), request.endIndex(), maxBytes)
         .thenApply(
             shards -> {
-              pendingReadCount--;
+              endRead();
               return new ShardsReply(shards);
             });
   }
@@ -244,17 +252,26 @@ public final class ShardServer {
             request.shardIndex(),
             request.range(),
             indexes -> {
-              pendingReadCount--;
+              endRead();
               result.complete(new ShardRanges(indexes.toBounds()));
             });
     return result;
   }
 
   private void admitRead() {
-    if (pendingReadCount >= MAX_PENDING_READ_COUNT) {
-      throw new RequestException(RequestException.UNAVAILABLE, "the journal's read queue is full");
+    if (pendingReadCount == 0) {
+      readProgressNanos = loop.nowNanos();
+    } else if (pendingReadCount >= MAX_PENDING_READ_COUNT
+        || loop.nowNanos() - readProgressNanos > READ_TIMEOUT_NANOS) {
+      throw new RequestException(
+          RequestException.UNAVAILABLE, pendingReadCount + " reads are waiting for the disk");
     }
     pendingReadCount++;
+  }
+
+  private void endRead() {
+    pendingReadCount--;
+    readProgressNanos = loop.nowNanos();
   }
 
   private CompletableFuture<RestoreReply> restoreShards(RestoreShards request) {
