@@ -1,0 +1,68 @@
+# Identity: who may vote, and who may prove absence
+
+## The problem
+
+Release 0.1.0 decided a server's incarnation in a start-up check of its own. A process claimed a higher incarnation at a
+majority of witnesses, and a server that found itself superseded erased its Raft store. Operators' mistakes, tried on real
+processes, destroyed clusters whose data was intact: two unmounted volumes, a staging cluster with one production address in
+its list, and one flipped bit on each of two servers. The check also waited for a majority of a stored list, which could be
+outdated, and nothing stopped a second process with the same disk.
+
+## The models
+
+`MembershipModelTest` explores two finite models breadth-first. They were written before the start-up code, and the first
+calls the product's `DiskClaim`. Raft itself is abstract in both, and neither covers bootstrap or addresses.
+
+| Model | Servers | States | Bound |
+|---|---|---|---|
+| A disk and its copy, against witnesses | 3, 4, 5 | 73,430; 28,688; 60,276 | 5, 4 and 4 starts or writes |
+| Original and empty disks on a majority | 3, 4, 5 | 2,352; 3,828; 98,000 | None |
+
+The rejected rules stay in the test, each with a counterexample:
+
+| Rule | Shortest counterexample |
+|---|---|
+| Witnesses compare write counts only | The original starts and is observed; a copy from before that start is accepted, and both run |
+| The highest start token wins | The same: both tokens have the same count, and the copy draws the higher random bits |
+| Any start supersedes the disk (0.1.0) | One server is down; another starts empty, and then on its volume. Two current disks of three cannot resume |
+| A committed registration supersedes the disk for good | A leader appends the registration of an empty disk; the volume is mounted again; the entry commits. The Raft configuration names a disk that may no longer vote |
+| An empty founder that no witness knows votes after a timeout | Two empty disks form a majority without the last commit |
+
+The fourth rule was the plan. Registering a replacement only after its predecessor's failure has committed does not save
+it: the failure of one server and the registration of another can share a batch. So incarnations have no order. A disk that
+has every write of its own incarnation is as good as one that was switched off, and may register again; Raft's
+configuration alone says whose vote counts. Witnesses keep what they saw of up to 8 incarnations for that.
+
+## Checking in the handshake
+
+A check at the start needs a quorum, or it misses evidence; and a quorum needs a current list, which a restarted server
+cannot have. With the last 16 (token, write counts) pairs in the handshake, the witness makes the same comparison whenever the two
+first meet. The start then needs no quorum. It waits 12 s for missing witnesses, which covers a server that boots 8 s after the
+others and leaves 18 s of the 30 s for recovery. The token alone was not enough, as the second row above shows, and the previous
+token alone is pushed out by a restart that the witness misses.
+
+## Two processes at one address
+
+A connection from a new process used to replace the session of the old one, so a clone and its original displaced each other in turn.
+
+| Option | Why not |
+|---|---|
+| The process connects to its own address | A clone whose host name resolves to loopback reaches itself |
+| A starting process uses one-shot connections | Up to three TLS handshakes for each of 89 witnesses, none reused afterwards |
+| Every inbound connection is verified by a call back | Doubles the handshakes of a cluster restart |
+| **Probe the address only on a conflict, and once for each start** | Chosen. These costs are counted, not measured |
+
+## What the random simulation found
+
+- **An old copy with a current Raft store** (6 of 16 seeds). The first implementation judged each store by itself. A copy that
+  was a few seconds old had old journals, but the metadata had not changed, so it voted. That made the Raft store on the real
+  volume old, and two such mounts left no majority. Journals that lack writes without being damaged now put both stores in doubt.
+  The model missed it because it has one store.
+- **A false duplicate** (11 of 16 seeds with rotated addresses). A process that answered at a stale address kept the address's
+  owner out. Only a process that states the address as its own now counts as the incumbent.
+
+## Leaving a cluster without a supervisor
+
+Empty servers cannot know that an unreachable cluster exists, so they found one, and leave it later. Resetting Raft, the
+replica and the journals in place would need a reset path in each. Instead the node writes the other cluster's id with no
+incarnation, and `NodeProcess` builds a new node in the same JVM. That is safe because no job code has run in it.
