@@ -18,6 +18,23 @@
       </excludes>
     </dependencySet>
     <dependencySet>
+      <outputDirectory>lib/native</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>com.github.luben:zstd-jni</include>
+        <include>io.netty:netty-transport-native-epoll</include>
+      </includes>
+      <fileMode>0755</fileMode>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>linux/amd64/*.so</include>
+          <include>linux/aarch64/*.so</include>
+          <include>META-INF/native/*.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
+    <dependencySet>
       <outputDirectory>lib/connectors</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
       <includes>

@@ -73,7 +73,8 @@ public final class NodeProcess {
   /** Runs a node until it is removed from its cluster or the JVM is terminated. */
   public static void runNode(NodeConfig config, Runnable onReady)
       throws IOException, InterruptedException {
-    HeapPretoucher.touchHeap();
+    ListenAddressCheck.checkListenHost(config.listenHost(), config.address(), config.servers(), ListenAddressCheck::resolveHost);
+ NodeJvm.prepareJvm();
     while (true) {
       NodeProcess process = new NodeProcess(config);
       process.serveRequests(onReady);
@@ -99,7 +100,7 @@ public final class NodeProcess {
       try {
         CompletableFuture.anyOf(started, ended).join();
       } catch (CompletionException e) {
-        SystemEnvironment.exitJvm(requireNonNull(e.getCause()));
+        NodeJvm.haltJvm(requireNonNull(e.getCause()));
       }
       if (ended.isDone()) {
         return;
@@ -121,7 +122,7 @@ public final class NodeProcess {
       environment.stopLoops();
       restartRequest.complete(null);
     } else {
-      SystemEnvironment.exitJvm(cause);
+      NodeJvm.haltJvm(cause);
     }
   }
 
@@ -181,6 +182,7 @@ public final class NodeProcess {
   }
 
   private void drainNode() {
+ NodeJvm.haltUnlessSignaled();
     try {
       callOnMainLoop(node::drain).orTimeout(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
       LOG.info("{} has moved its tasks away and stops", config);
@@ -188,7 +190,8 @@ public final class NodeProcess {
       LOG.warn("{} stops without moving its tasks away: {}", config, e.getMessage());
     }
     // An exiting JVM stops answering some 300 ms before its sockets close; peers would wait.
-    environment.close();
+ environment.close();
+ NodeJvm.flushLogs();
   }
 
   private <T> CompletableFuture<T> callOnMainLoop(Supplier<CompletableFuture<T>> action) {

@@ -12,14 +12,17 @@ import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.state.RowState;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Numbers each key's lines. After counting a line {@code KEY,throw,FILE} or {@code KEY,block,FILE},
- * the operator throws or never returns if the file exists. After {@code KEY,wait,FILE} it waits
+ * the operator throws or never returns if the file exists. With {@code exit}, {@code array} or {@code allocate} it calls {@link System#exit}, creates an oversized array or fills the heap. After {@code KEY,wait,FILE} it waits
  * until the file is gone. With {@code copy=true} the job only copies its lines to the sink {@code
  * copies}.
  */
@@ -58,8 +61,17 @@ public final class CountingJob implements Job {
         LockSupport.parkNanos(10_000_000);
       }
       if (fields.length == 3 && Files.exists(Path.of(fields[2]))) {
-        if (fields[1].equals("block")) {
-          new Semaphore(0).acquireUninterruptibly();
+        List<Object> retained = new ArrayList<>();
+        switch (fields[1]) {
+          case "block" -> new Semaphore(0).acquireUninterruptibly();
+          case "exit" -> System.exit(0);
+          case "array" -> retained.add(ByteBuffer.allocate(Integer.MAX_VALUE));
+          case "allocate" -> {
+            while (true) {
+              retained.add(new byte[4096]);
+            }
+          }
+          default -> {}
         }
         throw new IllegalStateException("injected failure");
       }

@@ -29,7 +29,7 @@ class UserCodeFailureTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"throw", "block", "wait"})
+  @ValueSource(strings = {"throw", "block", "wait", "exit", "array", "allocate"})
   void stopsOnlyThatTaskUntilItIsResumedOrReturns(String action) throws Exception {
     scenario.startCluster(3);
     scenario.startSteadyLoad(true);
@@ -60,7 +60,8 @@ class UserCodeFailureTest {
       assertThat(fetchStallCause()).contains("count");
       scenario.assertProgress(window, Duration.ofSeconds(10));
 
-      Files.delete(trigger);
+      assertThat(scenario.job.fetchStatus().nodes()).allMatch(node -> node.state().equals("up"));
+ Files.delete(trigger);
       if (!action.equals("wait")) {
         scenario.job.getAdmin().changeJob(JOB, ChangeJob.Action.RESUME).join();
       }

@@ -16,6 +16,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Starts the process of one node, and finds it again through its pid file. */
 final class NodeLauncher {
+  /** Set by bin/gtflow. */
+  private static final String ZSTD_PATH_PROPERTY = "ZstdNativePath";
+
   private static final long POLL_INTERVAL_MILLIS = 10;
   private static final int LOG_TAIL_LINES = 10;
 
@@ -33,6 +36,7 @@ final class NodeLauncher {
   static List<String> createJavaCommand(List<String> options, Class<?> mainClass) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    Optional.ofNullable(System.getProperty(ZSTD_PATH_PROPERTY)).ifPresent(path -> command.add("-D" + ZSTD_PATH_PROPERTY + "=" + path));
     command.addAll(options);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
     return command;

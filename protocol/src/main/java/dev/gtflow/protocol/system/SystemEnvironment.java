@@ -186,8 +186,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     }
   }
 
-  /** Logs {@code cause}, and exits with status 1 without running shutdown hooks. */
-  public static void exitJvm(Throwable cause) {
+  private static void exitJvm(Throwable cause) {
     try {
       LOG.error("stopping the node: {}", cause.getMessage(), cause);
     } finally {

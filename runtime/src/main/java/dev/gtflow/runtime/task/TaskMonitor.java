@@ -3,6 +3,7 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.plan.ChainPlan;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.cluster.TaskLoad;
+import dev.gtflow.runtime.guard.JobThread;
 import dev.gtflow.runtime.state.SpillFile;
 import java.util.List;
 import java.util.Optional;
@@ -68,10 +69,12 @@ final class TaskMonitor {
   }
 
   void enterUserCode(long nowNanos) {
+    JobThread.enterJobCode();
     userCodeStartNanos = nowNanos;
   }
 
   void leaveUserCode() {
+    JobThread.leaveJobCode();
     userCodeStartNanos = NOT_IN_USER_CODE;
   }
 

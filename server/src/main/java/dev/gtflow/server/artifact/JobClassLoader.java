@@ -3,6 +3,7 @@ package dev.gtflow.server.artifact;
 import dev.gtflow.api.Jobs;
 import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.guard.JobGuard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobClassLoader extends URLClassLoader {
   private static final List<String> SHARED_PACKAGES =
-      List.of("dev.gtflow.api.", "org.slf4j.", "org.jspecify.");
+      List.of("dev.gtflow.api.", JobGuard.class.getName(), "org.slf4j.", "org.jspecify.");
 
   static {
     registerAsParallelCapable();
@@ -84,7 +85,7 @@ public final class JobClassLoader extends URLClassLoader {
             .orElseThrow(() -> new ClassNotFoundException(name));
     definePackageOf(name);
     try {
-      byte[] code = jar.readEntry(entry);
+      byte[] code = JobCodeInstrumenter.instrumentClass(jar.readEntry(entry));
       return defineClass(name, code, 0, code.length);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);

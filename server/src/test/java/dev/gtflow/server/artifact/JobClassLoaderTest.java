@@ -9,15 +9,20 @@ import dev.gtflow.api.JobParameters;
 import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.guard.JobLimitError;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobClassLoaderTest {
   private static final String SERVICE_LIST = "META-INF/services/" + Job.class.getName();
@@ -36,9 +41,32 @@ class JobClassLoaderTest {
     }
   }
 
+  /** Does what would end its JVM. */
+  public static final class HarmfulJob implements Job {
+    @Override
+    public void define(Pipeline pipeline, JobParameters parameters) {
+      switch (parameters.getString("action", "")) {
+        case "exit" -> System.exit(7);
+        case "halt" -> Runtime.getRuntime().halt(7);
+        case "reference" -> IntStream.of(7).forEach(System::exit);
+        case "bound-reference" -> IntStream.of(7).forEach(Runtime.getRuntime()::exit);
+        default -> Arrays.fill(new long[Integer.MAX_VALUE], 1);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"exit, status 7", "halt, status 7", "reference, status 7", "bound-reference, status 7", "array, an array of 17179869176 bytes"})
+  void harmfulCodeThrows(String action, String expectedMessage) throws IOException {
+    Bytes jar = Bytes.wrap(createJar(HarmfulJob.class, "other", 0));
+
+    assertThatThrownBy(() -> JobClassLoader.loadJob(jar, Map.of("action", action)))
+        .isInstanceOf(JobLimitError.class).hasMessageContaining(expectedMessage);
+  }
+
   @Test
   void flippedBitIsRefusedOrChangesNothing() throws IOException {
-    byte[] jar = createJar("other", 0);
+    byte[] jar = createJar(ResourceJob.class, "other", 0);
     JobGraph expected = loadGraph(jar);
     assertThat(expected.findStage("invoices")).isPresent();
     int refusedCount = 0;
@@ -56,7 +84,7 @@ class JobClassLoaderTest {
 
   @Test
   void oversizedClassIsRefused() throws IOException {
-    byte[] jar = createJar("Large.class", 17 << 20);
+    byte[] jar = createJar(ResourceJob.class, "Large.class", 17 << 20);
 
     assertThatThrownBy(() -> loadGraph(jar))
         .hasMessageContaining("\"Large.class\" has 17825792 bytes");
@@ -66,8 +94,8 @@ class JobClassLoaderTest {
     return JobClassLoader.loadJob(Bytes.wrap(jar), Map.of()).graph();
   }
 
-  private static byte[] createJar(String extraName, int extraBytes) throws IOException {
-    String className = ResourceJob.class.getName();
+  private static byte[] createJar(Class<? extends Job> job, String extraName, int extraBytes) throws IOException {
+    String className = job.getName();
     String classPath = className.replace('.', '/') + ".class";
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     try (ZipOutputStream output = new ZipOutputStream(content);

@@ -1,0 +1,95 @@
+package dev.gtflow.runtime.guard;
+
+import com.sun.management.GarbageCollectionNotificationInfo;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import javax.management.Notification;
+import javax.management.NotificationEmitter;
+import javax.management.openmbean.CompositeData;
+
+/**
+ * After each garbage collection, aborts a call of job code that keeps filling the heap. Left alone
+ * it would end this node, and then each node that its task moves to.
+ */
+public final class HeapWatchdog {
+  /** One call may retain this part of the heap that was free when it was first seen. */
+  private static final double MAX_RETAINED_FRACTION = 0.25;
+
+  private static final double EXHAUSTED_FRACTION = 0.97;
+
+  /** The heap in use and the thread's allocated bytes, at the first collection during a call. */
+  private record Baseline(long callId, long usedBytes, long allocatedBytes) {}
+
+  private final long maxHeapBytes;
+  private final ToLongFunction<Thread> allocatedBytesOf;
+  private Map<JobThread, Baseline> baselines = Map.of();
+
+  HeapWatchdog(long maxHeapBytes, ToLongFunction<Thread> allocatedBytesOf) {
+    this.maxHeapBytes = maxHeapBytes;
+    this.allocatedBytesOf = allocatedBytesOf;
+  }
+
+  /**
+   * Watches this JVM.
+   *
+   * @param haltHandler runs if a full collection frees too little. Any thread may then have lost an
+   *     {@link OutOfMemoryError} in a future
+   */
+  @SuppressWarnings("deprecation") // Thread.threadId needs Java 19.
+  public static void startWatching(Consumer<Throwable> haltHandler) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    HeapWatchdog watchdog =
+        new HeapWatchdog(Runtime.getRuntime().maxMemory(), thread -> threads.getThreadAllocatedBytes(thread.getId()));
+    List<String> heapPools =
+        ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getType() == MemoryType.HEAP).map(MemoryPoolMXBean::getName).toList();
+    for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+      ((NotificationEmitter) collector)
+          .addNotificationListener((notification, unused) -> watchdog.handleCollection(notification, heapPools, haltHandler), null, null);
+    }
+  }
+
+  /** A thread is blamed only for growth that its own allocations during the same call can explain. */
+  void checkThreads(long usedBytes) {
+    Map<JobThread, Baseline> current = new HashMap<>();
+    for (JobThread thread : JobThread.listThreads()) {
+      long callId = thread.getCallId();
+      if (callId == 0) {
+        continue;
+      }
+      long allocatedBytes = allocatedBytesOf.applyAsLong(thread.getThread());
+      Baseline baseline = baselines.get(thread);
+      if (baseline == null || baseline.callId() != callId || usedBytes < baseline.usedBytes()) {
+        baseline = new Baseline(callId, usedBytes, allocatedBytes);
+      }
+      current.put(thread, baseline);
+      long retainedBytes = Math.min(usedBytes - baseline.usedBytes(), allocatedBytes - baseline.allocatedBytes());
+      // Old garbage counts as used, so the free part alone can be arbitrarily small.
+      long freeBytes = Math.max(maxHeapBytes - baseline.usedBytes(), maxHeapBytes / 2);
+      if (retainedBytes > MAX_RETAINED_FRACTION * (double) freeBytes) {
+        thread.abortCall(callId, "job code has filled %d MiB of the heap of %d MiB without returning".formatted(retainedBytes >> 20, maxHeapBytes >> 20));
+      }
+    }
+    baselines = current;
+  }
+
+  private void handleCollection(Notification notification, List<String> heapPools, Consumer<Throwable> haltHandler) {
+    GarbageCollectionNotificationInfo collection = GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
+    long usedBytes =
+        collection.getGcInfo().getMemoryUsageAfterGc().entrySet().stream()
+            .filter(pool -> heapPools.contains(pool.getKey())).mapToLong(pool -> pool.getValue().getUsed()).sum();
+    if (collection.getGcAction().contains("major") && usedBytes > EXHAUSTED_FRACTION * (double) maxHeapBytes) {
+      haltHandler.accept(new OutOfMemoryError("the heap of " + (maxHeapBytes >> 20) + " MiB is full"));
+    } else if (usedBytes > 0) {
+      // The pauses of a concurrent collector report no usage.
+      checkThreads(usedBytes);
+    }
+  }
+}

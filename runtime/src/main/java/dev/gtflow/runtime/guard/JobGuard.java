@@ -1,0 +1,47 @@
+package dev.gtflow.runtime.guard;
+
+import java.util.Optional;
+
+/** The checks that a node inserts into a job's classes. They catch mistakes, and are no sandbox. */
+public final class JobGuard {
+  private static final long MAX_ARRAY_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  private JobGuard() {}
+
+  /** Runs in each iteration of a loop that may allocate, and at the start of each lambda. */
+  public static void pollAbort() {
+    if (JobThread.abortCount != 0) {
+      throwIfAborted();
+    }
+  }
+
+  /** Runs before an array is created, and returns {@code length}. */
+  public static int checkArrayLength(int length, int elementBytes) {
+    if ((long) length * elementBytes > MAX_ARRAY_BYTES) {
+      throw createArrayError((long) length * elementBytes);
+    }
+    return length;
+  }
+
+  /** Replaces {@link System#exit}. */
+  public static void refuseExit(int status) {
+    throw new JobLimitError("job code must not end the process, but tried to with status " + status);
+  }
+
+  /** Replaces {@link Runtime#exit} and {@link Runtime#halt}. */
+  public static void refuseExit(Runtime runtime, int status) {
+    refuseExit(status);
+  }
+
+  private static void throwIfAborted() {
+    Optional<String> reason = JobThread.findCurrent().flatMap(JobThread::findAbortReason);
+    if (reason.isPresent()) {
+      throw new JobLimitError(reason.get());
+    }
+  }
+
+  private static JobLimitError createArrayError(long byteCount) {
+    return new JobLimitError(
+        "an array of %d bytes exceeds the limit of %d, a quarter of the heap".formatted(byteCount, MAX_ARRAY_BYTES));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.gtflow.runtime.guard;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link HeapWatchdog} knows of one thread that runs job code. */
+public final class JobThread {
+  /** The count of threads that must abort. Job code reads only this until it is positive. */
+  static volatile int abortCount;
+
+  private static final Map<Thread, JobThread> THREADS = new ConcurrentHashMap<>();
+
+  private final Thread thread;
+
+  /** Counts entries into and exits from job code, so it is odd inside. */
+  private long transitionCount;
+
+  private @Nullable String abortReason;
+
+  private JobThread(Thread thread) {
+    this.thread = thread;
+  }
+
+  /** Marks the start of a call that may run job code on the current thread. */
+  public static void enterJobCode() {
+    if (!THREADS.containsKey(Thread.currentThread())) {
+      THREADS.keySet().removeIf(other -> !other.isAlive());
+    }
+    THREADS.computeIfAbsent(Thread.currentThread(), JobThread::new).setInside(true);
+  }
+
+  public static void leaveJobCode() {
+    findCurrent().ifPresent(current -> current.setInside(false));
+  }
+
+  static Optional<JobThread> findCurrent() {
+    return Optional.ofNullable(THREADS.get(Thread.currentThread()));
+  }
+
+  static Collection<JobThread> listThreads() {
+    return THREADS.values();
+  }
+
+  Thread getThread() {
+    return thread;
+  }
+
+  /** Returns a number that identifies the present call of job code, or 0 outside job code. */
+  synchronized long getCallId() {
+    return transitionCount % 2 == 0 ? 0 : transitionCount;
+  }
+
+  synchronized Optional<String> findAbortReason() {
+    return Optional.ofNullable(abortReason);
+  }
+
+  /** Makes every poll throw until the call {@code callId} ends, unless it already has. */
+  synchronized void abortCall(long callId, String reason) {
+    if (callId == transitionCount && abortReason == null) {
+      abortReason = reason;
+      addAbortCount(1);
+    }
+  }
+
+  private synchronized void setInside(boolean isInside) {
+    transitionCount += (getCallId() != 0) == isInside ? 2 : 1;
+    if (abortReason != null) {
+      abortReason = null;
+      addAbortCount(-1);
+    }
+  }
+
+  private static synchronized void addAbortCount(int delta) {
+    abortCount += delta;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.gtflow.runtime.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HeapWatchdogTest {
+  private long allocatedBytes;
+  private final HeapWatchdog watchdog = new HeapWatchdog(1000 << 20, thread -> thread == Thread.currentThread() ? allocatedBytes : 0);
+
+  @BeforeEach
+  void startCall() {
+    JobThread.enterJobCode();
+    watchdog.checkThreads(200 << 20);
+  }
+
+  @AfterEach
+  void endCall() {
+    JobThread.leaveJobCode();
+  }
+
+  @Test
+  void abortsOnlyTheCallThatFillsTheHeap() {
+    allocatedBytes = 300 << 20;
+    watchdog.checkThreads(500 << 20);
+
+    assertThatThrownBy(JobGuard::pollAbort).hasMessageContaining("filled 300 MiB");
+    assertThat(CompletableFuture.runAsync(JobGuard::pollAbort)).succeedsWithin(Duration.ofSeconds(20));
+    JobThread.leaveJobCode();
+    assertThat(JobThread.abortCount).isZero();
+  }
+
+  /** The cases are garbage, another thread's growth, and growth over several calls. */
+  @ParameterizedTest
+  @CsvSource({"5000, 210, false", "10, 900, false", "700, 900, true"})
+  void abortsNoOtherCall(long allocatedMebibytes, long usedMebibytes, boolean isNewCall) {
+    if (isNewCall) {
+      JobThread.leaveJobCode();
+      JobThread.enterJobCode();
+    }
+    allocatedBytes = allocatedMebibytes << 20;
+    watchdog.checkThreads(usedMebibytes << 20);
+
+    assertThatCode(JobGuard::pollAbort).doesNotThrowAnyException();
+  }
+}

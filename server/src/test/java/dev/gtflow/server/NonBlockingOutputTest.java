@@ -1,0 +1,35 @@
+package dev.gtflow.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class NonBlockingOutputTest {
+  @Test
+  void dropsAndCountsOutputWhileTheTargetIsBlocked() throws IOException {
+    ByteArrayOutputStream written = new ByteArrayOutputStream();
+    NonBlockingOutput output = new NonBlockingOutput(new PrintStream(written, true, StandardCharsets.UTF_8));
+    byte[] line = "x".repeat(1024).getBytes(StandardCharsets.UTF_8);
+
+    // The target's methods need this lock.
+    synchronized (written) {
+      for (int count = 0; count < 4096; count++) {
+        output.write(line);
+      }
+      output.awaitWritten(Duration.ofMillis(10));
+    }
+    output.awaitWritten(Duration.ofSeconds(20));
+    output.write("last".getBytes(StandardCharsets.UTF_8));
+    output.awaitWritten(Duration.ofSeconds(20));
+
+    assertThat(written.size()).isLessThan(2 * NonBlockingOutput.MAX_QUEUED_BYTES + 1024);
+    assertThat(written.toString(StandardCharsets.UTF_8).replace("x", "")).contains("gtflow: dropped").endsWith("last");
+  }
+}
