@@ -16,14 +16,25 @@ final class ListenAddressCheck {
   private ListenAddressCheck() {}
 
   /** {@code resolver} returns a host's address, or empty if it has none. */
-  static void checkListenHost(String listenHost, Peer address, List<ServerAddress> servers, Function<String, Optional<InetAddress>> resolver) {
+  static void checkListenHost(
+      String listenHost,
+      Peer address,
+      List<ServerAddress> servers,
+      Function<String, Optional<InetAddress>> resolver) {
     if (NodeConfig.isLoopback(listenHost) || !listenHost.equals(address.host())) {
       return;
     }
-    String loopback = resolver.apply(listenHost).filter(InetAddress::isLoopbackAddress).map(InetAddress::getHostAddress).orElse(null);
+    String loopback =
+        resolver
+            .apply(listenHost)
+            .filter(InetAddress::isLoopbackAddress)
+            .map(InetAddress::getHostAddress)
+            .orElse(null);
     if (loopback != null
         && (loopback.equals(DEBIAN_HOST_ADDRESS)
-            || servers.stream().flatMap(server -> resolver.apply(server.address().host()).stream()).anyMatch(other -> !other.isLoopbackAddress()))) {
+            || servers.stream()
+                .flatMap(server -> resolver.apply(server.address().host()).stream())
+                .anyMatch(other -> !other.isLoopbackAddress()))) {
       throw new IllegalArgumentException(
           "host %s resolves to %s on this machine, where other machines cannot reach it; correct /etc/hosts, or set listen.host=0.0.0.0"
               .formatted(listenHost, loopback));

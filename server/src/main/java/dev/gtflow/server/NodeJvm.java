@@ -45,7 +45,11 @@ final class NodeJvm {
    */
   static void haltUnlessSignaled() {
     for (StackTraceElement[] stack : Thread.getAllStackTraces().values()) {
-      if (Stream.of(stack).anyMatch(frame -> frame.getClassName().equals(Runtime.class.getName()) && frame.getMethodName().equals("exit"))) {
+      if (Stream.of(stack)
+          .anyMatch(
+              frame ->
+                  frame.getClassName().equals(Runtime.class.getName())
+                      && frame.getMethodName().equals("exit"))) {
         Throwable cause = new IllegalStateException("job code called System.exit");
         cause.setStackTrace(stack);
         haltJvm(cause);
@@ -65,7 +69,9 @@ final class NodeJvm {
       Compression.decompress(Compression.compress(sample), sample.length());
     } catch (LinkageError e) {
       throw new IOException(
-          "cannot load the native zstd library; it needs an installation directory, or else a java.io.tmpdir, that is not mounted noexec: " + e.getMessage(), e);
+          "cannot load the native zstd library; it needs an installation directory, or else a java.io.tmpdir, that is not mounted noexec: "
+              + e.getMessage(),
+          e);
     }
   }
 }

@@ -73,8 +73,9 @@ public final class NodeProcess {
   /** Runs a node until it is removed from its cluster or the JVM is terminated. */
   public static void runNode(NodeConfig config, Runnable onReady)
       throws IOException, InterruptedException {
-    ListenAddressCheck.checkListenHost(config.listenHost(), config.address(), config.servers(), ListenAddressCheck::resolveHost);
- NodeJvm.prepareJvm();
+    ListenAddressCheck.checkListenHost(
+        config.listenHost(), config.address(), config.servers(), ListenAddressCheck::resolveHost);
+    NodeJvm.prepareJvm();
     while (true) {
       NodeProcess process = new NodeProcess(config);
       process.serveRequests(onReady);
@@ -95,7 +96,11 @@ public final class NodeProcess {
       http.bind(new Peer(config.listenHost(), config.httpPort()), environment.getSocketLoop());
       CompletableFuture<Void> removal =
           callOnMainLoop(() -> node.getControl().whenRemoved())
-              .thenRun(() -> LOG.info("{} was removed from the cluster", config));
+              .thenRun(
+                  () ->
+                      LOG.info(
+                          "{} was removed from the cluster; a removed server can join again only with an empty data directory",
+                          config));
       CompletableFuture<?> ended = CompletableFuture.anyOf(removal, restartRequest);
       try {
         CompletableFuture.anyOf(started, ended).join();
@@ -182,7 +187,7 @@ public final class NodeProcess {
   }
 
   private void drainNode() {
- NodeJvm.haltUnlessSignaled();
+    NodeJvm.haltUnlessSignaled();
     try {
       callOnMainLoop(node::drain).orTimeout(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
       LOG.info("{} has moved its tasks away and stops", config);
@@ -190,8 +195,8 @@ public final class NodeProcess {
       LOG.warn("{} stops without moving its tasks away: {}", config, e.getMessage());
     }
     // An exiting JVM stops answering some 300 ms before its sockets close; peers would wait.
- environment.close();
- NodeJvm.flushLogs();
+    environment.close();
+    NodeJvm.flushLogs();
   }
 
   private <T> CompletableFuture<T> callOnMainLoop(Supplier<CompletableFuture<T>> action) {

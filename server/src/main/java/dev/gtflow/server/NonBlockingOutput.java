@@ -23,7 +23,13 @@ final class NonBlockingOutput extends OutputStream {
 
   private final PrintStream target;
   private final Executor writer =
-      new ThreadPoolExecutor(0, 1, 5, SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory("gtflow-log", true));
+      new ThreadPoolExecutor(
+          0,
+          1,
+          5,
+          SECONDS,
+          new LinkedBlockingQueue<>(),
+          new DefaultThreadFactory("gtflow-log", true));
   private ByteArrayOutputStream queue = new ByteArrayOutputStream();
   private long droppedBytes;
 
@@ -50,7 +56,9 @@ final class NonBlockingOutput extends OutputStream {
 
   /** Waits until the output so far is written, but no longer than {@code timeout}. */
   void awaitWritten(Duration timeout) {
-    CompletableFuture.runAsync(() -> {}, writer).completeOnTimeout(null, timeout.toMillis(), MILLISECONDS).join();
+    CompletableFuture.runAsync(() -> {}, writer)
+        .completeOnTimeout(null, timeout.toMillis(), MILLISECONDS)
+        .join();
   }
 
   private void writeQueue() {
@@ -61,7 +69,9 @@ final class NonBlockingOutput extends OutputStream {
   private synchronized byte[] takeQueue() {
     if (droppedBytes > 0) {
       queue.writeBytes(
-          "%ngtflow: dropped %d bytes of output, which was not being read%n".formatted(droppedBytes).getBytes(StandardCharsets.UTF_8));
+          "%ngtflow: dropped %d bytes of output, which was not being read%n"
+              .formatted(droppedBytes)
+              .getBytes(StandardCharsets.UTF_8));
     }
     byte[] content = queue.toByteArray();
     queue = new ByteArrayOutputStream();

@@ -19,11 +19,18 @@ class ListenAddressCheckTest {
     "a, 127.0.0.11, 127.0.0.12, false",
     "a, 10.0.0.1, 10.0.0.2, false"
   })
-  void refusesLoopbackThatOtherMachinesWouldDial(String listenHost, String ownIp, String otherIp, boolean isRefused) {
+  void refusesLoopbackThatOtherMachinesWouldDial(
+      String listenHost, String ownIp, String otherIp, boolean isRefused) {
     Throwable failure =
-        catchThrowable(() ->
-            ListenAddressCheck.checkListenHost(listenHost, new Peer("a", 1), List.of(new ServerAddress("b", new Peer("b", 1))),
-                host -> Optional.ofNullable(host.equals("a") ? ownIp : otherIp).flatMap(ListenAddressCheck::resolveHost)));
+        catchThrowable(
+            () ->
+                ListenAddressCheck.checkListenHost(
+                    listenHost,
+                    new Peer("a", 1),
+                    List.of(new ServerAddress("b", new Peer("b", 1))),
+                    host ->
+                        Optional.ofNullable(host.equals("a") ? ownIp : otherIp)
+                            .flatMap(ListenAddressCheck::resolveHost)));
 
     assertThat(String.valueOf(failure)).contains(isRefused ? "resolves to " + ownIp : "null");
   }

@@ -15,7 +15,8 @@ class NonBlockingOutputTest {
   @Test
   void dropsAndCountsOutputWhileTheTargetIsBlocked() throws IOException {
     ByteArrayOutputStream written = new ByteArrayOutputStream();
-    NonBlockingOutput output = new NonBlockingOutput(new PrintStream(written, true, StandardCharsets.UTF_8));
+    NonBlockingOutput output =
+        new NonBlockingOutput(new PrintStream(written, true, StandardCharsets.UTF_8));
     byte[] line = "x".repeat(1024).getBytes(StandardCharsets.UTF_8);
 
     // The target's methods need this lock.
@@ -30,6 +31,8 @@ class NonBlockingOutputTest {
     output.awaitWritten(Duration.ofSeconds(20));
 
     assertThat(written.size()).isLessThan(2 * NonBlockingOutput.MAX_QUEUED_BYTES + 1024);
-    assertThat(written.toString(StandardCharsets.UTF_8).replace("x", "")).contains("gtflow: dropped").endsWith("last");
+    assertThat(written.toString(StandardCharsets.UTF_8).replace("x", ""))
+        .contains("gtflow: dropped")
+        .endsWith("last");
   }
 }

@@ -22,9 +22,10 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Numbers each key's lines. After counting a line {@code KEY,throw,FILE} or {@code KEY,block,FILE},
- * the operator throws or never returns if the file exists. With {@code exit}, {@code array} or {@code allocate} it calls {@link System#exit}, creates an oversized array or fills the heap. After {@code KEY,wait,FILE} it waits
- * until the file is gone. With {@code copy=true} the job only copies its lines to the sink {@code
- * copies}.
+ * the operator throws or never returns if the file exists. With {@code exit}, {@code array} or
+ * {@code allocate} it calls {@link System#exit}, creates an oversized array or fills the heap.
+ * After {@code KEY,wait,FILE} it waits until the file is gone. With {@code copy=true} the job only
+ * copies its lines to the sink {@code copies}.
  */
 public final class CountingJob implements Job {
   record Count(String key, long count) {}

@@ -61,7 +61,7 @@ class UserCodeFailureTest {
       scenario.assertProgress(window, Duration.ofSeconds(10));
 
       assertThat(scenario.job.fetchStatus().nodes()).allMatch(node -> node.state().equals("up"));
- Files.delete(trigger);
+      Files.delete(trigger);
       if (!action.equals("wait")) {
         scenario.job.getAdmin().changeJob(JOB, ChangeJob.Action.RESUME).join();
       }

@@ -24,7 +24,6 @@ final class JvmOptions {
   private static final List<String> COMMON =
       List.of(
           "-XX:+UseSerialGC",
-          
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED",
           "-Dsun.misc.unsafe.memory.access=allow");

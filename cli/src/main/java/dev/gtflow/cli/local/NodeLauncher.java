@@ -36,7 +36,8 @@ final class NodeLauncher {
   static List<String> createJavaCommand(List<String> options, Class<?> mainClass) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    Optional.ofNullable(System.getProperty(ZSTD_PATH_PROPERTY)).ifPresent(path -> command.add("-D" + ZSTD_PATH_PROPERTY + "=" + path));
+    Optional.ofNullable(System.getProperty(ZSTD_PATH_PROPERTY))
+        .ifPresent(path -> command.add("-D" + ZSTD_PATH_PROPERTY + "=" + path));
     command.addAll(options);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
     return command;

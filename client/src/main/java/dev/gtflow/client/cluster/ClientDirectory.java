@@ -14,6 +14,7 @@ import dev.gtflow.protocol.identity.Refusal;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,6 +74,10 @@ public final class ClientDirectory implements ServerDirectory, PeerPolicy {
     ClientDirectory directory = new ClientDirectory(environment, messenger, configuredServers);
     environment.getNetwork().setPeerPolicy(directory);
     messenger.addDisconnectListener((peer, cause, detail) -> directory.handleDisconnect(peer));
+    messenger.subscribe(
+        Membership.Update.class,
+        Permission.NODE,
+        (peer, update) -> directory.handleUpdate(update.membership()));
     return directory;
   }
 
@@ -184,6 +189,12 @@ public final class ClientDirectory implements ServerDirectory, PeerPolicy {
         ProcessIdentity.createAnonymous(
             network.getLocalPeer(), merged.isEstablished() ? merged.clusterId() : 0);
     network.recheckPeers();
+  }
+
+  private void handleUpdate(Membership update) {
+    if (update.clusterId() == membership.clusterId()) {
+      adoptMembership(update);
+    }
   }
 
   private void handleDisconnect(Peer node) {

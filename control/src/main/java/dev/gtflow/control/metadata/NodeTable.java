@@ -84,10 +84,12 @@ public final class NodeTable {
     if (command.observedIndex() < existing.changedIndex()) {
       return false;
     }
-    if (previous.role() != node.role()) {
+    if (previous.role() == NodeRole.WORKER && isRemoved(node)) {
+      return false;
+    }
+    if (previous.role() == NodeRole.SERVER && node.role() == NodeRole.WORKER) {
       // A server that restarts as a worker is removed first, or it would remain a silent voter.
-      return node.role() == NodeRole.WORKER
-          && previous.address().equals(node.address())
+      return previous.address().equals(node.address())
           && !existing.isLeaving()
           && hasRunningMajority(listOtherRecords(existing));
     }
@@ -122,7 +124,9 @@ public final class NodeTable {
     }
     NodeInfo node = command.node();
     NodeRecord existing = nodes.get(node.id());
-    if (existing != null && existing.info().role() != node.role()) {
+    if (existing != null
+        && existing.info().role() == NodeRole.SERVER
+        && node.role() == NodeRole.WORKER) {
       putRecord(
           new NodeRecord(
               existing.info().withState(NodeState.DOWN),

@@ -31,6 +31,10 @@ public record Membership(
   @MessageType(id = 212, urgent = true)
   public record Query(long knownIndex) implements Message {}
 
+  /** Sent by a server that is being removed to its clients, which may know no other. */
+  @MessageType(id = 217)
+  public record Update(Membership membership) implements Message {}
+
   /** Returns the servers, including those that are leaving. */
   public List<ServerAddress> listAllServers() {
     return Stream.concat(servers.stream(), leavingServers.stream()).toList();

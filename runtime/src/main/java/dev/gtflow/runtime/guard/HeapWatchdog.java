@@ -47,16 +47,27 @@ public final class HeapWatchdog {
   public static void startWatching(Consumer<Throwable> haltHandler) {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     HeapWatchdog watchdog =
-        new HeapWatchdog(Runtime.getRuntime().maxMemory(), thread -> threads.getThreadAllocatedBytes(thread.getId()));
+        new HeapWatchdog(
+            Runtime.getRuntime().maxMemory(),
+            thread -> threads.getThreadAllocatedBytes(thread.getId()));
     List<String> heapPools =
-        ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getType() == MemoryType.HEAP).map(MemoryPoolMXBean::getName).toList();
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP)
+            .map(MemoryPoolMXBean::getName)
+            .toList();
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
       ((NotificationEmitter) collector)
-          .addNotificationListener((notification, unused) -> watchdog.handleCollection(notification, heapPools, haltHandler), null, null);
+          .addNotificationListener(
+              (notification, unused) ->
+                  watchdog.handleCollection(notification, heapPools, haltHandler),
+              null,
+              null);
     }
   }
 
-  /** A thread is blamed only for growth that its own allocations during the same call can explain. */
+  /**
+   * A thread is blamed only for growth that its own allocations during the same call can explain.
+   */
   void checkThreads(long usedBytes) {
     Map<JobThread, Baseline> current = new HashMap<>();
     for (JobThread thread : JobThread.listThreads()) {
@@ -70,23 +81,33 @@ public final class HeapWatchdog {
         baseline = new Baseline(callId, usedBytes, allocatedBytes);
       }
       current.put(thread, baseline);
-      long retainedBytes = Math.min(usedBytes - baseline.usedBytes(), allocatedBytes - baseline.allocatedBytes());
+      long retainedBytes =
+          Math.min(usedBytes - baseline.usedBytes(), allocatedBytes - baseline.allocatedBytes());
       // Old garbage counts as used, so the free part alone can be arbitrarily small.
       long freeBytes = Math.max(maxHeapBytes - baseline.usedBytes(), maxHeapBytes / 2);
       if (retainedBytes > MAX_RETAINED_FRACTION * (double) freeBytes) {
-        thread.abortCall(callId, "job code has filled %d MiB of the heap of %d MiB without returning".formatted(retainedBytes >> 20, maxHeapBytes >> 20));
+        thread.abortCall(
+            callId,
+            "job code has filled %d MiB of the heap of %d MiB without returning"
+                .formatted(retainedBytes >> 20, maxHeapBytes >> 20));
       }
     }
     baselines = current;
   }
 
-  private void handleCollection(Notification notification, List<String> heapPools, Consumer<Throwable> haltHandler) {
-    GarbageCollectionNotificationInfo collection = GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
+  private void handleCollection(
+      Notification notification, List<String> heapPools, Consumer<Throwable> haltHandler) {
+    GarbageCollectionNotificationInfo collection =
+        GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
     long usedBytes =
         collection.getGcInfo().getMemoryUsageAfterGc().entrySet().stream()
-            .filter(pool -> heapPools.contains(pool.getKey())).mapToLong(pool -> pool.getValue().getUsed()).sum();
-    if (collection.getGcAction().contains("major") && usedBytes > EXHAUSTED_FRACTION * (double) maxHeapBytes) {
-      haltHandler.accept(new OutOfMemoryError("the heap of " + (maxHeapBytes >> 20) + " MiB is full"));
+            .filter(pool -> heapPools.contains(pool.getKey()))
+            .mapToLong(pool -> pool.getValue().getUsed())
+            .sum();
+    if (collection.getGcAction().contains("major")
+        && usedBytes > EXHAUSTED_FRACTION * (double) maxHeapBytes) {
+      haltHandler.accept(
+          new OutOfMemoryError("the heap of " + (maxHeapBytes >> 20) + " MiB is full"));
     } else if (usedBytes > 0) {
       // The pauses of a concurrent collector report no usage.
       checkThreads(usedBytes);

@@ -24,8 +24,10 @@ public final class JobGuard {
   }
 
   /** Replaces {@link System#exit}. */
-  public static void refuseExit(int status) {
-    throw new JobLimitError("job code must not end the process, but tried to with status " + status);
+  @SuppressWarnings("DoNotCallSuggester") // Only instrumented code calls it.
+ public static void refuseExit(int status) {
+    throw new JobLimitError(
+        "job code must not end the process, but tried to with status " + status);
   }
 
   /** Replaces {@link Runtime#exit} and {@link Runtime#halt}. */
@@ -42,6 +44,7 @@ public final class JobGuard {
 
   private static JobLimitError createArrayError(long byteCount) {
     return new JobLimitError(
-        "an array of %d bytes exceeds the limit of %d, a quarter of the heap".formatted(byteCount, MAX_ARRAY_BYTES));
+        "an array of %d bytes exceeds the limit of %d, a quarter of the heap"
+            .formatted(byteCount, MAX_ARRAY_BYTES));
   }
 }

@@ -14,7 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class HeapWatchdogTest {
   private long allocatedBytes;
-  private final HeapWatchdog watchdog = new HeapWatchdog(1000 << 20, thread -> thread == Thread.currentThread() ? allocatedBytes : 0);
+  private final HeapWatchdog watchdog =
+      new HeapWatchdog(1000 << 20, thread -> thread == Thread.currentThread() ? allocatedBytes : 0);
 
   @BeforeEach
   void startCall() {
@@ -33,7 +34,8 @@ class HeapWatchdogTest {
     watchdog.checkThreads(500 << 20);
 
     assertThatThrownBy(JobGuard::pollAbort).hasMessageContaining("filled 300 MiB");
-    assertThat(CompletableFuture.runAsync(JobGuard::pollAbort)).succeedsWithin(Duration.ofSeconds(20));
+    assertThat(CompletableFuture.runAsync(JobGuard::pollAbort))
+        .succeedsWithin(Duration.ofSeconds(20));
     JobThread.leaveJobCode();
     assertThat(JobThread.abortCount).isZero();
   }

@@ -13,7 +13,9 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Inserts calls of {@link JobGuard} into a job's class. It adds no branch, so frames stay valid. */
+/**
+ * Inserts calls of {@link JobGuard} into a job's class. It adds no branch, so frames stay valid.
+ */
 final class JobCodeInstrumenter extends MethodVisitor {
   private static final String GUARD = Type.getInternalName(JobGuard.class);
 
@@ -41,8 +43,11 @@ final class JobCodeInstrumenter extends MethodVisitor {
     ClassVisitor visitor =
         new ClassVisitor(Opcodes.ASM9, writer) {
           @Override
-          public MethodVisitor visitMethod(int access, String name, String descriptor, String signature, String[] exceptions) {
-            return new JobCodeInstrumenter(super.visitMethod(access, name, descriptor, signature, exceptions), name.startsWith("lambda$"));
+          public MethodVisitor visitMethod(
+              int access, String name, String descriptor, String signature, String[] exceptions) {
+            return new JobCodeInstrumenter(
+                super.visitMethod(access, name, descriptor, signature, exceptions),
+                name.startsWith("lambda$"));
           }
         };
     try {
@@ -79,7 +84,8 @@ final class JobCodeInstrumenter extends MethodVisitor {
   }
 
   @Override
-  public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
+  public void visitMethodInsn(
+      int opcode, String owner, String name, String descriptor, boolean isInterface) {
     allocationCount++;
     String replacement = EXIT_REPLACEMENTS.get(owner + "." + name);
     if (replacement == null) {
@@ -90,9 +96,14 @@ final class JobCodeInstrumenter extends MethodVisitor {
   }
 
   @Override
-  public void visitInvokeDynamicInsn(String name, String descriptor, Handle bootstrap, Object... arguments) {
+  public void visitInvokeDynamicInsn(
+      String name, String descriptor, Handle bootstrap, Object... arguments) {
     allocationCount++;
-    super.visitInvokeDynamicInsn(name, descriptor, bootstrap, Stream.of(arguments).map(JobCodeInstrumenter::replaceExitReference).toArray());
+    super.visitInvokeDynamicInsn(
+        name,
+        descriptor,
+        bootstrap,
+        Stream.of(arguments).map(JobCodeInstrumenter::replaceExitReference).toArray());
   }
 
   @Override
@@ -118,8 +129,14 @@ final class JobCodeInstrumenter extends MethodVisitor {
   }
 
   private static Object replaceExitReference(Object argument) {
-    String replacement = argument instanceof Handle method ? EXIT_REPLACEMENTS.get(method.getOwner() + "." + method.getName()) : null;
-    return replacement == null ? argument : new Handle(Opcodes.H_INVOKESTATIC, GUARD, "refuseExit", replacement, /* isInterface= */ false);
+    String replacement =
+        argument instanceof Handle method
+            ? EXIT_REPLACEMENTS.get(method.getOwner() + "." + method.getName())
+            : null;
+    return replacement == null
+        ? argument
+        : new Handle(
+            Opcodes.H_INVOKESTATIC, GUARD, "refuseExit", replacement, /* isInterface= */ false);
   }
 
   private void insertLengthCheck(int elementBytes) {

@@ -24,6 +24,7 @@ import dev.gtflow.storage.Storage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -54,6 +55,7 @@ public final class IdentityService implements ServerDirectory {
   private final LocalIdentity identity;
   private final WitnessService witness;
   private final NodePeerPolicy policy;
+  private final Set<Peer> clients = new LinkedHashSet<>();
   private Optional<ServerStartup> serverStartup = Optional.empty();
   private Optional<String> searchFailure = Optional.empty();
   private List<Peer> routeServers;
@@ -92,6 +94,7 @@ public final class IdentityService implements ServerDirectory {
         Permission.ANY,
         (peer, query) ->
             CompletableFuture.completedFuture(identity.getMembership().answerQuery(query)));
+    messenger.addDisconnectListener((peer, cause, detail) -> clients.remove(peer));
     identity.addMembershipListener(this::distributeMembership);
     view.addListener(this::handleMetadataChange);
   }
@@ -157,7 +160,9 @@ public final class IdentityService implements ServerDirectory {
   }
 
   private void handlePeer(ProcessIdentity peer) {
-    if (!isReady) {
+    if (peer.address().isClient()) {
+      clients.add(peer.address());
+    } else if (!isReady) {
       loop.execute(() -> serverStartup.ifPresent(startup -> startup.handleCaller(peer)));
     }
   }
@@ -253,6 +258,9 @@ public final class IdentityService implements ServerDirectory {
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(peers, new Random(random.nextLong()));
     routeServers = peers;
+    if (membership.leavingServers().contains(identity.getLocalNode())) {
+      clients.forEach(client -> messenger.send(client, new Membership.Update(membership)));
+    }
   }
 
   private static ServerAddress toAddress(NodeInfo node) {

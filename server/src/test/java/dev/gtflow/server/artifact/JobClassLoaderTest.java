@@ -56,12 +56,19 @@ class JobClassLoaderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"exit, status 7", "halt, status 7", "reference, status 7", "bound-reference, status 7", "array, an array of 17179869176 bytes"})
+  @CsvSource({
+    "exit, status 7",
+    "halt, status 7",
+    "reference, status 7",
+    "bound-reference, status 7",
+    "array, an array of 17179869176 bytes"
+  })
   void harmfulCodeThrows(String action, String expectedMessage) throws IOException {
     Bytes jar = Bytes.wrap(createJar(HarmfulJob.class, "other", 0));
 
     assertThatThrownBy(() -> JobClassLoader.loadJob(jar, Map.of("action", action)))
-        .isInstanceOf(JobLimitError.class).hasMessageContaining(expectedMessage);
+        .isInstanceOf(JobLimitError.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   @Test
@@ -94,7 +101,8 @@ class JobClassLoaderTest {
     return JobClassLoader.loadJob(Bytes.wrap(jar), Map.of()).graph();
   }
 
-  private static byte[] createJar(Class<? extends Job> job, String extraName, int extraBytes) throws IOException {
+  private static byte[] createJar(Class<? extends Job> job, String extraName, int extraBytes)
+      throws IOException {
     String className = job.getName();
     String classPath = className.replace('.', '/') + ".class";
     ByteArrayOutputStream content = new ByteArrayOutputStream();

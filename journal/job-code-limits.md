@@ -1,0 +1,33 @@
+# Keeping one record from ending every node
+
+## The problem
+
+Job code runs in the node's JVM. A record that made it create an oversized array, allocate in a loop or call `System.exit` ended
+the process; the task failed over, replayed the record, and ended the next one. An oversized array caused 23 exits in 39 s.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+|---|---|
+| Count the exits of each task's owners in the metadata | A failover takes milliseconds and a restart seconds, so two of three nodes are down before a pattern exists. It cannot name the record, or tell a task from its neighbors |
+| A security manager, and `Thread.stop` | Both are gone from later JDKs, which nodes may run on |
+| A process for each job | Isolates everything, but costs a JVM for each job and machine |
+| Insert checks when a job's classes are loaded | Turns each fault into an error inside the stage, where the existing code names the stage and record |
+
+`-XX:+ExitOnOutOfMemoryError` had to go: it exits before any handler runs, also for `ByteBuffer.allocate(Integer.MAX_VALUE)`
+inside the JDK, where no check can be inserted. A node now halts if that error reaches one of its loops, or if a full collection
+leaves 97% of the heap in use.
+
+## Whom to blame for a full heap
+
+A thread's allocated bytes include garbage, and the heap's growth includes other tasks. `HeapWatchdog` takes the smaller of the two,
+between collections that fall into one call of job code. The limit is a quarter of the free heap, and at least an eighth of the whole.
+By calculation, a quarter of the whole heap would be too late: with 384 MiB it takes three young collections, after which the old
+generation is full.
+
+## What remains
+
+Job code can still end a node by reflection, through native code, or by leaking a little with each record. An exit by reflection is
+turned into status 1, so that systemd restarts the node.
