@@ -96,7 +96,8 @@ class IdentityScenarioTest {
 
     assertThat(oldDisk.hasSameContent(expected)).isTrue();
     assertThat(servers).noneMatch(SimulatedNode::isConnected);
-    assertThat(servers.get(0).getNode().findProblem().orElseThrow()).contains("the disk is old");
+    assertThat(servers.get(0).getNode().findProblem().orElseThrow())
+        .contains("the disk is old", "Raft incarnation 1, journal incarnation 1, start 2");
     servers.get(1).ensureRunning();
     verifyOutput();
     assertThat(servers.get(0).getNode().findProblem()).isEmpty();

@@ -202,7 +202,7 @@ final class SimulatedEndpoint implements Network {
     SimulatedEndpoint remote = connection.remote;
     if (remote.isOpen) {
       remote.receiveFrame(this, connection, frame);
-    } else if (remote.sendsResets || network.findEndpoint(remote.address) != remote) {
+    } else if (remote.sendsResets || network.findEndpoint(connection.remoteName) != remote) {
       receiveReset(
           remote,
           connection.remoteName,

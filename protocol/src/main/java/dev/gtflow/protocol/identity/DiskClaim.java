@@ -86,7 +86,7 @@ public record DiskClaim(Incarnations incarnations, List<Start> starts) {
                     .formatted(storeName, count, seenCount));
   }
 
-  private static long getStartCount(long token) {
+  static long getStartCount(long token) {
     return token >>> Integer.SIZE;
   }
 }

@@ -25,7 +25,7 @@ public final class JobGuard {
 
   /** Replaces {@link System#exit}. */
   @SuppressWarnings("DoNotCallSuggester") // Only instrumented code calls it.
- public static void refuseExit(int status) {
+  public static void refuseExit(int status) {
     throw new JobLimitError(
         "job code must not end the process, but tried to with status " + status);
   }

@@ -9,6 +9,7 @@ import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.identity.DiskClaim;
 import dev.gtflow.protocol.identity.Incarnations;
+import dev.gtflow.protocol.identity.Observation;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.WriteCounts;
 import dev.gtflow.protocol.net.Messenger;
@@ -87,13 +88,9 @@ final class ServerStartup {
   /** Returns what the start is waiting for, if that is more than a controller. */
   Optional<String> findStallCause() {
     return Optional.ofNullable(check)
-        .flatMap(StartupCheck::findStallCause)
-        .or(
-            () ->
-                doubt.map(
-                    cause ->
-                        cause
-                            + "; waiting to be admitted by a majority of the servers with their current disks"));
+        .flatMap(
+            running ->
+                running.findStallCause().or(() -> doubt.map(running::describeAdmissionWait)));
   }
 
   /** Returns why this run has a new incarnation, until repair has replaced the earlier one. */
@@ -175,6 +172,11 @@ final class ServerStartup {
         .saveClaim(stored)
         .thenCompose(
             unused -> {
+              LOG.info(
+                  "the disk has {}",
+                  new Observation(
+                          published.incarnations(), published.getStartToken(), WriteCounts.ZERO)
+                      .describeDisk());
               witness.trackLocalClaim(published);
               identity.publishClaim(published);
               return requireNonNull(check).announceClaim();

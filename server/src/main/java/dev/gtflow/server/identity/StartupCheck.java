@@ -94,6 +94,20 @@ final class StartupCheck {
     return poll.announceClaim();
   }
 
+  /** Describes the wait for admission, and names the disk that the witnesses saw last. */
+  String describeAdmissionWait(String doubt) {
+    String expectedDisk =
+        listReplies().stream()
+            .map(WitnessReply::observations)
+            .filter(seen -> !seen.isEmpty())
+            .map(seen -> "; this server last ran with " + seen.get(seen.size() - 1).describeDisk())
+            .findFirst()
+            .orElse("");
+    return doubt
+        + "; waiting to be admitted by a majority of the servers with their current disks"
+        + expectedDisk;
+  }
+
   /** Returns what the check is waiting for, while it runs. */
   Optional<String> findStallCause() {
     return result.isDone() ? Optional.empty() : Optional.of(progress);
@@ -203,8 +217,7 @@ final class StartupCheck {
               .anyMatch(reply -> reply.registration() == Registration.NEVER_REGISTERED)) {
         return Optional.of(FOUNDER);
       } else if (!hasController) {
-        return deferVerdict(
-            "the disk is empty, and the other servers have no controller that could admit it");
+        return deferVerdict(describeAdmissionWait("the disk is empty"));
       }
     }
     return Optional.of(state.verifyClaim(identity.getStoredClaim(), observations));
