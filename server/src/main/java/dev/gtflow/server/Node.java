@@ -126,7 +126,8 @@ public final class Node {
                     findProblem(),
                     storage.getDiskUsage(),
                     control.listNodesUnreachableFromClients()));
-    statusService = new StatusService(services, control, storage, statuses);
+    statusService =
+        new StatusService(services, control, storage, statuses, identity::listKnownServers);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);
     adminService = new AdminService(adminContext, taskHost);
     cluster.addListener(this::removeMetricsOfDeletedJobs);

@@ -127,6 +127,12 @@ public final class IdentityService implements ServerDirectory {
     return witness;
   }
 
+  /** Returns the servers of the membership or, before that is known, the configured ones. */
+  public List<ServerAddress> listKnownServers() {
+    List<ServerAddress> servers = identity.getMembership().servers();
+    return servers.isEmpty() ? configuredServers : servers;
+  }
+
   /** Returns this node and the servers of its membership. */
   @Override
   public List<Peer> getServers() {
@@ -249,11 +255,11 @@ public final class IdentityService implements ServerDirectory {
   private void distributeMembership() {
     Membership membership = identity.getMembership();
     control.setKnownServers(List.copyOf(membership.listAddresses()));
-    List<ServerAddress> servers =
-        membership.servers().isEmpty() ? configuredServers : membership.servers();
+
     List<Peer> peers =
         Stream.concat(
-                Stream.of(messenger.getLocalPeer()), servers.stream().map(ServerAddress::address))
+                Stream.of(messenger.getLocalPeer()),
+                listKnownServers().stream().map(ServerAddress::address))
             .distinct()
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(peers, new Random(random.nextLong()));

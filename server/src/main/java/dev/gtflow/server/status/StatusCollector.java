@@ -3,6 +3,7 @@ package dev.gtflow.server.status;
 import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
@@ -120,11 +121,21 @@ public final class StatusCollector {
             .toList());
   }
 
-  private CompletableFuture<Map<String, NodeReport>> collectDirectly(List<NodeInfo> nodes) {
+  /** Returns the reports of a bounded number of nodes, which need not be in the metadata. */
+  CompletableFuture<Map<String, NodeReport>> collectByAddress(List<ServerAddress> nodes) {
     return mergeReports(
         nodes.stream()
-            .map(node -> requestReport(node).thenApply(report -> Map.of(node.id(), report)))
+            .limit(MAX_DIRECT_COUNT)
+            .map(
+                node ->
+                    requestReport(node.address())
+                        .thenApply(report -> Map.of(node.nodeId(), report)))
             .toList());
+  }
+
+  private CompletableFuture<Map<String, NodeReport>> collectDirectly(List<NodeInfo> nodes) {
+    return collectByAddress(
+        nodes.stream().map(node -> new ServerAddress(node.id(), node.address())).toList());
   }
 
   private CompletableFuture<Map<String, NodeReport>> collectThroughRelay(List<NodeInfo> group) {
@@ -173,8 +184,7 @@ public final class StatusCollector {
     return statuses;
   }
 
-  private CompletableFuture<NodeReport> requestReport(NodeInfo node) {
-    return messenger.call(
-        node.address(), new GetNodeReport(), NodeReport.class, CALL_TIMEOUT_NANOS);
+  private CompletableFuture<NodeReport> requestReport(Peer address) {
+    return messenger.call(address, new GetNodeReport(), NodeReport.class, CALL_TIMEOUT_NANOS);
   }
 }

@@ -13,6 +13,7 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.runtime.task.NodeServices;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the cluster's status from the local metadata and the nodes' reports. Main loop only. */
@@ -33,11 +35,18 @@ public final class StatusService {
   private final NodeServices services;
   private final ControlPlane control;
   private final StatusCollector collector;
+  private final Supplier<List<ServerAddress>> knownServers;
   private final ToleranceCalculator tolerances;
   private CompletableFuture<ClusterStatus> latestStatus = CompletableFuture.completedFuture(null);
 
+  /** {@code knownServers} does not depend on the metadata, which a starting node lacks. */
   public StatusService(
-      NodeServices services, ControlPlane control, Storage storage, StatusCollector collector) {
+      NodeServices services,
+      ControlPlane control,
+      Storage storage,
+      StatusCollector collector,
+      Supplier<List<ServerAddress>> knownServers) {
+    this.knownServers = knownServers;
     this.services = services;
     this.control = control;
     this.collector = collector;
@@ -62,7 +71,12 @@ public final class StatusService {
   public CompletableFuture<ClusterStatus> getStatus() {
     if (latestStatus.isDone()) {
       latestStatus =
-          collector.collectReports(services.cluster().getNodes()).thenApply(this::createStatus);
+          collector
+              .collectReports(services.cluster().getNodes())
+              .thenCombine(
+                  collector.collectByAddress(
+                      control.isConnected() ? List.of() : knownServers.get()),
+                  this::createStatus);
     }
     return latestStatus;
   }
@@ -72,7 +86,9 @@ public final class StatusService {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  private ClusterStatus createStatus(Map<String, StatusCollector.NodeReport> reports) {
+  private ClusterStatus createStatus(
+      Map<String, StatusCollector.NodeReport> reports,
+      Map<String, StatusCollector.NodeReport> startupReports) {
     Map<TaskId, TaskStatus> taskStatuses = collector.mergeStatuses(reports.values());
     ClusterView cluster = services.cluster();
     List<String> warnings = new ArrayList<>();
@@ -83,6 +99,10 @@ public final class StatusService {
                     && reports.get(node.id()).fault().isEmpty()
                     && reports.get(node.id()).disk().corruptSegmentCount() == 0,
             warnings::add);
+    startupReports.keySet().removeAll(reports.keySet());
+    startupReports.forEach(
+        (nodeId, report) ->
+            report.problem().ifPresent(problem -> warnings.add(nodeId + ": " + problem)));
     findSharedMachine().ifPresent(warnings::add);
     findIgnoredSetting().ifPresent(warnings::add);
     for (NodeInfo node : cluster.getNodes()) {
