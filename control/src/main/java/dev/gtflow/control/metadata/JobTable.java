@@ -12,7 +12,6 @@ import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.Since;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -32,7 +31,17 @@ public final class JobTable {
   /** The limit on the definitions of all jobs, so that a snapshot fits in one frame. */
   public static final int MAX_DEFINITION_BYTES = 4 << 20;
 
-  record JobRecord(JobInfo info, List<Integer> deletedGroupIds) {}
+  /** Only release 0.1.0 added to {@code deletedGroupIds}. */
+  record JobRecord(
+      JobInfo info,
+      List<Integer> deletedGroupIds,
+      @Since(FormatLevel.V2) List<DeletedGroups> deletedGroups) {
+    boolean isDeleted(int groupId) {
+      return (deletedGroupIds.contains(groupId)
+              || deletedGroups.stream().anyMatch(range -> range.contains(groupId)))
+          && info.groups().stream().noneMatch(group -> group.id() == groupId);
+    }
+  }
 
   record Snapshot(
       long nextJobId,
@@ -113,7 +122,7 @@ public final class JobTable {
   /** Returns whether the task's job or group once existed and was deleted. */
   public boolean isDeleted(TaskId task) {
     JobRecord job = jobs.get(task.jobId());
-    return job == null ? task.jobId() < nextJobId : job.deletedGroupIds().contains(task.groupId());
+    return job == null ? task.jobId() < nextJobId : job.isDeleted(task.groupId());
   }
 
   void assignTask(TaskId task, NodeInfo owner) {
@@ -135,7 +144,7 @@ public final class JobTable {
       return refuseJob(
           job, "was not created, because another job was created meanwhile; try again");
     }
-    Outcome outcome = putJob(new JobRecord(job, List.of()));
+    Outcome outcome = putJob(new JobRecord(job, List.of(), List.of()));
     return outcome.isSuccess() ? new Outcome("", "", nextJobId++) : outcome;
   }
 
@@ -159,14 +168,14 @@ public final class JobTable {
       return Outcome.createFailure(
           JobCatalog.TASK_MOVED, "a task of job \"" + job.name() + "\" has a new epoch");
     }
-    List<Integer> deletedGroupIds = new ArrayList<>(current.deletedGroupIds());
+    List<DeletedGroups> deletedGroups = current.deletedGroups();
     for (TaskGroup group : current.info().groups()) {
       if (!job.groups().contains(group)) {
-        deletedGroupIds.add(group.id());
+        deletedGroups = DeletedGroups.addGroup(deletedGroups, group);
       }
     }
     JobInfo updated = job.withNextVersion();
-    Outcome outcome = putJob(new JobRecord(updated, List.copyOf(deletedGroupIds)));
+    Outcome outcome = putJob(new JobRecord(updated, current.deletedGroupIds(), deletedGroups));
     if (outcome.isSuccess()) {
       dropDeletedTasks();
       if (change.restartTasks()) {
@@ -228,8 +237,12 @@ public final class JobTable {
       return refuseJob(job, "already exists");
     }
     Set<Integer> usedGroupIds = new HashSet<>(candidate.deletedGroupIds());
+    List<TaskGroup> oldGroups = findJob(job.id()).map(JobInfo::groups).orElse(List.of());
     for (TaskGroup group : job.groups()) {
-      if (!usedGroupIds.add(group.id()) || group.partitionCount() < 1) {
+      boolean isReused =
+          !oldGroups.contains(group)
+              && candidate.deletedGroups().stream().anyMatch(range -> range.contains(group.id()));
+      if (isReused || !usedGroupIds.add(group.id()) || group.partitionCount() < 1) {
         return refuseJob(job, "needs an unused identifier and at least 1 partition for " + group);
       }
     }

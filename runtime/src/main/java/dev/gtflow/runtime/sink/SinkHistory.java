@@ -56,10 +56,16 @@ final class SinkHistory {
     return deletedOffset;
   }
 
-  /** Hides the records before {@code offset}. Completes when that is durable. */
+  /** Hides the records before {@code offset}. That becomes durable with the next section. */
+  void hideRecords(long offset) {
+    deletedOffset = Math.max(deletedOffset, offset);
+    runsByFirstOffset.headMap(getRunBefore(deletedOffset).firstOffset()).clear();
+  }
+
+  /** Like {@link #hideRecords}, but causes a checkpoint, and completes when that is durable. */
   CompletableFuture<Void> deleteRecords(long offset) {
     if (offset > deletedOffset) {
-      deletedOffset = offset;
+      hideRecords(offset);
       deletion = requestCheckpoint();
     }
     return deletion;
@@ -79,7 +85,9 @@ final class SinkHistory {
 
   /** Returns the run of the record before {@code offset}, or the first run. */
   HistoryRun getRunBefore(long offset) {
-    return requireNonNull(runsByFirstOffset.floorEntry(Math.max(0, offset - 1))).getValue();
+    return requireNonNull(
+            runsByFirstOffset.floorEntry(Math.max(runsByFirstOffset.firstKey(), offset - 1)))
+        .getValue();
   }
 
   /**
@@ -88,7 +96,9 @@ final class SinkHistory {
   List<HistoryRun> listRuns(long startOffset, long endOffset) {
     return List.copyOf(
         runsByFirstOffset
-            .subMap(getRunBefore(startOffset).firstOffset(), Math.max(0, endOffset))
+            .subMap(
+                getRunBefore(startOffset).firstOffset(),
+                Math.max(runsByFirstOffset.firstKey(), endOffset))
             .values());
   }
 
@@ -112,8 +122,8 @@ final class SinkHistory {
     FormatVersions.requireVersion("a sink's history", reader.readByte(), FORMAT_VERSION);
     Update update = FORMAT.read(reader);
     lastWriteMillis = update.lastWriteMillis();
-    deletedOffset = update.deletedOffset();
     update.runs().forEach(this::addRun);
+    hideRecords(update.deletedOffset());
   }
 
   private CompletableFuture<Void> requestCheckpoint() {

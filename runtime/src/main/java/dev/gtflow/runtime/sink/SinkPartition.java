@@ -242,7 +242,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
           if (isNeeded.test(header) || header.endOffset() > limitOffset) {
             return true;
           }
-          tail.evictChunks(header.endOffset(), Long.MAX_VALUE, 0);
+          history.hideRecords(header.endOffset());
           return false;
         });
   }

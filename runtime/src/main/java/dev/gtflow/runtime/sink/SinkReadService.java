@@ -78,7 +78,8 @@ final class SinkReadService {
           describeCursor(offset) + ", but the partition ends at offset " + endOffset);
     }
     int expectedId = partition.getHistory().getRunBefore(offset).historyId();
-    if (offset > 0 && historyId.orElse(expectedId) != expectedId) {
+    if (offset >= Math.max(1, partition.getHistory().getDeletedOffset())
+        && historyId.orElse(expectedId) != expectedId) {
       throw new RequestException(
           ReadRequest.INVALID_CURSOR,
           describeCursor(offset)

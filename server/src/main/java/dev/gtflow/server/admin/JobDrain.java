@@ -43,6 +43,9 @@ final class JobDrain {
   private final List<TaskGroup> groups;
   private final Map<TaskId, Long> lowestWaitingCounts = new HashMap<>();
 
+  /** A receiver acknowledges nothing while it processes the backlog of a repartitioning. */
+  private final Map<TaskId, Long> lowestQueuedBytes = new HashMap<>();
+
   /** With its sources paused, a restarted task does not meet a failing source record again. */
   private final Map<TaskId, Long> restartedEpochs = new HashMap<>();
 
@@ -141,11 +144,7 @@ final class JobDrain {
     return callTask(task, /* areSendersDrained= */ true)
         .thenApply(
             response -> {
-              Long lowestCount = lowestWaitingCounts.get(task);
-              if (lowestCount != null && response.waitingRecordCount() < lowestCount) {
-                progressMillis = clock.getSteadyMillis();
-              }
-              lowestWaitingCounts.merge(task, response.waitingRecordCount(), Math::min);
+              recordProgress(lowestWaitingCounts, task, response.waitingRecordCount());
               return response.isSuspended() && restartOnce(task, epoch)
                   ? DrainTask.Response.UNKNOWN
                   : response;
@@ -157,6 +156,9 @@ final class JobDrain {
   private RequestException handleDelay(Collection<TaskStatus> statuses) {
     long idleMillis = clock.getSteadyMillis() - progressMillis;
     for (TaskStatus status : statuses) {
+      if (status.state() == TaskState.RUNNING) {
+        recordProgress(lowestQueuedBytes, status.task(), status.queuedInputBytes());
+      }
       boolean isSuspended = status.state() == TaskState.SUSPENDED;
       if (isSuspended
           && waitingCount > 0
@@ -172,6 +174,13 @@ final class JobDrain {
       }
     }
     return Retries.createUnavailable("job \"" + job.name() + "\" is draining");
+  }
+
+  private void recordProgress(Map<TaskId, Long> lowestValues, TaskId task, long value) {
+    if (value < lowestValues.getOrDefault(task, value)) {
+      progressMillis = clock.getSteadyMillis();
+    }
+    lowestValues.merge(task, value, Math::min);
   }
 
   private boolean restartOnce(TaskId task, long epoch) {

@@ -20,17 +20,21 @@ import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.runtime.task.TaskSettings;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Upgrades and repartitionings while records wait in the channel between "parse" and "bill". */
@@ -39,9 +43,7 @@ class ReconfigurationTest {
 
   record Charge(String key, long sequence, long parseVersion, long billVersion) {}
 
-  private final AdminCluster cluster =
-      new AdminCluster(
-          1, false, TaskSettings.DEFAULT.limitToHeap(32 << 20), ReconfigurationTest::createJob);
+  private AdminCluster cluster = createCluster(1);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -153,6 +155,51 @@ class ReconfigurationTest {
                 Map.of("version", "2"), Map.of(), false, false, false, /* isDryRun= */ true)));
 
     assertThat(cluster.getJob().tasks()).extracting(TaskSummary::epoch).containsOnly(1L);
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("seedCount", 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void backlogSurvivesRandomChangesAbortsAndFaults(long seed) {
+    cluster = createCluster(seed);
+    RandomGenerator random = cluster.simulator.createRandom();
+    deployAndSend(Map.of("delayMillis", "10", "isShuffled", "" + random.nextBoolean()));
+    int roundCount = 5;
+    for (int round = 1; round < roundCount; round++) {
+      CompletableFuture<Void> change =
+          random.nextInt(3) == 0
+              ? cluster.upgradeJob(Map.of("version", "" + (1 + round % 2)))
+              : repartitionJob(random.nextInt(1, 6));
+      List<CompletableFuture<Void>> requests = new ArrayList<>(List.of(change));
+      for (int faultIndex = 0; faultIndex < 2; faultIndex++) {
+        cluster.simulator.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(4, 11))));
+        String nodeId = List.of("a", "b", "c").get(random.nextInt(3));
+        switch (random.nextInt(4)) {
+          case 0 -> requests.add(cluster.admin.changeJob(JOB, ChangeJob.Action.ABORT));
+          case 1 -> {
+            cluster.getProcess(nodeId).pause();
+            cluster.simulator.runFor(Duration.ofMillis(random.nextInt(6_000)));
+            cluster.getProcess(nodeId).resume();
+          }
+          default -> cluster.restartNode(nodeId);
+        }
+      }
+      requests.forEach(request -> cluster.awaitResult(request.exceptionally(refusal -> null)));
+      assertThat(change.isCompletedExceptionally() && requests.size() == 1)
+          .as("%s", change)
+          .isFalse();
+      sendLines(round * LINE_COUNT);
+    }
+    assertThat(readCharges(roundCount * LINE_COUNT))
+        .allMatch(charge -> charge.parseVersion() == charge.billVersion());
+  }
+
+  private static AdminCluster createCluster(long seed) {
+    return new AdminCluster(
+        seed, false, TaskSettings.DEFAULT.limitToHeap(32 << 20), ReconfigurationTest::createJob);
   }
 
   private static Job createJob(Simulator simulator) {
