@@ -44,7 +44,7 @@ class IdentityScenarioTest {
     simulator.runFor(Duration.ofSeconds(5));
     assertThat(servers).noneMatch(SimulatedNode::isConnected);
     assertThat(simulator.await(cluster.startAdminClient().getStatus(), TIMEOUT).warnings())
-        .anyMatch(warning -> warning.startsWith("server-1: starting: the disk is empty"));
+        .anyMatch(warning -> warning.matches("server-1: .*the disk is empty.*"));
 
     mountDisk(0, volumes.get(0));
     mountDisk(1, volumes.get(1));

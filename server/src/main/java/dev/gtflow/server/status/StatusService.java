@@ -178,7 +178,15 @@ public final class StatusService {
     if (report == null) {
       return node.isRunning() ? Optional.of("does not answer") : Optional.empty();
     }
-    return report.fault().isEmpty() ? report.problem() : Optional.of(report.fault());
+    return report.fault().isEmpty()
+        ? report.problem()
+        : Optional.of(
+            report.fault()
+                + report
+                    .problem()
+                    .filter(problem -> !problem.equals(report.fault()))
+                    .map(problem -> "; " + problem)
+                    .orElse(""));
   }
 
   private Optional<String> findIgnoredSetting() {
