@@ -94,6 +94,7 @@ final class ExtentFile implements Closeable {
       isTableReadable = false;
     }
     try {
+      clearInvalidSlots(getRange(shards.firstKey()));
       long endOffset = Math.max(previousSize, TABLE_BYTES);
       IndexRanges indexes = new IndexRanges();
       for (Map.Entry<Long, Shard> entry : shards.entrySet()) {
@@ -122,6 +123,22 @@ final class ExtentFile implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  /** Once the file grows again, the slot of a truncated shard would point into another shard. */
+  private void clearInvalidSlots(IndexRange range) throws IOException {
+    boolean hasClearedSlot = false;
+    for (long index = range.start(); index < range.end(); index++) {
+      if (isSlotUsed(index) && findSlot(index) == null) {
+        Bytes slot = sliceSlot(index);
+        slot.asByteBuffer().put(new byte[SLOT_BYTES]);
+        file.write(slot.offset(), slot.asByteBuffer());
+        hasClearedSlot = true;
+      }
+    }
+    if (hasClearedSlot) {
+      file.sync();
+    }
   }
 
   /** Writes the data, updates the slot in memory, and returns the number of bytes appended. */
