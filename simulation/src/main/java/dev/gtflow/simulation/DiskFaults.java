@@ -141,7 +141,7 @@ final class DiskFaults {
       } else {
         // An extent holds only shards, which have no second copy on their server.
         writes.stream()
-            .filter(write -> !write.path().endsWith(".extent"))
+            .filter(write -> write.isFirstSinceSync() && !write.path().endsWith(".extent"))
             .findFirst()
             .ifPresent(write -> flipHeaderBit(server, write));
       }

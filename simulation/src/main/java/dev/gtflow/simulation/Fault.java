@@ -62,9 +62,7 @@ enum Fault {
   CLUSTER_RESTORE;
 
   /** The faults that find known defects. A run draws them only on request. */
-  private static final Set<Fault> FAILING =
-      EnumSet.of(
-          LASTING_DISK_FAULT, OLD_VOLUMES, FOREIGN_ADDRESS, ROTATED_ADDRESSES, RESIZE, ROLE_CHANGE);
+  private static final Set<Fault> FAILING = EnumSet.of(LASTING_DISK_FAULT);
 
   static List<Fault> listDefaults() {
     return Stream.of(values()).filter(fault -> !FAILING.contains(fault)).toList();

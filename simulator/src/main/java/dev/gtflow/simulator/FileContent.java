@@ -59,6 +59,10 @@ final class FileContent {
     }
   }
 
+  boolean isSynced() {
+    return unsyncedChanges.isEmpty();
+  }
+
   void sync() {
     unsyncedChanges.clear();
   }

@@ -26,9 +26,10 @@ public final class SimulatedDisk implements Disk {
   private static final int MAX_RECORDED_WRITE_COUNT = 512;
 
   /** The byte range of one write. */
-  public record Write(String path, int position, int length) {}
+  public record Write(String path, int position, int length, boolean isFirstSinceSync) {}
 
-  private record ContentWrite(FileContent content, int position, int length) {}
+  private record ContentWrite(
+      FileContent content, int position, int length, boolean isFirstSinceSync) {}
 
   private final Deque<ContentWrite> recentWrites = new ArrayDeque<>();
   private final Simulator simulator;
@@ -182,7 +183,7 @@ public final class SimulatedDisk implements Disk {
     for (ContentWrite write : recentWrites) {
       String path = paths.get(write.content());
       if (path != null && write.position() + write.length() <= write.content().getSize()) {
-        writes.add(new Write(path, write.position(), write.length()));
+        writes.add(new Write(path, write.position(), write.length(), write.isFirstSinceSync()));
       }
     }
     return writes;
@@ -305,10 +306,11 @@ public final class SimulatedDisk implements Disk {
       long excess = growth > 0 ? Math.max(0, growth - getFreeBytes()) : 0;
       byte[] data = new byte[(int) Math.max(0, source.remaining() - excess)];
       source.get(data);
+      boolean wasSynced = content.isSynced();
       content.write(Math.toIntExact(position), data);
       writtenByteCount += data.length;
       if (data.length > 0) {
-        recentWrites.add(new ContentWrite(content, (int) position, data.length));
+        recentWrites.add(new ContentWrite(content, (int) position, data.length, wasSynced));
       }
       if (recentWrites.size() > MAX_RECORDED_WRITE_COUNT) {
         recentWrites.remove();

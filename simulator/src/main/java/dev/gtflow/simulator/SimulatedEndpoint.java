@@ -216,7 +216,11 @@ final class SimulatedEndpoint implements Network {
           frameCount++;
           simulator.chargeTime(network.getReceiveCostNanos());
           receivedByteCount += frame.length();
-          boolean isAccepted = admission.hasAccepted(sender.admission, outbound.localName);
+          // A connection to another name is another socket, with a handshake of its own.
+          Connection inbound = connections.get(outbound.localName);
+          boolean isAccepted =
+              admission.hasAccepted(sender.admission, outbound.localName)
+                  && outbound.remoteName.equals(inbound == null ? address : inbound.localName);
           if (!isAccepted && refuseConnection(sender, outbound)) {
             return;
           }
