@@ -46,7 +46,7 @@ check_mutation delete_before_trim_is_confirmed StripedLog \
 check_mutation wiped_counts_as_healthy MemberSelector \
   'return !currentMembers.contains(member);' 'return false;'
 check_mutation journal_is_not_synced JournalWriter \
-  'file.sync();' ''
+  'syncFile(file);' ''
 check_mutation confirmation_quorum_too_small OwnershipConfirmer \
   '< delay.segment().writeQuorum()' '< 1'
 check_mutation torn_batch_is_kept FileScanner \
@@ -72,7 +72,7 @@ run_seeds() {
 check_mutation new_incarnation_accepts_appends ShardServer \
   'incarnation != Objects.requireNonNull(identity).incarnation()' 'false'
 check_mutation corruption_is_a_torn_write Sectors \
-  '(isIntact(sector) && !hasStamp(sector, stamp))' '!isIntact(sector) || !hasStamp(sector, stamp)'
+  'sector.equals(ZEROS) ||' 'true ||'
 check_mutation lost_shards_look_absent JournalScanner \
   'if (hasLostBatches)' 'if (false)'
 check_mutation abandoned_segments_are_kept ShardRetention \

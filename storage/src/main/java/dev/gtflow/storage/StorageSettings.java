@@ -37,9 +37,12 @@ public record StorageSettings(
         : Math.min(16 * indexedShardCount, maxShardCount / 2);
   }
 
-  /** Returns the free space that repair leaves for live input on a disk of {@code totalBytes}. */
-  public long getRepairReserveBytes(long totalBytes) {
-    return reservedDiskBytes + Math.min(totalBytes / 10, 16 * reservedDiskBytes);
+  /**
+   * Returns the free space that repair leaves for live input when the server's logs and the free
+   * space are {@code availableBytes} together.
+   */
+  public long getRepairReserveBytes(long availableBytes) {
+    return reservedDiskBytes + Math.min(availableBytes / 10, 16 * reservedDiskBytes);
   }
 
   /** Returns settings with another file size, and a disk reserve of one such file. */

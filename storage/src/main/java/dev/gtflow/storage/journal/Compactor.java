@@ -20,6 +20,8 @@ final class Compactor {
   private static final int EVICTION_STEP_BYTES = 4 << 20;
   private static final long ALLOWED_GARBAGE_FILE_COUNT = 8;
   private static final int MAX_LIVE_RATIO_ON_FULL_DISK = 3;
+  private static final int SHARDS_PER_BATCH = 8;
+  private static final int MIN_BATCH_LIMIT = 64;
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final EventLoop mainLoop;
@@ -112,7 +114,7 @@ final class Compactor {
   }
 
   private void evictShards() {
-    if (isEvicting || index.getShardCount() <= indexedShardCount) {
+    if (isEvicting || !isEvictionDue()) {
       return;
     }
     ShardHeader oldest = index.findOldestShard(this::isEvictable).orElse(null);
@@ -144,7 +146,7 @@ final class Compactor {
     extents.writeShards(
         segment,
         intactShards,
-        totalBytes -> settings.reservedDiskBytes(),
+        freeBytes -> settings.reservedDiskBytes(),
         isDurable -> {
           if (isDurable) {
             intactShards
@@ -168,6 +170,13 @@ final class Compactor {
   /** Delays {@code step} if a failed read or write has left one of {@code moved} in its file. */
   private void scheduleNextStep(List<StoredShard> moved, Runnable step) {
     mainLoop.schedule(moved.stream().anyMatch(index::isLive) ? RETRY_NANOS : 0, step);
+  }
+
+  /** The shard count bounds the heap. The batch count bounds the start-up scan's random reads. */
+  private boolean isEvictionDue() {
+    return index.getShardCount() > indexedShardCount
+        || index.countBatchesOfCompleteFiles()
+            > Math.max(MIN_BATCH_LIMIT, indexedShardCount / SHARDS_PER_BATCH);
   }
 
   private boolean isEvictable(ShardHeader header) {

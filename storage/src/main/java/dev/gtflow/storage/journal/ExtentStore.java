@@ -79,7 +79,7 @@ final class ExtentStore {
   /**
    * Stores shards of one extent, and reports whether they became durable.
    *
-   * @param reservedBytes returns the bytes that must remain free on a disk of the given capacity
+   * @param reservedBytes returns the bytes that must remain free, given those that are free now
    */
   void writeShards(
       SegmentId segment,
@@ -90,7 +90,7 @@ final class ExtentStore {
     diskLoop.submit(
         () ->
             directory.writeShards(
-                segment, shards, reservedBytes.applyAsLong(directory.disk().getTotalBytes())),
+                segment, shards, reservedBytes.applyAsLong(directory.disk().getFreeBytes())),
         growth -> {
           GroupState state = groups.computeIfAbsent(group, unused -> new GroupState());
           state.byteCount += growth;

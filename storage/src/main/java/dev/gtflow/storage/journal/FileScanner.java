@@ -89,7 +89,7 @@ final class FileScanner implements Closeable {
       return endOffset >= offset + header.batchLength();
     }
     Bytes lastSector = readBytes(endOffset - Sectors.BYTES, Sectors.BYTES);
-    if (Sectors.isIntact(lastSector) && readSecondHeader(endOffset) == null) {
+    if (Sectors.hasTrailer(lastSector, stamp, /* isLast= */ false)) {
       return false;
     }
     // Without an earlier batch, only a stamp shows that the file has sectors.

@@ -333,6 +333,7 @@ public final class Journal {
       NavigableMap<Long, Shard> shards,
       LogMarks marks,
       Consumer<Boolean> callback) {
+    long storedBytes = sumLiveBytes();
     Consumer<Boolean> onWritten =
         isDurable -> {
           if (isDurable) {
@@ -349,7 +350,12 @@ public final class Journal {
     writeMarks(
         segment.log(),
         marks,
-        () -> extents.writeShards(segment, shards, settings::getRepairReserveBytes, onWritten));
+        () ->
+            extents.writeShards(
+                segment,
+                shards,
+                freeBytes -> settings.getRepairReserveBytes(storedBytes + freeBytes),
+                onWritten));
   }
 
   /**

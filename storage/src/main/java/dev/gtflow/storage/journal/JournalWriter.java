@@ -17,7 +17,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +36,8 @@ final class JournalWriter {
   private final int alignment;
   private final ByteBuffer transferBuffer;
   private final Deque<Long> spareFileIds = new ArrayDeque<>();
-  private final CRC32C sectorChecksum = new CRC32C();
 
-  /**
-   * Only files of this run are recycled, because a torn write must leave intact {@link Sectors}.
-   */
+  /** Only files of this run are recycled, because a torn write must leave valid {@link Sectors}. */
   private final Set<Long> writtenFileIds = new HashSet<>();
 
   private @Nullable ByteBuffer uncachedBuffer;
@@ -191,6 +187,7 @@ final class JournalWriter {
       throws IOException {
     ByteBuffer buffer = (isUncached ? getUncachedBuffer() : transferBuffer).clear();
     int stamp = Sectors.computeStamp(openFileId, length);
+    long trailer = Sectors.computeTrailer(stamp, false);
     long offset = length;
     long endOffset = offset + batchLength;
     for (Bytes part : parts) {
@@ -200,7 +197,8 @@ final class JournalWriter {
         buffer.put(part.array(), start, byteCount);
         start += byteCount;
         if (byteCount == freeBytes) {
-          Sectors.appendTrailer(buffer, stamp, sectorChecksum);
+          boolean isLast = offset + buffer.position() + Long.BYTES == endOffset;
+          buffer.putLong(isLast ? Sectors.computeTrailer(stamp, true) : trailer);
         }
         if (!buffer.hasRemaining() || offset + buffer.position() == endOffset) {
           if (isUncached) {

@@ -2,49 +2,52 @@ package dev.gtflow.storage.journal;
 
 import dev.gtflow.protocol.wire.Bytes;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
- * The sectors of a journal file. Each ends with the stamp of its batch and a CRC32C.
+ * The sectors of a journal file. Each ends with a trailer: the stamp of its batch, and a check
+ * value of that stamp which also shows whether the sector is the batch's last.
  *
- * <p>A torn write leaves a sector with its previous content: zeros, or an intact sector with
- * another stamp. Corruption leaves a sector that has neither its previous nor its new content.
+ * <p>A torn write leaves a sector with its previous content: zeros, or a valid trailer with another
+ * stamp. If a batch fails its checksums without having such a sector, it is corrupt.
  */
 final class Sectors {
   static final int BYTES = 512;
-  static final int PAYLOAD_BYTES = BYTES - 2 * Integer.BYTES;
+  static final int PAYLOAD_BYTES = BYTES - Long.BYTES;
 
-  private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
   private static final Bytes ZEROS = Bytes.wrap(new byte[BYTES]);
 
   private Sectors() {}
 
   /** Returns the stamp of the batch at {@code batchOffset}. */
   static int computeStamp(long fileId, long batchOffset) {
-    return Bytes.wrap(
-            ByteBuffer.allocate(2 * Long.BYTES).putLong(fileId).putLong(batchOffset).array())
-        .computeChecksum();
+    return computeChecksum(fileId, batchOffset);
   }
 
-  /** Completes the sector whose payload ends at the position of {@code buffer}. */
-  static void appendTrailer(ByteBuffer buffer, int stamp, CRC32C checksum) {
-    int end = buffer.putInt(stamp).position();
-    checksum.reset();
-    checksum.update(buffer.limit(end).position(end - CHECKED_BYTES));
-    buffer.limit(buffer.capacity()).putInt((int) checksum.getValue());
+  static long computeTrailer(int stamp, boolean isLast) {
+    return ((long) stamp << Integer.SIZE)
+        | Integer.toUnsignedLong(computeChecksum(stamp, isLast ? -1 : 0));
+  }
+
+  static boolean hasTrailer(Bytes sector, int stamp, boolean isLast) {
+    return getTrailer(sector) == computeTrailer(stamp, isLast);
   }
 
   static boolean hasStamp(Bytes sector, int stamp) {
-    return sector.slice(PAYLOAD_BYTES, Integer.BYTES).asByteBuffer().getInt() == stamp;
+    return hasTrailer(sector, stamp, false) || hasTrailer(sector, stamp, true);
   }
 
   /** Returns whether {@code sector} has content from before the batch with {@code stamp}. */
   static boolean isUnwritten(Bytes sector, int stamp) {
-    return sector.equals(ZEROS) || (isIntact(sector) && !hasStamp(sector, stamp));
+    int storedStamp = (int) (getTrailer(sector) >> Integer.SIZE);
+    return sector.equals(ZEROS) || (storedStamp != stamp && hasStamp(sector, storedStamp));
   }
 
-  static boolean isIntact(Bytes sector) {
-    return sector.slice(CHECKED_BYTES, Integer.BYTES).asByteBuffer().getInt()
-        == sector.slice(0, CHECKED_BYTES).computeChecksum();
+  private static long getTrailer(Bytes sector) {
+    return sector.slice(PAYLOAD_BYTES, Long.BYTES).asByteBuffer().getLong();
+  }
+
+  private static int computeChecksum(long first, long second) {
+    return Bytes.wrap(ByteBuffer.allocate(2 * Long.BYTES).putLong(first).putLong(second).array())
+        .computeChecksum();
   }
 }

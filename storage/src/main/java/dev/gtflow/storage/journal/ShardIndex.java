@@ -222,6 +222,14 @@ final class ShardIndex {
                     .sum()));
   }
 
+  long countBatchesOfCompleteFiles() {
+    long batchCount = 0;
+    for (FileUsage file : getCompleteFiles()) {
+      batchCount += file.batchCount;
+    }
+    return batchCount;
+  }
+
   long sumLiveBytes() {
     return files.values().stream().mapToLong(file -> file.liveBytes).sum();
   }

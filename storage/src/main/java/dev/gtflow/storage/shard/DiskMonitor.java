@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 final class DiskMonitor {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int WARNING_PERCENT = 75;
+  private static final int WARNING_RESERVE_COUNT = 4;
 
   private final EventLoop loop;
   private final ClusterView view;
@@ -68,7 +69,7 @@ final class DiskMonitor {
     long storedBytes = checkpoints.sumLiveBytes() + outputs.sumLiveBytes();
     boolean isShort =
         100 * storedBytes > WARNING_PERCENT * (storedBytes + (double) space.freeBytes())
-            || space.freeBytes() < settings.getRepairReserveBytes(space.totalBytes());
+            || space.freeBytes() < WARNING_RESERVE_COUNT * settings.reservedDiskBytes();
     return isShort && space.totalBytes() > 0
         ? Optional.of(
             "disk is filling up: %s are free, and sinks hold %s; add space, shorten the retention or trim sinks"

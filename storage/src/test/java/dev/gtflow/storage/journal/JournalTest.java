@@ -269,6 +269,20 @@ class JournalTest {
   }
 
   @Test
+  void boundsTheBatchesThatAStartMustScan() throws IOException {
+    Machine machine = new Machine(1);
+    // A checkpoint journal then indexes up to 1,600 shards, in 200 batches.
+    machine.settings = machine.settings.withIndexedShardCount(100).withJournalFileBytes(64 << 10);
+    machine.restartProcess();
+
+    machine.writeKeptShards(500);
+
+    machine.restartProcess();
+    assertThat(machine.listBatches()).hasSizeLessThan(250);
+    assertThat(machine.readKeptShards()).isEqualTo(listShards(500));
+  }
+
+  @Test
   void knowsWhichShardsALostOlderFileHeld() throws IOException {
     Machine machine = new Machine(1);
     machine.writeKeptShards(2);
