@@ -56,7 +56,7 @@ check_mutation second_header_is_ignored FileScanner \
 check_mutation tail_is_evicted Compactor \
   'header.index() < index.getMarks(header.segment().log()).durableIndex()' 'true'
 check_mutation extent_is_not_synced ExtentFile \
-  $'file.sync();\n      if (!isTableReadable' 'if (!isTableReadable'
+  $'file.sync();\n      return file.getSize()' 'return file.getSize()'
 check_mutation empty_member_counts_as_holder RepairPolicy \
   'Math.max(quorum - 1, remainingHolderCount)' 'quorum'
 check_mutation copy_is_published_early SegmentCopy \

@@ -86,12 +86,11 @@ final class ExtentFile implements Closeable {
   /** Stores shards of this extent durably, and returns the growth of the file in bytes. */
   long writeShards(NavigableMap<Long, Shard> shards) throws IOException {
     long previousSize = file.getSize();
-    boolean isTableReadable = true;
     try {
       loadTable();
     } catch (IOException e) {
-      // Writing an unreadable sector makes the device replace it.
-      isTableReadable = false;
+      replaceUnreadableSectors();
+      loadTable();
     }
     try {
       clearInvalidSlots(getRange(shards.firstKey()));
@@ -109,9 +108,6 @@ final class ExtentFile implements Closeable {
             start, table.slice(start, sliceSlot(bounds[i + 1] - 1).end() - start).asByteBuffer());
       }
       file.sync();
-      if (!isTableReadable) {
-        loadTable();
-      }
       return file.getSize() - previousSize;
     } catch (IOException e) {
       // Otherwise every retry would append another copy.
@@ -123,6 +119,21 @@ final class ExtentFile implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  /** Writes zeros to the table's unreadable sectors, which makes the device replace them. */
+  private void replaceUnreadableSectors() throws IOException {
+    for (int offset = 0;
+        offset + Sectors.BYTES <= Math.min(size, TABLE_BYTES);
+        offset += Sectors.BYTES) {
+      try {
+        file.readBytes(offset, Sectors.BYTES);
+      } catch (IOException e) {
+        // This throws if all reads fail, which says nothing about the sector.
+        file.readBytes(size - 1, 1);
+        file.write(offset, ByteBuffer.allocate(Sectors.BYTES));
+      }
+    }
   }
 
   /** Once the file grows again, the slot of a truncated shard would point into another shard. */

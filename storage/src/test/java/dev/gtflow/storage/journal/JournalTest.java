@@ -16,8 +16,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -96,6 +98,14 @@ class JournalTest {
         shards.addAll(page);
       }
       return shards;
+    }
+
+    boolean restoreKeptShards(int count) {
+      NavigableMap<Long, Shard> shards = new TreeMap<>();
+      LongStream.range(0, count).forEach(index -> shards.put(index, createShard(index)));
+      CompletableFuture<Boolean> isDurable = new CompletableFuture<>();
+      journal.restoreShards(KEPT, shards, new LogMarks(7, count, 0, 0), isDurable::complete);
+      return simulator.await(isDurable, TIMEOUT);
     }
 
     List<Shard> readPage(long fromIndex) {
@@ -280,6 +290,23 @@ class JournalTest {
     machine.restartProcess();
     assertThat(machine.listBatches()).hasSizeLessThan(250);
     assertThat(machine.readKeptShards()).isEqualTo(listShards(500));
+  }
+
+  @Test
+  void restoresAnUnreadableSlotTableButKeepsItWhileAllReadsFail() {
+    Machine machine = new Machine(1);
+    assertThat(machine.restoreKeptShards(20)).isTrue();
+    String path = machine.disk.listAllFiles().get(0);
+
+    machine.disk.failReadsIf(path::equals);
+    assertThat(machine.restoreKeptShards(20)).isFalse();
+    machine.disk.failReadsIf(unused -> false);
+    assertThat(machine.readKeptShards()).isEqualTo(listShards(20));
+
+    machine.disk.markSectorUnreadable(path, 4096);
+    assertThat(machine.listKeptShards()).isEmpty();
+    assertThat(machine.restoreKeptShards(20)).isTrue();
+    assertThat(machine.readKeptShards()).isEqualTo(listShards(20));
   }
 
   @Test
