@@ -9,6 +9,7 @@ import dev.gtflow.protocol.wire.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
@@ -35,6 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable PeerSession session;
   private ConnectionMemory.@Nullable Account memoryAccount;
   private @Nullable TlsRecordFramer tlsFramer;
+  private boolean hasNewInput;
   private boolean isClosed;
 
   /**
@@ -64,7 +66,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       ByteBuf buffer = WriteBuffers.acquireBuffer(length);
       source.getQueue().drainTo(buffer, length);
       writtenBytes += length;
-      channel.writeAndFlush(buffer, channel.voidPromise());
+      // BoringSSL reports a corrupt inbound record by failing the next write.
+      channel.writeAndFlush(buffer).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
     }
     updateMemoryAccount();
     return writtenBytes;
@@ -97,6 +100,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
+    hasNewInput = true;
     network.countReceivedBytes(input.readableBytes());
     try {
       while (input.isReadable() && !isClosed && (session == null || !session.isClosed())) {
@@ -118,11 +122,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (session != null && !session.isClosed()) {
-      boolean isWithinFrame =
-          decoder.getAllocatedBytes() > 0 || (tlsFramer != null && tlsFramer.hasPartialRecord());
-      network.getSilenceMonitor().recordRead(session, isWithinFrame);
+    boolean hasPartialRecord = tlsFramer != null && tlsFramer.hasPartialRecord();
+    if (session != null && !session.isClosed() && (hasNewInput || hasPartialRecord)) {
+      network.getSilenceMonitor().recordRead(session, hasPartialRecord || decoder.getAllocatedBytes() > 0);
     }
+    hasNewInput = false;
     // A client's probe must not overtake its open connection, which would then count as silent.
     if (session != null
         ? session.getPeer().isClient()

@@ -59,7 +59,7 @@ public final class TlsAcceptor {
       waitingGates.removeLast().admit();
     } while (!waitingGates.isEmpty() && System.nanoTime() - startNanos < sliceNanos);
     // Under lasting overload, the closed sockets at the far end would never be reached.
-    while (!waitingGates.isEmpty() && waitingGates.getFirst().isClosed()) {
+    while (!waitingGates.isEmpty() && !waitingGates.getFirst().isWaiting()) {
       waitingGates.removeFirst();
     }
     if (!waitingGates.isEmpty()) {
@@ -84,13 +84,11 @@ public final class TlsAcceptor {
       } finally {
         input.release();
       }
-      if (waitingContext != null) {
-        return;
-      }
-      waitingContext = context;
+      // A ClientHello may arrive in several reads.
       if (hello.toString(StandardCharsets.ISO_8859_1).contains(NODE_SERVER_NAME)) {
-        admit();
-      } else {
+        startHandshake(context);
+      } else if (waitingContext == null) {
+        waitingContext = context;
         waitingGates.addLast(this);
         if (waitingGates.size() == 1) {
           scheduleSlice(context.executor());
@@ -98,20 +96,18 @@ public final class TlsAcceptor {
       }
     }
 
-    boolean isClosed() {
-      return !requireNonNull(waitingContext).channel().isActive();
+    boolean isWaiting() {
+      return waitingContext != null && !waitingContext.isRemoved() && waitingContext.channel().isActive();
     }
 
     void admit() {
-      ChannelHandlerContext context = requireNonNull(waitingContext);
-      if (!isClosed()) {
-        context
-            .pipeline()
-            .remove(this)
-            .addFirst(new TlsRecordFramer(), tls.newHandler(context.alloc()))
-            .fireChannelRead(hello)
-            .fireChannelReadComplete();
+      if (isWaiting()) {
+        startHandshake(requireNonNull(waitingContext));
       }
+    }
+
+    private void startHandshake(ChannelHandlerContext context) {
+      context.pipeline().remove(this).addFirst(new TlsRecordFramer(), tls.newHandler(context.alloc())).fireChannelRead(hello).fireChannelReadComplete();
     }
   }
 }
