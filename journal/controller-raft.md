@@ -1,5 +1,7 @@
 # Running MicroRaft with 3 to 1,000 voters
 
+The project has since [replaced the library](raft-core.md). The order of candidates described here remains.
+
 Every server votes, so the controller is available exactly when a majority of machines is. It must reassign a killed
 leader's tasks within 300 ms among 3 servers, elect a leader among 1,000 one-core machines, and replay from a seed.
 Figures are simulated time unless stated: 0.1-0.7 ms one way, and for large groups 225 us per frame sent and 150 us per

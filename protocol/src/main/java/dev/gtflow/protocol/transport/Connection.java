@@ -124,7 +124,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelReadComplete(ChannelHandlerContext context) {
     boolean hasPartialRecord = tlsFramer != null && tlsFramer.hasPartialRecord();
     if (session != null && !session.isClosed() && (hasNewInput || hasPartialRecord)) {
-      network.getSilenceMonitor().recordRead(session, hasPartialRecord || decoder.getAllocatedBytes() > 0);
+      network
+          .getSilenceMonitor()
+          .recordRead(session, hasPartialRecord || decoder.getAllocatedBytes() > 0);
     }
     hasNewInput = false;
     // A client's probe must not overtake its open connection, which would then count as silent.

@@ -97,7 +97,9 @@ public final class TlsAcceptor {
     }
 
     boolean isWaiting() {
-      return waitingContext != null && !waitingContext.isRemoved() && waitingContext.channel().isActive();
+      return waitingContext != null
+          && !waitingContext.isRemoved()
+          && waitingContext.channel().isActive();
     }
 
     void admit() {
@@ -107,7 +109,12 @@ public final class TlsAcceptor {
     }
 
     private void startHandshake(ChannelHandlerContext context) {
-      context.pipeline().remove(this).addFirst(new TlsRecordFramer(), tls.newHandler(context.alloc())).fireChannelRead(hello).fireChannelReadComplete();
+      context
+          .pipeline()
+          .remove(this)
+          .addFirst(new TlsRecordFramer(), tls.newHandler(context.alloc()))
+          .fireChannelRead(hello)
+          .fireChannelReadComplete();
     }
   }
 }
