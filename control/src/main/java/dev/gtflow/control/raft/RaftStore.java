@@ -27,7 +27,7 @@ public final class RaftStore {
   private static final long WRITE_RETRY_NANOS = SECONDS.toNanos(1);
   private static final long SCRUB_INTERVAL_NANOS = SECONDS.toNanos(60);
   private static final int MAX_WAITING_ACTION_COUNT = 1024;
-  private static final int WRITE_COUNT_BITS = 40;
+  
   private static final long UNCHANGED = Long.MAX_VALUE;
 
   private final Environment environment;
@@ -128,8 +128,7 @@ public final class RaftStore {
       StoreRecord.Base base =
           new StoreRecord.Base(local, RaftSnapshot.createInitial(bootstrapVoters));
       replayRecord(new StoreRecord(0, 0, Optional.of(base), 0, Optional.empty(), 0, List.of()));
-      // A restored file of an earlier incarnation must look like a rollback.
-      nextPosition = (local.toMember().getDataLossCount() << WRITE_COUNT_BITS) + 1;
+      nextPosition = 1;
       diskLoop.execute(() -> isArchiveNeeded = true);
     } else if (owner.get().equals(local)) {
       // The rewrite repairs both copies, and syncs what was read from the page cache.

@@ -5,8 +5,5 @@ public record Member(String nodeId, long incarnation) {
   /** The incarnation of a server that has never lost data. Only these can bootstrap a cluster. */
   public static final long FIRST_INCARNATION = 1;
 
-  /** Returns the high half of the incarnation, which rises each time the server loses data. */
-  public long getDataLossCount() {
-    return incarnation >>> Integer.SIZE;
-  }
+  
 }
