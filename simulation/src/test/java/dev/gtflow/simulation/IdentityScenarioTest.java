@@ -12,6 +12,7 @@ import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,28 @@ class IdentityScenarioTest {
     mountDisk(1, volumes.get(1));
 
     verifyOutput();
+  }
+
+  /** The controller has no majority, but still accepts the registrations of the empty disks. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 700})
+  void lateRegistrationOfAnEmptyDiskDoesNotDisplaceTheMountedOne(int delayMillis) {
+    startCluster(3);
+    Collections.swap(servers, 0, servers.indexOf(cluster.findController().orElseThrow()));
+    List<SimulatedDisk> volumes = servers.stream().map(SimulatedNode::getDisk).toList();
+    mountDisk(2, simulator.createDisk());
+    mountDisk(1, simulator.createDisk());
+    workload.runFor(Duration.ofMillis(650));
+    servers.get(2).getProcess().kill();
+
+    mountDisk(1, volumes.get(1));
+    workload.runFor(Duration.ofMillis(delayMillis));
+    mountDisk(2, volumes.get(2));
+    workload.runFor(Duration.ofSeconds(1));
+    cluster.destroyMachines(List.of(servers.get(2)));
+
+    workload.finishInput(TIMEOUT);
+    assertThat(workload.verifyStoredOutput()).isPositive();
   }
 
   @Test

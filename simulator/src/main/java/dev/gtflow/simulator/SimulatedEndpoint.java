@@ -30,7 +30,7 @@ final class SimulatedEndpoint implements Network {
     long lastReceiveNanos = NEVER;
     long lastSendNanos;
     long queuedBytes;
- boolean isAdmitted;
+    boolean isAdmitted;
 
     Connection(SimulatedEndpoint remote, Peer localName, Peer remoteName) {
       this.localName = localName;
@@ -219,15 +219,17 @@ final class SimulatedEndpoint implements Network {
           receivedByteCount += frame.length();
           // A connection to another name is another socket, with a handshake of its own.
           Connection inbound = connections.get(outbound.localName);
-          boolean isAccepted = outbound.isAdmitted && admission.hasAccepted(sender.admission, outbound.localName)
+          boolean isAccepted =
+              outbound.isAdmitted
+                  && admission.hasAccepted(sender.admission, outbound.localName)
                   && outbound.remoteName.equals(inbound == null ? address : inbound.localName);
           if (!isAccepted && refuseConnection(sender, outbound)) {
             return;
           }
           acceptConnection(sender, outbound.localName, outbound.remoteName);
           if (!isAccepted) {
- outbound.isAdmitted = true;
- admission.acceptPeer(sender.admission, outbound.localName);
+            outbound.isAdmitted = true;
+            admission.acceptPeer(sender.admission, outbound.localName);
           }
           if (receiver != null && !receiver.onFrame(outbound.localName, sender.permission, frame)) {
             throw new AssertionError(

@@ -7,6 +7,7 @@ import dev.gtflow.control.metadata.Command;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.JobTable;
 import dev.gtflow.control.metadata.Metadata;
+import dev.gtflow.control.metadata.NodeRecord;
 import dev.gtflow.control.metadata.Outcome;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.protocol.cluster.JobCatalog;
@@ -48,7 +49,8 @@ public final class CommandClient {
   private long nextSequence;
   private long firstUnsentSequence;
   private int observedTerm;
-  private boolean wasRegistered;
+  private long observedRecordIndex;
+
   private boolean isSendScheduled;
   private Cancellable retryTimer = Cancellable.NONE;
   private int retryCount;
@@ -91,12 +93,19 @@ public final class CommandClient {
 
   private void handleChange() {
     Metadata metadata = replica.getMetadata();
+    long recordIndex =
+        metadata
+            .getNodeTable()
+            .findRecord(replica.getLocalNodeId())
+            .map(NodeRecord::changedIndex)
+            .orElse(0L);
+    // A change of this node's record voids a registration that is under way.
     boolean hasProgressed =
-        metadata.getTerm() != observedTerm || replica.isRegistered() != wasRegistered;
+        metadata.getTerm() != observedTerm || recordIndex != observedRecordIndex;
     if (hasProgressed) {
       // A new leader has none of the commands that its predecessor had queued.
       observedTerm = metadata.getTerm();
-      wasRegistered = replica.isRegistered();
+      observedRecordIndex = recordIndex;
       firstUnsentSequence = 0;
     }
     long oldestSequence = pending.isEmpty() ? -1 : pending.firstKey();
@@ -108,8 +117,7 @@ public final class CommandClient {
         completeChange(requireNonNull(pending.remove(sequence)), outcome.get());
       }
     }
-    // One notification can cover a registration, which ended the retries, and its revocation.
-    if (hasProgressed || (!replica.isRegistered() && retryTimer == Cancellable.NONE)) {
+    if (hasProgressed) {
       retryTimer.cancel();
       retryTimer = Cancellable.NONE;
       retryCount = 0;

@@ -19,9 +19,7 @@ final class ProposalQueue {
   /** Leaves room for one more command of the largest size, and for the assignments. */
   private static final int TARGET_BATCH_BYTES = RaftGroup.MAX_BATCH_BYTES / 3;
 
-  private static final long REGISTER_SEQUENCE = -1;
-
-  private record Key(long startId, long sequence) {}
+  private record Key(String nodeId, long startId, long sequence) {}
 
   private record QueuedCommand(Command command, int byteCount) {}
 
@@ -36,9 +34,10 @@ final class ProposalQueue {
     } else if (command instanceof Command.RecordFailover) {
       notices.add(command);
     } else if (command instanceof Command.Request request) {
-      putCommand(new Key(request.startId(), request.sequence()), command);
+      putCommand(new Key(request.nodeId(), request.startId(), request.sequence()), command);
     } else if (command instanceof Command.Register register) {
-      putCommand(new Key(register.node().startId(), REGISTER_SEQUENCE), command);
+      // A later run displaces the queued registration of one that has ended.
+      putCommand(new Key(register.node().id(), /* startId= */ 0, /* sequence= */ 0), command);
     }
   }
 

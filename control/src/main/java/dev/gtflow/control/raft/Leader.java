@@ -240,6 +240,16 @@ final class Leader implements Role {
         targetVoters.stream()
             .filter(voter -> voters.contains(voter) || hasCaughtUp(voter))
             .collect(Collectors.toCollection(LinkedHashSet::new));
+    // A voter stays until its successor replaces it: that process may have ended, and its disk
+    // returned.
+    Set<String> learnerIds =
+        targetVoters.stream()
+            .filter(voter -> !nextVoters.contains(voter))
+            .map(Voter::nodeId)
+            .collect(Collectors.toSet());
+    membership.voters().stream()
+        .filter(voter -> learnerIds.contains(voter.nodeId()))
+        .forEach(nextVoters::add);
     // A change to voters that lack a responsive majority would stop the group.
     if (!nextVoters.isEmpty()
         && !nextVoters.equals(voters)

@@ -27,7 +27,7 @@ public final class RaftStore {
   private static final long WRITE_RETRY_NANOS = SECONDS.toNanos(1);
   private static final long SCRUB_INTERVAL_NANOS = SECONDS.toNanos(60);
   private static final int MAX_WAITING_ACTION_COUNT = 1024;
-  
+
   private static final long UNCHANGED = Long.MAX_VALUE;
 
   private final Environment environment;

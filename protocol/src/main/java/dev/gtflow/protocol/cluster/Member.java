@@ -4,6 +4,4 @@ package dev.gtflow.protocol.cluster;
 public record Member(String nodeId, long incarnation) {
   /** The incarnation of a server that has never lost data. Only these can bootstrap a cluster. */
   public static final long FIRST_INCARNATION = 1;
-
-  
 }
