@@ -170,6 +170,9 @@ final class DiskFaults {
       case HUNG -> disk.hangFor(Duration.ofDays(1));
       case SLOW -> disk.setMaxSyncLatency(schedule.drawDuration());
     }
+    if (fault == LastingFault.UNREADABLE_FILE || fault == LastingFault.UNREADABLE_SECTORS) {
+      schedule.markFaultLatent(server);
+    }
     if (random.nextInt(3) == 0) {
       server.restartProcess();
     }

@@ -36,6 +36,7 @@ final class FaultSchedule {
   /** Servers that lost data or have a lasting fault. They count as failed until the next repair. */
   private final Set<SimulatedNode> failedServers = new LinkedHashSet<>();
 
+  private final Set<SimulatedNode> latentFaultServers = new LinkedHashSet<>();
   private final Set<Runnable> temporaryRemedies = new LinkedHashSet<>();
   private final List<Runnable> deferredActions = new ArrayList<>();
   private final Map<SimulatedNode, Runnable> lastingRemedies = new LinkedHashMap<>();
@@ -92,6 +93,17 @@ final class FaultSchedule {
   /** Registers a fault of a reserved server that stays through progress checks. */
   void addLastingFault(SimulatedNode server, Runnable remedy) {
     lastingRemedies.put(server, remedy);
+  }
+
+  /** Registers a lasting fault that a server notices only when it next reads the affected data. */
+  void markFaultLatent(SimulatedNode server) {
+    latentFaultServers.add(server);
+    hasLatentCorruption = true;
+  }
+
+  /** Returns the failed servers that no status can know about. */
+  List<SimulatedNode> listLatentFaultServers() {
+    return List.copyOf(latentFaultServers);
   }
 
   /** Postpones {@code action} to the next outage of all servers, or to the next repair. */
@@ -156,6 +168,7 @@ final class FaultSchedule {
     workload.runFor(Duration.ofSeconds(failedServers.isEmpty() ? 1 : 4));
     workload.waitUntil("repair", cluster::isRepaired, REPAIR_TIMEOUT);
     failedServers.clear();
+    latentFaultServers.clear();
     isMembershipChanging = false;
     tolerance = cluster.getTolerance();
   }
@@ -163,6 +176,10 @@ final class FaultSchedule {
   /** Requires new output of every key, with the faults that are in force. */
   void checkProgress() {
     LOG.info("checking progress with the failed servers {}", failedServers);
+    if (isMembershipChanging) {
+      // A removal includes a repair, for which there is no promised time.
+      workload.awaitCommand();
+    }
     workload.finishInput(PROGRESS_TIMEOUT);
     workload.resumeInput();
   }

@@ -44,6 +44,10 @@ final class IdentityFaults {
   /** One server keeps running on its own disk, since nothing else could tell that these are old. */
   void mountOldVolumes() {
     schedule.repairCluster();
+    if (cluster.getTolerance() == 0) {
+      // A server that stores no shards may write nothing, and its copy is then not old.
+      return;
+    }
     Map<SimulatedNode, SimulatedDisk> copies = new LinkedHashMap<>();
     schedule.drawServers().stream()
         .limit(cluster.getServers().size() - 1L)

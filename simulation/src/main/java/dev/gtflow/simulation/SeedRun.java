@@ -117,6 +117,7 @@ final class SeedRun {
     SimulatedCluster cluster = workload.getCluster();
     List<SimulatedNode> survivors =
         schedule.leaveFailedMachines(random.nextInt(cluster.getTolerance() + 1));
+    cluster.destroyMachines(schedule.listLatentFaultServers()).forEach(SimulatedNode::decommission);
     workload.runFor(DETECTION_TIMEOUT.plus(schedule.drawLongDuration()));
     CompletableFuture<ClusterStatus> status = workload.getAdmin().getStatus();
     workload.awaitOperation("the status", status);

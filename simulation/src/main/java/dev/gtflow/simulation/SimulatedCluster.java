@@ -16,8 +16,10 @@ import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,6 +43,7 @@ final class SimulatedCluster {
   /** The {@code servers} setting of nodes and clients. */
   private List<ServerAddress> serverAddresses;
 
+  private final Set<SimulatedNode> cutOffNodes = new HashSet<>();
   private long clusterId;
   private int machineCount;
 
@@ -127,11 +130,21 @@ final class SimulatedCluster {
   /** Stops counting {@code server} as a member. It keeps running until {@link #finishRemoval}. */
   void beginRemoval(SimulatedNode server) {
     servers.remove(server);
+    cutOffNodes.clear();
     // The manual says to update the lists before the last of their machines goes.
     if (!hasEnoughSeeds()) {
       serverAddresses = listServerAddresses();
       nodes.forEach(node -> node.changeConfiguration(node.getRole(), serverAddresses));
     }
+  }
+
+  /** Notes that a majority may rightly declare {@code node} down, although its process lives. */
+  void recordCutOff(SimulatedNode node) {
+    cutOffNodes.add(node);
+  }
+
+  boolean wasCutOffDuringRemoval(SimulatedNode node) {
+    return cutOffNodes.contains(node);
   }
 
   void finishRemoval(SimulatedNode server) {
