@@ -17,7 +17,10 @@ final class TransitionDetector {
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
   private static final long ROUTINE_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private record CallSite(Peer node, long stackHash) {}
+  /** Messages that leave through one queue share a stack, but mostly differ in size. */
+  private static final int SIZE_CLASS_RESOLUTION = 4;
+
+  private record CallSite(Peer node, long stackHash, long sizeClass) {}
 
   private final Simulator simulator;
   private final String packagePrefix;
@@ -30,7 +33,7 @@ final class TransitionDetector {
   }
 
   /** Call it inside the action of {@code node} that sends or writes. */
-  boolean isTransition(Peer node) {
+  boolean isTransition(Peer node, long byteCount) {
     List<StackWalker.StackFrame> frames =
         WALKER.walk(
             stack ->
@@ -47,7 +50,13 @@ final class TransitionDetector {
     if (!isObserved) {
       return false;
     }
-    Long previousNanos = lastCallNanos.put(new CallSite(node, stackHash), simulator.nowNanos());
+    Long previousNanos =
+        lastCallNanos.put(
+            new CallSite(
+                node,
+                stackHash,
+                Math.round(SIZE_CLASS_RESOLUTION * Math.log1p((double) byteCount))),
+            simulator.nowNanos());
     return previousNanos == null || simulator.nowNanos() - previousNanos > ROUTINE_INTERVAL_NANOS;
   }
 }

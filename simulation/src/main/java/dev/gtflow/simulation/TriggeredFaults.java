@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class TriggeredFaults {
   private static final Logger LOG = LoggerFactory.getLogger(TriggeredFaults.class);
   private static final Duration WARM_UP = Duration.ofMillis(1100);
+  private static final Duration MIN_TRIGGER_INTERVAL = Duration.ofMillis(20);
   private static final Duration ARMED_DURATION = Duration.ofSeconds(10);
   private static final List<String> PACKAGE_PREFIXES =
       Stream.of("control.raft", "control.raft", "control", "storage", "runtime", "server")
@@ -43,6 +44,7 @@ final class TriggeredFaults {
   private Runnable endPartition = () -> {};
   private int meanTransitionCount;
   private int remainingCount;
+  private long nextTriggerNanos;
 
   TriggeredFaults(FaultSchedule schedule, ProcessFaults processes, LinkFaults links) {
     this.schedule = schedule;
@@ -60,12 +62,13 @@ final class TriggeredFaults {
     actions =
         random.nextBoolean() ? List.of(Action.values()) : List.of(Action.ISOLATE, Action.SPLIT);
     meanTransitionCount = 1 << random.nextInt(1, 5);
-    simulator.getNetwork().setFrameListener((source, target) -> handleEvent(source));
+    simulator.getNetwork().setFrameListener(this::handleEvent);
     boolean observesDisks = random.nextBoolean();
     for (SimulatedNode server : cluster.getServers()) {
       server
           .getDisk()
-          .setWriteListener(observesDisks ? path -> handleEvent(server.getAddress()) : path -> {});
+          .setWriteListener(
+              observesDisks ? path -> handleEvent(server.getAddress(), 0) : path -> {});
     }
     schedule.getWorkload().runFor(WARM_UP);
     stimulus.run();
@@ -77,11 +80,12 @@ final class TriggeredFaults {
     schedule.getWorkload().runFor(schedule.drawDuration());
   }
 
-  private void handleEvent(Peer address) {
+  private void handleEvent(Peer address, long byteCount) {
     if (detector != null
         && SimulatedProcess.findRunning().isPresent()
-        && detector.isTransition(address)
+        && detector.isTransition(address, byteCount)
         && remainingCount > 0
+        && simulator.nowNanos() >= nextTriggerNanos
         && random.nextInt(meanTransitionCount) == 0) {
       cluster.getNodes().stream()
           .filter(node -> node.getAddress().equals(address))
@@ -92,6 +96,9 @@ final class TriggeredFaults {
 
   private void applyAction(SimulatedNode node) {
     remainingCount--;
+    // Mostly, the next fault is to hit the recovery from this one, not the rest of the same step.
+    nextTriggerNanos =
+        simulator.nowNanos() + (random.nextInt(4) == 0 ? 0 : MIN_TRIGGER_INTERVAL.toNanos());
     Action action = schedule.choose(actions);
     LOG.info("a transition of {} triggers {}", node, action);
     endPartition.run();

@@ -6,5 +6,5 @@ import dev.gtflow.protocol.net.Peer;
 @FunctionalInterface
 public interface FrameListener {
   /** Runs before the frame is transmitted; a partition that it starts drops the frame. */
-  void onSend(Peer source, Peer target);
+  void onSend(Peer source, long byteCount);
 }

@@ -115,7 +115,7 @@ final class SimulatedEndpoint implements Network {
 
   @Override
   public void send(Peer peer, List<Bytes> parts, boolean isUrgent) {
-    network.getFrameListener().onSend(address, peer);
+    network.getFrameListener().onSend(address, Bytes.sumLengths(parts));
     if (!isOpen) {
       return;
     }

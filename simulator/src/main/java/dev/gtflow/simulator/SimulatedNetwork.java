@@ -41,7 +41,7 @@ public final class SimulatedNetwork {
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<Peer> isolatedPeers = new HashSet<>();
   private final Map<Peer, Peer> redirections = new HashMap<>();
-  private FrameListener frameListener = (source, target) -> {};
+  private FrameListener frameListener = (source, byteCount) -> {};
   private final Map<Peer, SlowInterface> slowInterfaces = new HashMap<>();
   private NetworkFaults faults = NetworkFaults.NONE;
   private long minLatencyNanos = 100_000;
