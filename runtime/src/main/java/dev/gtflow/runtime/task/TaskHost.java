@@ -183,18 +183,18 @@ public final class TaskHost {
   }
 
   private TaskHandle startTask(TaskSpec spec, @Nullable LogFollower follower) {
-    CheckpointIntervals intervals =
-        CheckpointIntervals.scaleToCluster(
+    CheckpointSchedule schedule =
+        CheckpointSchedule.computeSchedule(
             settings,
             spec.plan().countTasks(),
             services.cluster().getServers().size(),
             services.logService().getMaxStripeWidth());
     boolean hasSource = spec.hasSource();
-    long intervalNanos = hasSource ? intervals.sourceNanos() : intervals.downstreamNanos();
+    long intervalNanos = hasSource ? schedule.sourceNanos() : schedule.downstreamNanos();
     TickSchedule ticks =
         new TickSchedule(
             intervalNanos,
-            wallClockOffsetNanos - intervals.phaseNanos(),
+            wallClockOffsetNanos - schedule.phaseNanos(),
             () -> tasks.getIntervalLimitNanos(spec.id().jobId()));
     TaskHandle handle =
         new TaskHandle(spec, services, stateMemory, ticks, startedTaskCount++, follower);

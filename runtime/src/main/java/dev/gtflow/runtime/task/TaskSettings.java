@@ -4,11 +4,11 @@ import dev.gtflow.runtime.checkpoint.CheckpointLimits;
 import java.time.Duration;
 
 /**
- * The memory bounds of each task, and its intervals before {@link CheckpointIntervals} scales them.
+ * The memory bounds of each task, and its intervals before {@link CheckpointSchedule} scales them.
  *
  * @param sourceCheckpointInterval for tasks with a source. They take most of the latency budget,
  *     because their input is continuous and their cost grows with the number of checkpoints.
- * @param downstreamCheckpointInterval for other tasks, whose input arrives in bursts
+ * @param downstreamCheckpointInterval the least for other tasks, whose input arrives in bursts
  * @param retainedOutputBytes unacknowledged output, divided equally among the outbound channels
  * @param creditBudgetBytes granted input, divided equally among the inbound channels
  * @param reservedCreditBytes input that needs no grant, per channel, divided equally among the
@@ -29,7 +29,7 @@ public record TaskSettings(
   public static final TaskSettings DEFAULT =
       new TaskSettings(
           Duration.ofMillis(250),
-          Duration.ofMillis(50),
+          Duration.ofMillis(250).dividedBy(8),
           64 << 20,
           8 << 20,
           2 << 20,
@@ -53,11 +53,11 @@ public record TaskSettings(
         heapBytes / 5 * 2);
   }
 
-  /** Returns these settings with another source interval, and a fifth of it downstream. */
+  /** Returns these settings with another source interval, and an eighth of it downstream. */
   public TaskSettings withCheckpointInterval(Duration interval) {
     return new TaskSettings(
         interval,
-        interval.dividedBy(5),
+        interval.dividedBy(8),
         retainedOutputBytes,
         creditBudgetBytes,
         reservedCreditBytes,

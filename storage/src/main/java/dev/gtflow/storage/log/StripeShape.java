@@ -5,16 +5,21 @@ package dev.gtflow.storage.log;
  */
 record StripeShape(int memberCount, int dataShardCount, int writeQuorum) {
   private static final int MEMBERS_PER_SPARE = 16;
+ private static final int MAX_BULKY_COPY_COUNT = 3;
 
-  /** Returns the shape that does not wait for its slowest members, if it can spare any. */
-  static StripeShape of(int memberCount, int tolerance) {
+  /**
+   * Returns the shape that does not wait for its slowest members, if it can spare any. A log that
+   * {@code isBulky} spares none where that would put a whole copy on more than three members.
+   */
+  static StripeShape of(int memberCount, int tolerance, boolean isBulky) {
     if (memberCount <= tolerance) {
       throw new IllegalArgumentException(
           memberCount + " members cannot tolerate the loss of " + tolerance);
     }
     int spareCount =
         Math.min(Math.max(1, memberCount / MEMBERS_PER_SPARE), memberCount - tolerance - 1);
-    int writeQuorum = memberCount - spareCount;
+    boolean isCostly = isBulky && memberCount > MAX_BULKY_COPY_COUNT && memberCount - spareCount - tolerance == 1;
+ int writeQuorum = isCostly ? memberCount : memberCount - spareCount;
     return new StripeShape(memberCount, writeQuorum - tolerance, writeQuorum);
   }
 }

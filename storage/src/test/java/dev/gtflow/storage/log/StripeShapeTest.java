@@ -1,5 +1,6 @@
 package dev.gtflow.storage.log;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.StripeGroups;
@@ -25,7 +26,14 @@ class StripeShapeTest {
     int tolerance = StripeGroups.EMPTY.computeTolerance(machineCount);
     int width = Math.min(healthyCount, StripeGroups.EMPTY.computeWidth(machineCount));
 
-    assertThat(StripeShape.of(width, tolerance))
+    assertThat(StripeShape.of(width, tolerance, /* isBulky= */ false))
         .isEqualTo(new StripeShape(memberCount, dataShardCount, writeQuorum));
+  }
+
+@Test
+  void bulkyLogOnSixOfNineServersHasTwoDataShards() {
+    assertThat(StripeShape.of(6, 4, /* isBulky= */ true)).isEqualTo(new StripeShape(6, 2, 6));
+    assertThat(StripeShape.of(7, 4, /* isBulky= */ true)).isEqualTo(new StripeShape(7, 2, 6));
+    assertThat(StripeShape.of(3, 1, /* isBulky= */ true)).isEqualTo(new StripeShape(3, 1, 2));
   }
 }
