@@ -123,6 +123,7 @@ public final class Node {
                 new StatusCollector.NodeReport(
                     getTaskStatuses(),
                     selfCheck.getFault(),
+                    storage.hasImpairedWrites(),
                     findProblem(),
                     storage.getDiskUsage(),
                     control.listNodesUnreachableFromClients()));

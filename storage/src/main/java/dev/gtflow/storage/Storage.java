@@ -98,6 +98,11 @@ public final class Storage {
     return shardServer.findProblem();
   }
 
+  /** Returns whether a quorum that needed this server would be slow or fail. */
+  public boolean hasImpairedWrites() {
+    return shardServer.hasImpairedWrites();
+  }
+
   public DiskUsage getDiskUsage() {
     return shardServer.getDiskUsage();
   }

@@ -58,7 +58,12 @@ public final class LoadReporter {
 
   /** Starts to sample, at random intervals so that periodic pauses cannot avoid the timer. */
   public void scheduleSample() {
-    long delayNanos = SAMPLE_INTERVAL_NANOS / 2 + random.nextLong(SAMPLE_INTERVAL_NANOS);
+    boolean hasJustPaused =
+        NANOSECONDS.toMillis(timerDelaysNanos[sampleIndex]) > NOTICEABLE_DELAY_MILLIS;
+    long delayNanos =
+        hasJustPaused
+            ? SAMPLE_INTERVAL_NANOS / 5
+            : SAMPLE_INTERVAL_NANOS / 2 + random.nextLong(SAMPLE_INTERVAL_NANOS);
     long dueNanos = loop.nowNanos() + delayNanos;
     loop.schedule(
         delayNanos,

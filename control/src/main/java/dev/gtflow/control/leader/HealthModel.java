@@ -50,7 +50,7 @@ final class HealthModel {
   private static final long TOKEN_REFILL_NANOS = SECONDS.toNanos(10);
 
   private static final class Observation {
-    final long firstNanos;
+    long firstNanos;
     long lastNanos;
     boolean isConfirmed;
 
@@ -123,6 +123,26 @@ final class HealthModel {
     return recordSymptom(nodeId, symptom, loop.nowNanos(), 0);
   }
 
+  /**
+   * Records a report without {@code symptom}. One that is present a third of the time still
+   * accumulates.
+   */
+  void weakenSymptom(String nodeId, Symptom symptom) {
+    Observation observation = getHealth(nodeId).symptoms.get(symptom);
+    if (observation != null) {
+      observation.firstNanos += (loop.nowNanos() - observation.lastNanos) * 3 / 2;
+      observation.lastNanos = loop.nowNanos();
+      if (observation.isConfirmed || observation.firstNanos > observation.lastNanos) {
+        clearSymptom(nodeId, symptom);
+      }
+    }
+  }
+
+  /** Returns whether the node has just returned, so that reports may predate its return. */
+  boolean isSettling(NodeInfo node) {
+    return loop.nowNanos() < getHealth(node.id()).settledNanos;
+  }
+
   /** Forgets {@code symptom} without a penalty. */
   void clearSymptom(String nodeId, Symptom symptom) {
     getHealth(nodeId).symptoms.remove(symptom);
@@ -155,7 +175,7 @@ final class HealthModel {
       updateRun(node, health);
       if (node.isRunning()
           && node.hasFault()
-          && (!node.fault().equals(NodeInfo.STARTING) || loop.nowNanos() >= health.settledNanos)) {
+          && (!node.fault().equals(NodeInfo.STARTING) || !isSettling(node))) {
         recordSymptom(node.id(), Symptom.FAULT);
       }
       expireSymptoms(health);
@@ -180,9 +200,7 @@ final class HealthModel {
     } else if (isQuarantined(health) && !isQuarantineCommon) {
       return Condition.QUARANTINED;
     }
-    return isKnownRun && loop.nowNanos() >= health.settledNanos
-        ? Condition.HEALTHY
-        : Condition.SETTLING;
+    return isKnownRun && !isSettling(node) ? Condition.HEALTHY : Condition.SETTLING;
   }
 
   /** Returns the node's failure timeout, which a false failover doubles while the penalty lasts. */

@@ -54,6 +54,7 @@ final class HealthMonitor {
             reporter ->
                 report.nodeIds().stream()
                     .flatMap(nodeId -> replica.findNode(nodeId).stream())
+                    .filter(peer -> !model.isSettling(reporter) && !model.isSettling(peer))
                     .forEach(
                         peer ->
                             brokenLinks.addReport(reporter, peer, context.getLoop().nowNanos())));

@@ -78,7 +78,7 @@ final class SlowNodeTracker {
     updateCapacity(report, !lateTasks.isEmpty());
     Optional<String> cause = findCause(report, lateTasks);
     if (cause.isEmpty()) {
-      health.clearSymptom(nodeId, Symptom.SLOW);
+      health.weakenSymptom(nodeId, Symptom.SLOW);
       return false;
     }
     // A move must not cost more than the slowness has cost so far.

@@ -11,7 +11,7 @@ enum Symptom {
   COMMIT_STALL("its tasks cannot commit", 1.9, 3),
   /** Clients report every 2 s, and the third report confirms. */
   UNREACHABLE_FROM_CLIENT("unreachable from a client", 1.5, 6),
-  SLOW("it is slower than the others", 1, 5),
+  SLOW("it is slower than the others", 0.75, 5),
   /** Lowers the node's capacity instead of moving all its tasks. A JVM's warm-up is shorter. */
   SATURATED("its CPU is saturated", 7.5, 5);
 

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.task;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 /**
  * The checkpoint intervals of one job. Each is the configured interval times a power of two, so the
  * ticks of all tasks and producers coincide. A checkpoint costs two messages per member of its
@@ -22,13 +23,20 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
   /** A producer's batches take twice as long to reach more tasks than this. */
   private static final int MAX_NARROW_TASK_COUNT = 64;
 
-  static CheckpointSchedule computeSchedule(TaskSettings settings, int taskCount, int serverCount, int stripeWidth) {
+  static CheckpointSchedule computeSchedule(
+      TaskSettings settings, int taskCount, int serverCount, int stripeWidth) {
     long baseNanos = settings.sourceCheckpointInterval().toNanos();
-    boolean hasManyShards = (long) taskCount * stripeWidth > (long) MAX_UNSCALED_SHARD_COUNT * serverCount;
-    long sourceNanos = stripeWidth > MAX_NARROW_STRIPE_WIDTH && hasManyShards ? 2 * baseNanos : baseNanos;
+    boolean hasManyShards =
+        (long) taskCount * stripeWidth > (long) MAX_UNSCALED_SHARD_COUNT * serverCount;
+    long sourceNanos =
+        stripeWidth > MAX_NARROW_STRIPE_WIDTH && hasManyShards ? 2 * baseNanos : baseNanos;
     // The output of one source tick arrives as a burst, which one checkpoint should cover.
-    long minNanos = Math.max(stripeWidth * BURST_NANOS_PER_MEMBER, settings.downstreamCheckpointInterval().toNanos());
+    long minNanos =
+        Math.max(
+            stripeWidth * BURST_NANOS_PER_MEMBER,
+            settings.downstreamCheckpointInterval().toNanos());
     long downstreamNanos = baseNanos / Math.max(2, Long.highestOneBit(baseNanos / minNanos));
-    return new CheckpointSchedule(sourceNanos, downstreamNanos, (taskCount > MAX_NARROW_TASK_COUNT ? 2 : 1) * baseNanos / 5);
+    return new CheckpointSchedule(
+        sourceNanos, downstreamNanos, (taskCount > MAX_NARROW_TASK_COUNT ? 2 : 1) * baseNanos / 5);
   }
 }

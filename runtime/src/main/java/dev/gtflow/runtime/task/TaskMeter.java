@@ -1,7 +1,7 @@
 package dev.gtflow.runtime.task;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.net.Network;
@@ -9,7 +9,7 @@ import dev.gtflow.protocol.net.Network;
 /** Measures the {@link TaskLoad} of one epoch. The task's loop writes the volatile fields. */
 final class TaskMeter {
   /** For this long, the last commit and the last input describe the present. */
-  private static final long MAX_AGE_NANOS = SECONDS.toNanos(2);
+  private static final long MAX_AGE_NANOS = MILLISECONDS.toNanos(1200);
 
   private static final int SMOOTHING_SAMPLE_COUNT = 4;
 

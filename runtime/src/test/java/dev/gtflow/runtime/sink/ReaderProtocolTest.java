@@ -291,16 +291,16 @@ class ReaderProtocolTest {
     cluster.sendLines(producer, createLines(0, 10));
     addExpiredGeneration();
     AsyncReader first = client.createReader(SINK, ReaderOptions.TO_END);
-    int firstCount = cluster.await(first.readNext()).orElseThrow().recordCount();
+    List<String> firstPage = cluster.await(first.readNext()).orElseThrow().decode(Codecs.STRING);
     Cursor saved = Cursor.decode(first.getCursor().encode());
 
     List<String> rest =
         cluster.readToEnd(client.createReader(SINK, ReaderOptions.TO_END.withCursor(saved)));
 
     List<String> stored = cluster.readSink(SINK);
-    assertThat(rest)
-        .hasSizeLessThan(1_000)
-        .containsExactlyInAnyOrderElementsOf(stored.subList(firstCount, stored.size()));
+    assertThat(rest).hasSizeLessThan(1_000);
+    assertThat(Stream.concat(firstPage.stream(), rest.stream()))
+        .containsExactlyInAnyOrderElementsOf(stored);
   }
 
   @Test

@@ -58,6 +58,7 @@ public final class StatusCollector {
   public record NodeReport(
       List<TaskStatus> tasks,
       String fault,
+      boolean hasImpairedWrites,
       Optional<String> problem,
       DiskUsage disk,
       List<String> unreachableNodeIds) {}

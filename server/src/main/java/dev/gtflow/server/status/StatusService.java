@@ -97,6 +97,7 @@ public final class StatusService {
             node ->
                 reports.containsKey(node.id())
                     && reports.get(node.id()).fault().isEmpty()
+                    && !reports.get(node.id()).hasImpairedWrites()
                     && reports.get(node.id()).disk().corruptSegmentCount() == 0,
             warnings::add);
     startupReports.keySet().removeAll(reports.keySet());

@@ -485,4 +485,9 @@ public final class Journal {
     compactor.moveShards();
     onCorruption.run();
   }
+
+  /** Returns whether writes are slow, or fail for some shards. */
+  public boolean hasImpairedWrites() {
+    return committer.findSlowWrite().or(extents::findWriteFailure).isPresent();
+  }
 }

@@ -1,8 +1,8 @@
 package dev.gtflow.storage.log;
 
-import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
@@ -158,7 +158,8 @@ final class MemberSelector {
   }
 
   Segment createSegment(SegmentId id, long firstIndex, List<Member> members) {
-    StripeShape shape = StripeShape.of(members.size(), getTolerance(), id.log().kind() == LogId.Kind.OUTPUT);
+    StripeShape shape =
+        StripeShape.of(members.size(), getTolerance(), id.log().kind() == LogId.Kind.OUTPUT);
     return new Segment(id, firstIndex, members, shape.dataShardCount(), shape.writeQuorum());
   }
 

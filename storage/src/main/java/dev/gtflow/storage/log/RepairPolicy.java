@@ -121,7 +121,8 @@ final class RepairPolicy {
   // The next snapshot frees a checkpoint segment's space without any copying.
   private boolean isWasteful(Segment segment, List<Member> candidates) {
     return segment.id().log().kind() == LogId.Kind.OUTPUT
-        && segment.dataShardCount() < StripeShape.of(candidates.size(), tolerance, /* isBulky= */ false).dataShardCount();
+        && segment.dataShardCount()
+            < StripeShape.of(candidates.size(), tolerance, /* isBulky= */ false).dataShardCount();
   }
 
   private boolean isMisplaced(Segment segment, List<Member> candidates) {

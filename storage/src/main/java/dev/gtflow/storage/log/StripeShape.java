@@ -5,7 +5,7 @@ package dev.gtflow.storage.log;
  */
 record StripeShape(int memberCount, int dataShardCount, int writeQuorum) {
   private static final int MEMBERS_PER_SPARE = 16;
- private static final int MAX_BULKY_COPY_COUNT = 3;
+  private static final int MAX_BULKY_COPY_COUNT = 3;
 
   /**
    * Returns the shape that does not wait for its slowest members, if it can spare any. A log that
@@ -18,8 +18,9 @@ record StripeShape(int memberCount, int dataShardCount, int writeQuorum) {
     }
     int spareCount =
         Math.min(Math.max(1, memberCount / MEMBERS_PER_SPARE), memberCount - tolerance - 1);
-    boolean isCostly = isBulky && memberCount > MAX_BULKY_COPY_COUNT && memberCount - spareCount - tolerance == 1;
- int writeQuorum = isCostly ? memberCount : memberCount - spareCount;
+    boolean isCostly =
+        isBulky && memberCount > MAX_BULKY_COPY_COUNT && memberCount - spareCount - tolerance == 1;
+    int writeQuorum = isCostly ? memberCount : memberCount - spareCount;
     return new StripeShape(memberCount, writeQuorum - tolerance, writeQuorum);
   }
 }

@@ -163,6 +163,10 @@ public final class ShardServer {
         .or(() -> monitor.flatMap(DiskMonitor::findShortage));
   }
 
+  public boolean hasImpairedWrites() {
+    return journals.stream().anyMatch(Journal::hasImpairedWrites);
+  }
+
   private void registerHandlers() {
     messenger.subscribe(AppendShard.class, Permission.NODE, this::handleAppend);
     messenger.serve(UpdateMarks.class, Permission.NODE, (peer, request) -> updateMarks(request));

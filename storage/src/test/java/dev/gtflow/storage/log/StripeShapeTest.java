@@ -1,9 +1,9 @@
 package dev.gtflow.storage.log;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.StripeGroups;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,7 +30,7 @@ class StripeShapeTest {
         .isEqualTo(new StripeShape(memberCount, dataShardCount, writeQuorum));
   }
 
-@Test
+  @Test
   void bulkyLogOnSixOfNineServersHasTwoDataShards() {
     assertThat(StripeShape.of(6, 4, /* isBulky= */ true)).isEqualTo(new StripeShape(6, 2, 6));
     assertThat(StripeShape.of(7, 4, /* isBulky= */ true)).isEqualTo(new StripeShape(7, 2, 6));
