@@ -60,6 +60,9 @@ A connection from a new process used to replace the session of the old one, so a
   The model missed it because it has one store.
 - **A false duplicate** (11 of 16 seeds with rotated addresses). A process that answered at a stale address kept the address's
   owner out. Only a process that states the address as its own now counts as the incumbent.
+- **A late registration removed a live voter** (5 of about 5,000 seeds). A controller without a majority queued the registration
+  of an empty disk, and committed it with the real disk's vote. It removed the old voter before the successor had caught up, which
+  also cut that server off from the metadata for 3.5 s. The model had assumed one atomic replacement, and the leader now makes it so.
 
 ## Leaving a cluster without a supervisor
 

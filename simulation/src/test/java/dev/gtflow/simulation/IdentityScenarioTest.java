@@ -95,14 +95,20 @@ class IdentityScenarioTest {
     assertThat(workload.verifyStoredOutput()).isPositive();
   }
 
-  @Test
-  void emptiedSoleFounderRejoinsTheGrownCluster() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptiedSoleFounderRejoinsTheGrownCluster(boolean isPredecessorPaused) {
     startCluster(1);
     cluster.addServer();
     cluster.addServer();
     workload.waitUntil("growth", cluster::isRepaired, TIMEOUT);
 
-    mountDisk(0, simulator.createDisk());
+    if (isPredecessorPaused) {
+      servers.get(0).getProcess().pause();
+      servers.get(0).startSuccessor(simulator.createDisk());
+    } else {
+      mountDisk(0, simulator.createDisk());
+    }
 
     verifyOutput();
   }

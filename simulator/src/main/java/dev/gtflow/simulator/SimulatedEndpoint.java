@@ -41,6 +41,8 @@ final class SimulatedEndpoint implements Network {
 
   private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(4);
+
   private final Simulator simulator;
   private final SimulatedNetwork network;
   private final Peer address;
@@ -126,6 +128,7 @@ final class SimulatedEndpoint implements Network {
       network.transmitControl(peer, address, () -> reportDisconnect(peer, DisconnectCause.REFUSED));
       return;
     }
+    closeIfAbandoned(peer, listener);
     boolean isEstablished = connections.containsKey(peer);
     Connection connection =
         connections.computeIfAbsent(peer, key -> new Connection(listener, address, peer));
@@ -190,6 +193,17 @@ final class SimulatedEndpoint implements Network {
     connections.clear();
     admission.close();
     receiver = null;
+  }
+
+  /** As with sockets, a silent connection ends if another process answers at its address. */
+  private void closeIfAbandoned(Peer peer, SimulatedEndpoint listener) {
+    Connection connection = connections.get(peer);
+    if (connection != null
+        && connection.remote != listener
+        && connection.remote.isOpen
+        && loop.nowNanos() - connection.lastReceiveNanos > SILENCE_TIMEOUT_NANOS) {
+      receiveReset(connection.remote, peer, DisconnectCause.UNREACHABLE);
+    }
   }
 
   private void answerProbe(SimulatedEndpoint caller, CompletableFuture<ProbeResult> result) {
