@@ -25,6 +25,9 @@ class MainTest {
           deploy DIR/text                                    | 2 | --name
           deploy DIR/text --name a --partitions ledger=0     | 2 | N from 1 to 4096, not "ledger=0"
           deploy DIR/text --name a --retention billing=30    | 2 | is not an age such as
+          deploy DIR/text --name a --retention b=4y --retention b=30s | 2 | --retention b is given twice
+          deploy DIR/text --name a --param k=1 --param k=2   | 2 | --param k is given twice
+          job upgrade --name a                               | 2 | upgrade needs JAR
           flush a --timeout-seconds 0                        | 2 | must be positive
           cluster start --data-dir DIR --nodes 2 --machines 3 | 2 | machines must be from 1 to 2, got 3
           cluster stop --data-dir DIR                        | 1 | holds no cluster
