@@ -7,6 +7,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProduceStatus;
+import dev.gtflow.protocol.ingest.StatusBundle;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
@@ -46,8 +47,8 @@ public final class ClusterConnection {
     messenger.subscribe(
         ProduceStatus.class,
         Permission.NODE,
-        (sender, status) ->
-            statusListeners.getOrDefault(status.instanceId(), unused -> {}).accept(status));
+        (sender, status) -> deliverStatus(status));
+messenger.subscribe(StatusBundle.class, Permission.NODE, (sender, bundle) -> bundle.statuses().forEach(this::deliverStatus));
   }
 
   public EventLoop getLoop() {
@@ -86,4 +87,6 @@ public final class ClusterConnection {
   public long getStaleEpochRejectionCount() {
     return staleEpochRejectionCount;
   }
+
+private void deliverStatus(ProduceStatus status) { statusListeners.getOrDefault(status.instanceId(), unused -> {}).accept(status); }
 }

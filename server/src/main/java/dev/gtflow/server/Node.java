@@ -108,7 +108,7 @@ public final class Node {
             services,
             new JobCodeCache(cluster, artifacts, builder),
             List.of(
-                new SourcePlugin(messenger, metrics, settings.source()),
+                new SourcePlugin(services, settings.source()),
                 new SinkPlugin(services, settings.sink()),
                 new RelayPlugin(
                     connection, metrics, settings.source(), environment.getMemoryBudget())),

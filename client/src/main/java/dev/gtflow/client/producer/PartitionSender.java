@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.ingest.BatchBundle;
 import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.ProducerErrors;
@@ -24,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +53,10 @@ final class PartitionSender {
   /** Exceeds the longest extended checkpoint interval, during which silence is normal. */
   private static final long MAX_PROBE_INTERVAL_NANOS = SECONDS.toNanos(4);
 
-  private static final Duration MIN_BACKOFF = Duration.ofMillis(5);
+  /** After a loss or a silence, which a proxy may have caused, batches go to the owner itself. */
+private static final long DIRECT_PERIOD_NANOS = SECONDS.toNanos(10);
+
+private static final Duration MIN_BACKOFF = Duration.ofMillis(5);
 
   private final ProducerSession session;
   private final EventLoop loop;
@@ -67,7 +72,13 @@ final class PartitionSender {
   private final AppendTimes appendTimes = new AppendTimes();
 
   private @Nullable Peer address;
-  private long taskEpoch;
+  
+
+/** The node through which the batches in flight went, unless they went to the owner. */
+private @Nullable Peer proxy;
+
+private long directEndNanos;
+private long taskEpoch;
   private long grantId;
   private StreamPosition acknowledged;
 
@@ -76,6 +87,7 @@ final class PartitionSender {
 
   private long flushCount;
   private long inFlightBytes;
+private long unprocessedBytes;
   private int windowBytes;
 
   /** The largest reported window, or 0. A merged batch overshoots it by a quarter at most. */
@@ -130,10 +142,11 @@ final class PartitionSender {
       throw session.createMismatchError("differs from");
     }
     grantId = grant.grantId();
+unprocessedBytes = unsent.stream().mapToLong(batch -> batch.records().length()).sum();
   }
 
   void addBatch(StreamBatch batch) {
-    unsent.add(batch);
+    unsent.add(batch); unprocessedBytes += batch.records().length();
     appendTimes.recordAppend(loop.nowNanos(), batch.end().recordCount());
     session.batchBytes += computeCost(batch);
   }
@@ -162,6 +175,9 @@ final class PartitionSender {
         lastContactNanos = loop.nowNanos();
       }
       StreamBatch batch = takeMergedBatch();
+// The path changes only while nothing is in flight, or batches would overtake each other.
+if (batch.records().length() > BatchBundle.MAX_RECORD_BYTES) { proxy = null; }
+else if (inFlight.isEmpty()) { proxy = loop.nowNanos() < directEndNanos ? null : session.bundler.findProxy(); }
       inFlight.add(batch);
       inFlightBytes += batch.records().length();
       transmit(batch);
@@ -190,12 +206,21 @@ final class PartitionSender {
         Math.max(session.fanIn.getMinProbeIntervalNanos(), session.routes.getRetryNanos());
     if (loop.nowNanos() - lastContactNanos >= Math.max(probeIntervalNanos, minIntervalNanos)) {
       lastContactNanos = loop.nowNanos();
-      isProbeUnanswered = true;
-      sendProbe();
+      isProbeUnanswered = true; avoidProxy(); sendProbe();
     }
   }
 
-  /** Applies a status, or throws the {@link RequestException} that ends the producer. */
+  /** Finds out at once what was lost with a connection or a proxy. */
+void probeIfSentThrough(Predicate<Peer> isLost) {
+Peer node = proxy == null ? address : proxy;
+if (node != null && !isProbeUnanswered && !(processed.isEmpty() && inFlight.isEmpty()) && isLost.test(node)) {
+isProbeUnanswered = true;
+avoidProxy();
+sendProbe();
+}
+}
+
+/** Applies a status, or throws the {@link RequestException} that ends the producer. */
   void handleStatus(ProduceStatus status) {
     if (status.code() == ProduceStatus.Code.UNAVAILABLE) {
       session.routes.refreshRoutes();
@@ -271,16 +296,22 @@ final class PartitionSender {
     maxWindowBytes = Math.max(maxWindowBytes, windowBytes);
     while (endsBy(inFlight.peek(), status.processedCount())) {
       inFlightBytes -= inFlight.element().records().length();
-      processed.add(inFlight.remove());
+      markProcessed(inFlight.remove());
       backoff.resetDelay();
     }
     while (endsBy(unsent.peek(), status.processedCount())) {
-      processed.add(unsent.remove());
+      markProcessed(unsent.remove());
     }
     acknowledgeBatches(processed, status.durableCount());
   }
 
-  private void acknowledgeBatches(Deque<StreamBatch> batches, long durableCount) {
+  private void markProcessed(StreamBatch batch) { processed.add(batch); unprocessedBytes -= batch.records().length(); }
+
+private void avoidProxy() {
+if (proxy != null) { proxy = null; directEndNanos = loop.nowNanos() + DIRECT_PERIOD_NANOS; }
+}
+
+private void acknowledgeBatches(Deque<StreamBatch> batches, long durableCount) {
     while (endsBy(batches.peek(), durableCount)) {
       StreamBatch batch = batches.remove();
       acknowledged = batch.end();
@@ -314,13 +345,14 @@ final class PartitionSender {
   }
 
   private void rewindTo(long recordCount) {
-    attempt++;
+    attempt++; avoidProxy();
     while (!inFlight.isEmpty() && !endsBy(inFlight.getLast(), recordCount)) {
       inFlightBytes -= inFlight.getLast().records().length();
       unsent.addFirst(inFlight.removeLast());
     }
     while (!processed.isEmpty() && !endsBy(processed.getLast(), recordCount)) {
-      unsent.addFirst(processed.removeLast());
+      unprocessedBytes += processed.getLast().records().length();
+unsent.addFirst(processed.removeLast());
     }
   }
 
@@ -357,18 +389,16 @@ final class PartitionSender {
   private void transmit(StreamBatch batch) {
     if (address != null && hasGrant()) {
       boolean isFlush = batch.end().recordCount() == flushCount;
-      messenger.send(
-          address,
-          new ProduceBatch(
+      ProduceBatch message = new ProduceBatch(
               partition,
               session.producerId,
               session.instanceId,
               grantId,
               attempt,
-              isFlush,
-              appendTimes.getAgeNanos(loop.nowNanos()),
+              isFlush, !unsent.isEmpty() && inFlightBytes >= windowBytes, unprocessedBytes, appendTimes.getAgeNanos(loop.nowNanos()),
               session.backlog.getBacklogNanos(loop.nowNanos()),
-              session.isCompressed ? batch.compress() : batch));
+              session.isCompressed ? batch.compress() : batch);
+if (proxy == null) { messenger.send(address, message); } else { session.bundler.addBatch(proxy, message); }
     }
   }
 

@@ -63,7 +63,7 @@ public final class RouteWatcher {
   private boolean isSilenceCheckScheduled;
   private boolean isRefreshPending;
   private boolean isStopped;
-  private int nodeCount;
+  private Set<Peer> ownerNodes = Set.of();
   private RouteVersion version = RouteVersion.NONE;
   private Map<TaskId, JobRoutes.Owner> owners = Map.of();
   private Map<Integer, Integer> taskCounts = Map.of();
@@ -139,7 +139,7 @@ public final class RouteWatcher {
 
   /** Returns how many nodes run tasks of the job. */
   public int getNodeCount() {
-    return nodeCount;
+    return ownerNodes.size();
   }
 
   /**
@@ -220,10 +220,10 @@ public final class RouteWatcher {
     return isStopped;
   }
 
-  boolean isNeededOwner(Peer node) {
+  public boolean isNeededOwner(Peer node) {
     return !isStopped
         && !listeners.isEmpty()
-        && owners.values().stream().anyMatch(owner -> owner.address().equals(node));
+        && ownerNodes.contains(node);
   }
 
   @Nullable RequestException getFailure() {
@@ -368,7 +368,7 @@ public final class RouteWatcher {
     taskCounts =
         owners.keySet().stream()
             .collect(Collectors.toMap(TaskId::groupId, task -> 1, Integer::sum));
-    nodeCount = (int) owners.values().stream().map(JobRoutes.Owner::address).distinct().count();
+    ownerNodes = owners.values().stream().map(JobRoutes.Owner::address).collect(Collectors.toSet());
     endpoints = WireFormat.of(JobEndpoints.class).decode(routes.endpoints());
     refusingServers.clear();
     notifyListeners();

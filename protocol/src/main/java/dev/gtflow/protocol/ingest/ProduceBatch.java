@@ -8,6 +8,8 @@ import dev.gtflow.protocol.net.MessageType;
  *
  * @param attempt rises whenever the producer rewinds, so that it rewinds once for each loss
  * @param isFlush whether the producer is waiting, so that the task should checkpoint now
+ * @param isWindowFull whether further batches wait for a status, so that the task should wake now
+ * @param demandBytes the producer's unprocessed bytes for this partition, sent or not
  * @param lagNanos the age of the producer's oldest unacknowledged record for this partition, or 0
  * @param backlogNanos how long the producer's records wait for its slowest partition, if that has
  *     been behind for seconds; otherwise 0
@@ -20,7 +22,7 @@ public record ProduceBatch(
     long grantId,
     int attempt,
     boolean isFlush,
-    long lagNanos,
+    boolean isWindowFull, long demandBytes, long lagNanos,
     long backlogNanos,
     StreamBatch batch)
     implements Message {}

@@ -2,7 +2,6 @@ package dev.gtflow.runtime.source;
 
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamPosition;
-import dev.gtflow.protocol.net.Peer;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +48,12 @@ final class ProducerEntry {
   /** Checkpoints that contain this entry and are not durable yet. */
   int pendingWriteCount;
 
-  /** The last period in which the {@link SenderCounter} counted this producer. */
-  long countedPeriod = -1;
+  // The last periods in which it was counted as a sender, and as one with a backlog.
+long countedPeriod = Long.MIN_VALUE;
+long bulkPeriod = Long.MIN_VALUE;
+
+/** Whether its last batch reported more demand than an equal share covers. */
+boolean isBulk;
 
   /** Bytes processed since the last status. */
   long unreportedBytes;
@@ -59,7 +62,7 @@ final class ProducerEntry {
   int windowBytes = Integer.MAX_VALUE;
 
   /** Where acknowledgments go; null until the instance that holds the grant sends a batch. */
-  @Nullable Peer address;
+  @Nullable ReplyRoute address;
 
   /** Completes when the registration and all received records are durable. */
   @Nullable CompletableFuture<Void> durableFuture;

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.source;
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProduceStatus;
@@ -12,10 +13,10 @@ import dev.gtflow.protocol.ingest.RetireProducerRequest;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
-import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.route.RouteService;
+import dev.gtflow.runtime.task.NodeServices;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
 import dev.gtflow.runtime.task.TaskPlugin;
@@ -28,24 +29,24 @@ import java.util.function.Function;
 
 /** Connects producers to the sources of this node's tasks. */
 public final class SourcePlugin implements TaskPlugin {
-  private record Sources(Map<String, SourceReceiver> receivers) implements TaskComponent {}
+  private record Sources(Map<String, SourceReceiver> receivers) implements TaskComponent {
+@Override
+public void close() { receivers.values().forEach(SourceReceiver::close); }
+}
 
   private final Messenger messenger;
   private final Metrics metrics;
   private final SourceSettings settings;
+private final MemoryBudget memory;
+private final BatchProxy proxy;
 
-  public SourcePlugin(Messenger messenger, Metrics metrics, SourceSettings settings) {
-    this.messenger = messenger;
-    this.metrics = metrics;
+  public SourcePlugin(NodeServices services, SourceSettings settings) { messenger = services.messenger(); metrics = services.metrics(); memory = services.environment().getMemoryBudget().createShare(); proxy = new BatchProxy(services);
     this.settings = settings;
   }
 
   @Override
   public void start(TaskRouter router) {
-    messenger.subscribe(
-        ProduceBatch.class,
-        Permission.PRODUCE,
-        (sender, message) -> routeBatch(router, sender, message));
+    proxy.start((sender, message) -> routeBatch(router, sender, message));
     messenger.serve(
         ProducerRequest.class,
         Permission.PRODUCE,
@@ -85,7 +86,7 @@ public final class SourcePlugin implements TaskPlugin {
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
       if (source.hasGroup(context.getTaskId().groupId())) {
-        receivers.put(source.name(), new SourceReceiver(context, source.name(), settings, metrics));
+        receivers.put(source.name(), new SourceReceiver(context, source.name(), settings, metrics, memory.createShare(), proxy));
       }
     }
     context.addComponent(new Sources(receivers));
@@ -94,7 +95,7 @@ public final class SourcePlugin implements TaskPlugin {
     context.addComponent(new ProducerRegistrars(registrars));
   }
 
-  private void routeBatch(TaskRouter router, Peer sender, ProduceBatch message) {
+  private void routeBatch(TaskRouter router, ReplyRoute sender, ProduceBatch message) {
     TaskId task = message.partition().task();
     Consumer<Sources> action =
         sources -> {
@@ -108,12 +109,11 @@ public final class SourcePlugin implements TaskPlugin {
     router.recordInput(task, byteCount, message.lagNanos());
     router.recordProducerBacklog(task.jobId(), byteCount, message.backlogNanos());
     boolean isAccepted =
-        (byteCount == 0 || message.isFlush())
+        (byteCount == 0 || message.isFlush() || message.isWindowFull())
             ? router.execute(task, Sources.class, action)
             : router.executeBatched(task, Sources.class, byteCount, action);
     if (!isAccepted) {
-      messenger.send(
-          sender, ProduceStatus.createRefusal(message, 0, ProduceStatus.Code.UNAVAILABLE));
+      proxy.sendStatus(sender, ProduceStatus.createRefusal(message, 0, ProduceStatus.Code.UNAVAILABLE));
     }
   }
 

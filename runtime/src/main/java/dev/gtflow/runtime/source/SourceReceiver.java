@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.source;
 
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.ProduceStatus.Code;
@@ -7,47 +8,37 @@ import dev.gtflow.protocol.ingest.StreamBatch;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
-import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.MalformedDataException;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.runtime.task.InputQueue;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The receiving end of the producer protocol for one source of one task. It admits each record once
  * and in order, and acknowledges it when the checkpoint that reflects it is durable.
- *
- * <p>Windows keep the queue short in normal operation. The hard bound is the refusal of batches
- * while the queue is full, which holds for any number of producers.
+ 
  */
 final class SourceReceiver {
-  private static final int MIN_WINDOW_SHARES = 2;
-  private static final int MAX_WINDOW_SHARES = 128;
-
-  /**
-   * Windows stay small for this long after the first batch. A replay fills any window, and a
-   * garbage collection that copies the queue pauses every task of the node.
-   */
-  private static final long REPLAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+  
 
   private final TaskContext context;
   private final InputQueue queue;
-  private final SourceSettings settings;
+  private final MemoryBudget memory;
+private final SourceWindows windows;
+private final BatchProxy proxy;
   private final ProducerTable table;
   private final ProducerRegistrar registrar;
-  private final SenderCounter senders = new SenderCounter();
+  
   private final Counter staleEpochCounter;
   private final Counter recordCounter;
   private final Counter refusalCounter;
-  private long replayEndNanos = Long.MAX_VALUE;
+  
 
-  SourceReceiver(TaskContext context, String sourceName, SourceSettings settings, Metrics metrics) {
+  SourceReceiver(TaskContext context, String sourceName, SourceSettings settings, Metrics metrics, MemoryBudget memory, BatchProxy proxy) {
     this.context = context;
-    this.settings = settings;
+    this.memory = memory; this.proxy = proxy; windows = new SourceWindows(settings, memory);
     queue = context.getSourceQueue(sourceName);
     String[] labels = {"job", context.getJob().name(), "source", sourceName};
     recordCounter =
@@ -58,7 +49,7 @@ final class SourceReceiver {
             "Batches refused by a full source queue.",
             labels);
     staleEpochCounter = metrics.getStaleEpochCounter("source");
-    table = new ProducerTable(settings.maxProducerCount(), this::acknowledgeRecords);
+    table = new ProducerTable(settings.maxProducerCount(), entry -> sendStatus(entry, Code.PROGRESS, 0));
     registrar = new ProducerRegistrar(context, table, staleEpochCounter);
     context.addParticipant("source/" + sourceName, table);
   }
@@ -67,7 +58,9 @@ final class SourceReceiver {
     return registrar;
   }
 
-  void handleBatch(Peer sender, ProduceBatch message) {
+  void close() { memory.close(); }
+
+void handleBatch(ReplyRoute sender, ProduceBatch message) {
     ProducerEntry entry = table.findEntry(message.producerId());
     // A superseded task does not know later grants, so it must not declare them fenced.
     if (!context.isProcessing() || message.grantId() >>> Integer.SIZE > context.getEpoch()) {
@@ -85,8 +78,7 @@ final class SourceReceiver {
     entry.address = sender;
     queue.reportBacklog(message.backlogNanos());
     table.recordContact(entry);
-    replayEndNanos = Math.min(replayEndNanos, context.getLoop().nowNanos() + REPLAY_NANOS);
-    senders.recordBatch(entry, context.getLoop().nowNanos());
+    windows.recordDemand(entry, message.demandBytes(), context.getLoop().nowNanos());
     if (message.isFlush()) {
       context.requestCheckpoint();
     }
@@ -103,7 +95,7 @@ final class SourceReceiver {
     if (batch.end().recordCount() <= entry.received.recordCount()) {
       return Optional.of(Code.PROGRESS);
     }
-    if (queue.getQueuedBytes() >= settings.getRefusalBytes()) {
+    if (!windows.hasRoomFor(entry)) {
       refusalCounter.increment();
       return Optional.of(Code.QUEUE_FULL);
     }
@@ -122,7 +114,8 @@ final class SourceReceiver {
     }
     StreamPosition end = batch.end();
     entry.received = end;
-    queue.submit(
+    memory.acquireBytes(newRecords.length());
+queue.submit(entry.id, entry.isBulk,
         newRecords,
         (slice, recordCount, isComplete) -> {
           entry.processed = isComplete ? end : entry.processed.advance(slice, recordCount);
@@ -134,40 +127,19 @@ final class SourceReceiver {
   private void recordProgress(
       ProducerEntry entry, int byteCount, int recordCount, boolean isBatchComplete) {
     table.markChanged(entry);
-    recordCounter.add(recordCount);
+    recordCounter.add(recordCount); memory.releaseBytes(byteCount);
     entry.unreportedBytes += byteCount;
     if (isBatchComplete
-        && entry.unreportedBytes >= Math.min(entry.windowBytes, computeWindowBytes()) / 2) {
+        && entry.unreportedBytes >= Math.min(entry.windowBytes, windows.computeWindowBytes(entry)) / 2) {
       sendStatus(entry, Code.PROGRESS, 0);
     }
   }
 
-  private void acknowledgeRecords(ProducerEntry entry) {
-    sendStatus(entry, Code.PROGRESS, 0);
-    CompletableFuture<Void> durableFuture = entry.durableFuture;
-    if (durableFuture != null && table.isDurable(entry)) {
-      entry.durableFuture = null;
-      durableFuture.complete(null);
-    }
-  }
-
-  /** Divides only the free space, because a refused batch has cost a full transfer. */
-  private int computeWindowBytes() {
-    int queueBytes =
-        context.getLoop().nowNanos() < replayEndNanos
-            ? Math.min(settings.queueBytes(), SourceSettings.DEFAULT.queueBytes())
-            : settings.queueBytes();
-    long freeBytes = queueBytes - queue.getQueuedBytes();
-    return (int) Math.max(0, freeBytes)
-        / Math.min(Math.max(senders.getCount(), MIN_WINDOW_SHARES), MAX_WINDOW_SHARES);
-  }
-
   private void sendStatus(ProducerEntry entry, Code code, int attempt) {
     entry.unreportedBytes = 0;
-    entry.windowBytes = computeWindowBytes();
+    entry.windowBytes = windows.computeWindowBytes(entry);
     if (entry.address != null) {
-      context.send(
-          entry.address,
+      sendStatus(entry.address,
           new ProduceStatus(
               context.getTaskId(),
               context.getEpoch(),
@@ -178,12 +150,14 @@ final class SourceReceiver {
               entry.processed.recordCount(),
               entry.durable.recordCount(),
               entry.windowBytes,
-              senders.getCount(),
+              windows.getSenderCount(),
               context.getCheckpointIntervalNanos()));
     }
   }
 
-  private void refuseBatch(Peer sender, ProduceBatch message, Code code) {
-    context.send(sender, ProduceStatus.createRefusal(message, context.getEpoch(), code));
+  private void refuseBatch(ReplyRoute sender, ProduceBatch message, Code code) {
+    sendStatus(sender, ProduceStatus.createRefusal(message, context.getEpoch(), code));
   }
+
+private void sendStatus(ReplyRoute route, ProduceStatus status) { context.executeOnMainLoop(() -> proxy.sendStatus(route, status)); }
 }

@@ -1,18 +1,16 @@
 package dev.gtflow.runtime.source;
 
+
 /**
  * The bounds of one source of one task.
  *
- * @param queueBytes received but unprocessed input that the producers' windows allow. Each producer
- *     may exceed its window by one batch, so batches are refused only at twice this size.
+ * @param queueBytes received but unprocessed input that the producers' windows allow
  * @param maxProducerCount registered producers; further ids are refused
  */
 public record SourceSettings(int queueBytes, int maxProducerCount) {
   public static final SourceSettings DEFAULT = new SourceSettings(8 << 20, 100_000);
 
-  long getRefusalBytes() {
-    return 2L * queueBytes;
-  }
+  
 
   /**
    * Returns the default bounds with a queue for eight wake-ups of the task. A longer queue gives

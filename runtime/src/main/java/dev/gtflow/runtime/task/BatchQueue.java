@@ -1,11 +1,15 @@
 package dev.gtflow.runtime.task;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The batches of one source or inbound channel that the operator chain has not consumed. */
 final class BatchQueue implements InputQueue {
@@ -17,6 +21,9 @@ final class BatchQueue implements InputQueue {
   private record Batch(Bytes records, ProgressListener listener) {}
 
   private final Deque<Batch> batches = new ArrayDeque<>();
+
+/** By sender, in the order of their turns. Empty whenever {@link #batches} is. */
+private final Map<String, Deque<Batch>> deferredBatches = new LinkedHashMap<>();
 
   /** The unconsumed records of the first batch, or of several joined ones. */
   private Bytes headRecords = Bytes.EMPTY;
@@ -34,6 +41,14 @@ final class BatchQueue implements InputQueue {
   }
 
   @Override
+public void submit(String senderId, boolean isBulk, Bytes batch, ProgressListener listener) {
+submit(batch, listener);
+if (batches.size() > 1 && (isBulk || deferredBatches.containsKey(senderId))) {
+deferredBatches.computeIfAbsent(senderId, unused -> new ArrayDeque<>()).add(batches.removeLast());
+}
+}
+
+@Override
   public long getQueuedBytes() {
     return queuedBytes;
   }
@@ -71,13 +86,23 @@ final class BatchQueue implements InputQueue {
       boolean isBatchComplete = consumedBytes == batch.records().length();
       if (isBatchComplete) {
         batches.removeFirst();
+admitDeferredBatch();
         consumedBytes = 0;
       }
       batch.listener().onProcessed(processed, processedCount, isBatchComplete);
     }
   }
 
-  private Bytes joinFirstBatches() {
+  private void admitDeferredBatch() {
+if (batches.isEmpty() && !deferredBatches.isEmpty()) {
+String senderId = deferredBatches.keySet().iterator().next();
+Deque<Batch> senderBatches = requireNonNull(deferredBatches.remove(senderId));
+batches.add(senderBatches.remove());
+if (!senderBatches.isEmpty()) { deferredBatches.put(senderId, senderBatches); }
+}
+}
+
+private Bytes joinFirstBatches() {
     List<Bytes> parts = new ArrayList<>();
     int byteCount = 0;
     for (Batch batch : batches) {

@@ -21,33 +21,28 @@ final class ProducerBacklog {
   private final LongSupplier clock;
 
   private long windowEndNanos = Long.MIN_VALUE;
-  private long windowBytes;
-  private double windowByteNanos;
-  private long meanIntervalNanos;
+  private long windowMinNanos;
+private long intervalLimitNanos;
 
   ProducerBacklog(LongSupplier clock) {
     this.clock = clock;
   }
 
-  /** Weights the batches by size, so that a small producer cannot delay the others. */
+    /** The least backlog counts, so that no producer's backlog delays one that is current. */
   void recordBatch(int byteCount, long backlogNanos) {
-    long nowNanos = clock.getAsLong();
+    if (byteCount == 0) { return; }
+long nowNanos = clock.getAsLong();
     if (nowNanos >= windowEndNanos) {
-      meanIntervalNanos =
-          isExpired(nowNanos) ? 0 : (long) (windowByteNanos / (double) Math.max(1, windowBytes));
+      intervalLimitNanos = isExpired(nowNanos) ? 0 : windowMinNanos;
       windowEndNanos = nowNanos + WINDOW_NANOS;
-      windowBytes = 0;
-      windowByteNanos = 0;
+      windowMinNanos = MAX_INTERVAL_NANOS;
     }
-    long intervalNanos =
-        Math.min(Math.max(0, backlogNanos) / BACKLOG_TO_INTERVAL_RATIO, MAX_INTERVAL_NANOS);
-    windowBytes += byteCount;
-    windowByteNanos += (double) intervalNanos * byteCount;
+    windowMinNanos = Math.min(windowMinNanos, Math.max(0, backlogNanos) / BACKLOG_TO_INTERVAL_RATIO);
   }
 
   /** Returns the length up to which a task may extend its checkpoint interval. */
   long getIntervalLimitNanos() {
-    return isExpired(clock.getAsLong()) ? 0 : meanIntervalNanos;
+    return isExpired(clock.getAsLong()) ? 0 : intervalLimitNanos;
   }
 
   private boolean isExpired(long nowNanos) {

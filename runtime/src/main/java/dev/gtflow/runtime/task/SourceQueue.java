@@ -3,6 +3,8 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -17,7 +19,9 @@ final class SourceQueue implements InputQueue {
   private final LongSupplier clock;
 
   /** For each queued batch, when the oldest input known at its arrival began to wait. */
-  private final Deque<Long> waitStartNanos = new ArrayDeque<>();
+  private final Map<Long, Long> waitStartNanos = new LinkedHashMap<>();
+
+private long batchCount;
 
   /** The unexpired reports that no later one supersedes, so their wait starts increase. */
   private final Deque<Report> reports = new ArrayDeque<>();
@@ -36,22 +40,26 @@ final class SourceQueue implements InputQueue {
   }
 
   @Override
-  public void submit(Bytes batch, ProgressListener listener) {
+  public void submit(Bytes batch, ProgressListener listener) { submit("", /* isBulk= */ false, batch, listener); }
+
+@Override
+public void submit(String senderId, boolean isBulk, Bytes batch, ProgressListener listener) {
+Long batchNumber = batchCount++;
     long nowNanos = clock.getAsLong();
     if (batches.isEmpty()) {
       lastProgressNanos = nowNanos;
     }
-    batches.submit(
+    batches.submit(senderId, isBulk,
         batch,
         (records, recordCount, isBatchComplete) -> {
           lastStallEndNanos = getLastStallEndNanos();
           lastProgressNanos = clock.getAsLong();
           if (isBatchComplete) {
-            waitStartNanos.removeFirst();
+            waitStartNanos.remove(batchNumber);
           }
           listener.onProcessed(records, recordCount, isBatchComplete);
         });
-    waitStartNanos.add(getProducerWaitStartNanos(nowNanos));
+    waitStartNanos.put(batchNumber, getProducerWaitStartNanos(nowNanos));
   }
 
   @Override
@@ -73,7 +81,7 @@ final class SourceQueue implements InputQueue {
 
   /** Returns a time before which all input that producers had is processed. */
   long getWatermarkNanos() {
-    return waitStartNanos.stream().reduce(getProducerWaitStartNanos(clock.getAsLong()), Math::min);
+    return waitStartNanos.values().stream().reduce(getProducerWaitStartNanos(clock.getAsLong()), Math::min);
   }
 
   /** Returns when queued input last waited for long without any progress, which may be now. */

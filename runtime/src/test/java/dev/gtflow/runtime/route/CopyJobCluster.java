@@ -331,7 +331,7 @@ public final class CopyJobCluster {
             process::getWallClockMillis);
     List<TaskPlugin> plugins =
         Stream.of(
-                new SourcePlugin(messenger, metrics, SOURCE_SETTINGS),
+                new SourcePlugin(services, SOURCE_SETTINGS),
                 new SinkPlugin(services, SINK_SETTINGS))
             .map(pluginDecorator)
             .toList();

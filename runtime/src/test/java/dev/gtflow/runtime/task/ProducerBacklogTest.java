@@ -18,10 +18,10 @@ class ProducerBacklogTest {
   }
 
   @Test
-  void aSmallProducerCannotDelayTheOthers() {
-    receiveBatches(10, Long.MAX_VALUE, 990);
+  void aBacklogCannotDelayAProducerThatIsCurrent() {
+    receiveBatches(990, Long.MAX_VALUE, 10);
 
-    assertThat(backlog.getIntervalLimitNanos()).isEqualTo(MILLISECONDS.toNanos(30));
+    assertThat(backlog.getIntervalLimitNanos()).isZero();
   }
 
   @Test
