@@ -173,10 +173,19 @@ components:
         name: { type: string }
         state: { type: string }
         stallCause: { type: string, nullable: true }
+        laggingProducers: { type: array, items: { $ref: "#/components/schemas/LaggingProducer" } }
         stages: { type: array, items: { $ref: "#/components/schemas/StageSummary" } }
         channels: { type: array, items: { $ref: "#/components/schemas/ChannelSummary" } }
         tasks: { type: array, items: { $ref: "#/components/schemas/TaskSummary" } }
         systemTasks: { type: array, items: { $ref: "#/components/schemas/TaskSummary" } }
+    LaggingProducer:
+      type: object
+      properties:
+        source: { type: string }
+        producer: { type: string }
+        lagMillis: { type: integer, format: int64 }
+        backlogBytes: { type: integer, format: int64 }
+        cause: { type: string }
     StageSummary:
       type: object
       properties:

@@ -9,6 +9,7 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
@@ -61,6 +62,9 @@ class RelayTest {
     simulator.await(producer.flush(), TIMEOUT);
     producer.append(List.of(Bytes.encodeUtf8("bad,2")));
     assertThat(stalled).noneMatch(CompletableFuture::isDone);
+simulator.runFor(TIMEOUT);
+ClusterStatus status = simulator.await(job.getCluster().getNodes().get(0).getNode().getClusterStatus(), TIMEOUT);
+assertThat(status.findJob("job").orElseThrow().laggingProducers()).anyMatch(lag -> lag.producer().equals("producer") && lag.cause().equals("its task is stalled"));
 
     isCodeFixed.set(true);
     simulator.await(job.startChange(ChangeJob.Action.RESUME), DeployedJob.TIMEOUT);

@@ -195,8 +195,7 @@ else if (inFlight.isEmpty()) { proxy = loop.nowNanos() < directEndNanos ? null :
   }
 
   void probeIfSilent() {
-    if (processed.isEmpty() && inFlight.isEmpty() && backoffTimer == null) {
-      return;
+    if (processed.isEmpty() && inFlight.isEmpty() && backoffTimer == null && (hasGrant() || unsent.isEmpty())) { return;
     }
     if (isProbeUnanswered && address != null) {
       session.routes.suspectOwner(address);
@@ -387,7 +386,7 @@ unsent.addFirst(processed.removeLast());
   }
 
   private void transmit(StreamBatch batch) {
-    if (address != null && hasGrant()) {
+    if (address != null) {
       boolean isFlush = batch.end().recordCount() == flushCount;
       ProduceBatch message = new ProduceBatch(
               partition,

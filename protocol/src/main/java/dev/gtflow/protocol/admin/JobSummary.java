@@ -17,7 +17,7 @@ public record JobSummary(
     String state,
     @Nullable String stallCause,
     List<String> warnings,
-    List<RecordCount> recordCounts,
+    List<RecordCount> recordCounts, List<LaggingProducer> laggingProducers,
     List<StageSummary> stages,
     List<ChannelSummary> channels,
     List<TaskSummary> tasks,

@@ -25,4 +25,6 @@ public record ProduceBatch(
     boolean isWindowFull, long demandBytes, long lagNanos,
     long backlogNanos,
     StreamBatch batch)
-    implements Message {}
+    implements Message {
+public ProduceBatch { ProducerRequest.checkProducerId(producerId); }
+}

@@ -6,7 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /**
  * A process's counters and gauges, kept apart from their export so that a node loads no exporter
@@ -40,6 +42,7 @@ public final class Metrics {
   private final Map<String, String> helpByName = new ConcurrentHashMap<>();
   private final Map<SeriesId, Counter> counters = new ConcurrentHashMap<>();
   private final Map<SeriesId, DoubleSupplier> gauges = new ConcurrentHashMap<>();
+private final List<Supplier<List<Sample>>> collectors = new CopyOnWriteArrayList<>();
 
   /** Returns the counter of this series, creating it on first use. Its name ends in "_total". */
   public Counter counter(String name, String help, String... labels) {
@@ -75,7 +78,13 @@ public final class Metrics {
         component);
   }
 
-  /** Forgets every series with this label, such as those of a deleted job. */
+  /** Adds gauges whose labels change, until the result is cancelled. They are read on the main loop. */
+public Cancellable addCollector(Supplier<List<Sample>> collector) {
+collectors.add(collector);
+return () -> collectors.remove(collector);
+}
+
+/** Forgets every series with this label, such as those of a deleted job. */
   public void removeSeries(String labelName, String value) {
     counters.keySet().removeIf(id -> id.hasLabel(labelName, value));
     gauges.keySet().removeIf(id -> id.hasLabel(labelName, value));
@@ -86,7 +95,8 @@ public final class Metrics {
     List<Sample> samples = new ArrayList<>();
     counters.forEach((id, counter) -> samples.add(createSample(id, true, (double) counter.get())));
     gauges.forEach((id, source) -> samples.add(createSample(id, false, source.getAsDouble())));
-    samples.sort(Comparator.comparing(Sample::name));
+    collectors.forEach(collector -> samples.addAll(collector.get()));
+samples.sort(Comparator.comparing(Sample::name));
     return samples;
   }
 

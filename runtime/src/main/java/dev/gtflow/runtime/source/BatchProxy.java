@@ -94,7 +94,7 @@ final class BatchProxy {
   /** Keeps a forwarded frame within the frame limit, whatever a client sends. */
   private static boolean isSmall(ProduceBatch batch) {
     return batch.batch().records().length() <= BatchBundle.MAX_RECORD_BYTES
-        && batch.producerId().length() + batch.partition().sourceName().length() <= 2 * ProducerRequest.MAX_ID_LENGTH;
+        &&  batch.partition().sourceName().length() <= ProducerRequest.MAX_ID_LENGTH;
   }
 
   /** Sends the items that are added for a peer within a delay as one message. */

@@ -55,6 +55,9 @@ long bulkPeriod = Long.MIN_VALUE;
 /** Whether its last batch reported more demand than an equal share covers. */
 boolean isBulk;
 
+/** Whether its last batch reported a lag that status shows. */
+boolean isLagging;
+
   /** Bytes processed since the last status. */
   long unreportedBytes;
 

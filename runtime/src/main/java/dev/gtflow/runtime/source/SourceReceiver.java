@@ -1,9 +1,13 @@
 package dev.gtflow.runtime.source;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.ProduceStatus.Code;
+import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamBatch;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.metrics.Counter;
@@ -14,6 +18,7 @@ import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.runtime.task.InputQueue;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The receiving end of the producer protocol for one source of one task. It admits each record once
@@ -24,7 +29,8 @@ final class SourceReceiver {
   
 
   private final TaskContext context;
-  private final InputQueue queue;
+  private final String sourceName;
+private final InputQueue queue;
   private final MemoryBudget memory;
 private final SourceWindows windows;
 private final BatchProxy proxy;
@@ -37,7 +43,7 @@ private final BatchProxy proxy;
   
 
   SourceReceiver(TaskContext context, String sourceName, SourceSettings settings, Metrics metrics, MemoryBudget memory, BatchProxy proxy) {
-    this.context = context;
+    this.context = context; this.sourceName = sourceName;
     this.memory = memory; this.proxy = proxy; windows = new SourceWindows(settings, memory);
     queue = context.getSourceQueue(sourceName);
     String[] labels = {"job", context.getJob().name(), "source", sourceName};
@@ -62,7 +68,11 @@ private final BatchProxy proxy;
 
 void handleBatch(ReplyRoute sender, ProduceBatch message) {
     ProducerEntry entry = table.findEntry(message.producerId());
-    // A superseded task does not know later grants, so it must not declare them fenced.
+    reportLag(entry, message);
+if (message.grantId() == ProducerRequest.NO_GRANT) {
+// A probe that only reports the lag of a producer whose claim is pending.
+return; }
+// A superseded task does not know later grants, so it must not declare them fenced.
     if (!context.isProcessing() || message.grantId() >>> Integer.SIZE > context.getEpoch()) {
 
       refuseBatch(sender, message, Code.UNAVAILABLE);
@@ -86,7 +96,14 @@ void handleBatch(ReplyRoute sender, ProduceBatch message) {
         .ifPresent(code -> sendStatus(entry, code, message.attempt()));
   }
 
-  /** Queues the batch's new records, or returns the status to answer with. */
+  private void reportLag(@Nullable ProducerEntry entry, ProduceBatch message) {
+long lagMillis = NANOSECONDS.toMillis(message.lagNanos());
+boolean isLagging = lagMillis >= LaggingProducer.MIN_LAG_MILLIS;
+if (isLagging || (entry != null && entry.isLagging)) { context.reportProducerLag(sourceName, message.producerId(), lagMillis, message.demandBytes()); }
+if (entry != null) { entry.isLagging = isLagging; }
+}
+
+/** Queues the batch's new records, or returns the status to answer with. */
   private Optional<Code> admitBatch(ProducerEntry entry, StreamBatch batch) {
     long overlapCount = entry.received.recordCount() - batch.start().recordCount();
     if (overlapCount < 0) {

@@ -280,6 +280,9 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   @Override
+public void reportProducerLag(String sourceName, String producerId, long lagMillis, long backlogBytes) { monitor.getProducerLags().recordLag(sourceName, producerId, lagMillis, backlogBytes, loop.nowNanos()); }
+
+@Override
   public void requestCheckpoint() {
     if (commits != null) {
       commits.requestCommit();

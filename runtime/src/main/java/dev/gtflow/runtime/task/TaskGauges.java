@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -22,6 +23,7 @@ final class TaskGauges {
   }
 
   void addStatusGauges(Supplier<TaskStatus> status) {
+registrations.add(metrics.addCollector(() -> status.get().laggingProducers().stream().map(this::createLagSample).toList()));
     addTaskGauge(
         "queued_input_bytes",
         "Input that waits for processing.",
@@ -77,4 +79,9 @@ final class TaskGauges {
   private void addTaskGauge(String name, String help, DoubleSupplier source) {
     registrations.add(metrics.gauge("gtflow_task_" + name, help, source, taskLabels));
   }
+
+private Metrics.Sample createLagSample(LaggingProducer lag) {
+return new Metrics.Sample("gtflow_producer_lag_seconds", "Age of the oldest unacknowledged record of the producers that are furthest behind.", /* isCounter= */ false,
+List.of(appendLabels("source", lag.source(), "producer", lag.producer(), "cause", lag.cause())), lag.lagMillis() / 1e3);
+}
 }

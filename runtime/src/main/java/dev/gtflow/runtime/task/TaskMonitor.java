@@ -37,7 +37,8 @@ final class TaskMonitor {
   private final TaskMeter meter;
   private volatile Progress progress =
       new Progress(TaskState.RESTORING, Optional.empty(), 0, 0, 0, 0, CommitScheduler.NO_CHANGE);
-  private volatile Supplier<List<RecordCount>> recordCounts = List::of;
+  private final ProducerLags producerLags = new ProducerLags();
+private volatile Supplier<List<RecordCount>> recordCounts = List::of;
   private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
 
   TaskMonitor(TaskSpec spec, SpillFile spillFile, long startNanos) {
@@ -64,7 +65,9 @@ final class TaskMonitor {
     progress = newProgress;
   }
 
-  void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
+  ProducerLags getProducerLags() { return producerLags; }
+
+void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
     recordCounts = threadSafeSource;
   }
 
@@ -108,7 +111,8 @@ final class TaskMonitor {
             .or(current::stallCause)
             .or(() -> findSlowRestore(current, nowNanos));
     boolean hasChanges = current.oldestChangeNanos() != CommitScheduler.NO_CHANGE;
-    return new TaskStatus(
+    long commitLagMillis = hasChanges ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNanos - current.oldestChangeNanos())) : 0;
+return new TaskStatus(
         spec.id(),
         spec.epoch(),
         stopReason == null ? current.state() : TaskState.FENCED,
@@ -117,12 +121,9 @@ final class TaskMonitor {
         current.queuedInputBytes(),
         current.retainedOutputBytes(),
         current.checkpointCount(),
-        recordCounts.get(),
-        hasChanges
-            ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNanos - current.oldestChangeNanos()))
-            : 0,
+        recordCounts.get(), commitLagMillis,
         meter.getInputLagMillis(nowNanos),
-        meter.getBusyPermille());
+        meter.getBusyPermille(), producerLags.listProducers(nowNanos, ProducerLags.explainLag(stallCause, meter.getBusyPermille(), commitLagMillis)));
   }
 
   private Optional<String> findBlockedUserCode(long nowNanos) {

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.util.List;
@@ -29,4 +30,4 @@ public record TaskStatus(
     List<RecordCount> recordCounts,
     long lagMillis,
     long inputLagMillis,
-    int busyPermille) {}
+    int busyPermille, List<LaggingProducer> laggingProducers) {}

@@ -81,10 +81,7 @@ final class ArtifactLog {
         0,
         0,
         0,
-        List.of(),
-        0,
-        0,
-        0);
+        List.of(), 0, 0, 0, List.of());
   }
 
   void close() {

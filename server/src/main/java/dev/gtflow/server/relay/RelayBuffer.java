@@ -1,8 +1,10 @@
 package dev.gtflow.server.relay;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.gtflow.client.producer.RecordBuffer;
+import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.MemoryBudget;
@@ -88,7 +90,13 @@ final class RelayBuffer {
                         .completeExceptionally(
                             Retries.createUnavailable(
                                 "the source has not acknowledged the records yet")));
-    return call.response().whenComplete((unused, cause) -> timeout.cancel());
+    long startNanos = context.getLoop().nowNanos();
+return call.response().whenComplete((unused, cause) -> {
+timeout.cancel();
+// An HTTP client reports no backlog, so only this request's wait is known.
+long waitMillis = NANOSECONDS.toMillis(context.getLoop().nowNanos() - startNanos);
+if (waitMillis >= LaggingProducer.MIN_LAG_MILLIS) { context.reportProducerLag(request.partition().sourceName(), request.producerId(), waitMillis, call.getByteCount()); }
+});
   }
 
   void finishRestore() {

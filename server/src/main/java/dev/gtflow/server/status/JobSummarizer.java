@@ -13,6 +13,7 @@ import dev.gtflow.api.plan.PlanReport;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.JobSummary.ChannelSummary;
 import dev.gtflow.protocol.admin.JobSummary.StageSummary;
+import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.protocol.cluster.ClusterView;
@@ -77,7 +78,7 @@ final class JobSummarizer {
                 .filter(task -> plan.findChain(task.groupId()).isPresent())
                 .map(statuses::get)
                 .filter(Objects::nonNull)
-                .flatMap(status -> status.recordCounts().stream())),
+                .flatMap(status -> status.recordCounts().stream())), LaggingProducer.selectWorst(job.listTasks().stream().map(statuses::get).filter(Objects::nonNull).flatMap(status -> status.laggingProducers().stream())),
         plan.chains().stream()
             .flatMap(chain -> chain.stages().stream().map(stage -> summarizeStage(chain, stage)))
             .toList(),

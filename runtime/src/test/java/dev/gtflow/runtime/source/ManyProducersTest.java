@@ -1,0 +1,82 @@
+package dev.gtflow.runtime.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.runtime.route.CopyJobCluster;
+import dev.gtflow.simulator.NetworkFaults;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** So many small producers that they send through proxies, and have small equal shares. */
+class ManyProducersTest {
+  private static final int PRODUCER_COUNT = 260;
+
+  private final List<String> sentLines = new ArrayList<>();
+  private CopyJobCluster cluster;
+  private CopyJobCluster.Client client;
+  private List<AsyncProducer> producers;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void forwardedRecordsArriveOnceAndInOrderThroughFaults(long seed) {
+    openProducers(seed, PRODUCER_COUNT);
+    for (int partition = 1; partition < 3; partition++) {
+      cluster.simulator.getNetwork().blockLink(client.process().getAddress(), cluster.getOwner(partition).getAddress());
+    }
+    long previousCount = producers.get(0).getAcknowledgedCount();
+    sendRounds(1);
+    assertThat(producers).as("those whose proxy is the one reachable node")
+        .filteredOn(producer -> producer.getAcknowledgedCount() > previousCount).hasSizeGreaterThan(PRODUCER_COUNT / 5);
+
+    cluster.simulator.getNetwork().heal();
+    cluster.simulator.getNetwork().blockLink(cluster.getOwner(0).getAddress(), cluster.getOwner(1).getAddress());
+    sendRounds(2);
+    cluster.simulator.getNetwork().setFaults(new NetworkFaults(0.02, 0.05, 0.1, Duration.ofMillis(300)));
+    cluster.restartNode(cluster.getOwner(2));
+    sendRounds(2);
+
+    producers.stream().map(AsyncProducer::flush).toList().forEach(cluster::await);
+    cluster.verifyOutput(sentLines);
+  }
+
+  @Test
+  void backlogIsNotLimitedToAnEqualShareOrToOneWindowATick() {
+    openProducers(1, 16);
+    AsyncProducer busy = producers.get(0);
+    long expectedCount = busy.getAcknowledgedCount() + 2_000;
+
+    for (int index = 0; index < 2_000; index++) { CopyJobCluster.appendLines(busy, List.of("key," + index)); }
+    cluster.simulator.runFor(Duration.ofMillis(700));
+
+    assertThat(busy.getAcknowledgedCount()).isEqualTo(expectedCount);
+  }
+
+  private void openProducers(long seed, int producerCount) {
+    cluster = new CopyJobCluster(seed, 3);
+    client = cluster.startClient();
+    producers = Stream.generate(() -> client.createProducer("keyed", ProducerOptions.DEFAULT)).limit(producerCount).toList();
+    producers.forEach(producer -> cluster.await(producer.whenOpen()));
+    sendRounds(3);
+  }
+
+  private void sendRounds(int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      for (int index = 0; index < producers.size(); index++) {
+        String suffix = index + "," + sentLines.size() / (12 * producers.size());
+        List<String> lines = IntStream.range(0, 12).mapToObj(key -> (char) ('a' + key) + suffix).toList();
+        CopyJobCluster.appendLines(producers.get(index), lines);
+        sentLines.addAll(lines);
+        cluster.simulator.runFor(Duration.ofMillis(2));
+      }
+      cluster.simulator.runFor(Duration.ofMillis(400));
+    }
+  }
+}
