@@ -38,9 +38,7 @@ public final class ClientOptions {
   <T> T callAdmin(Function<AdminClient, CompletableFuture<T>> request) throws IOException {
     ClientConfig config = loadConfig();
     try (GtflowClient client = GtflowClient.connect(config)) {
-      return request
-          .apply(new AdminClient(client.getEnvironment(), client.getMessenger(), config.servers()))
-          .join();
+      return request.apply(client.createAdminClient()).join();
     }
   }
 }

@@ -91,7 +91,8 @@ final class StatusCommand implements Callable<Integer> {
     output.printf("%nJob %s: %s%n", job.name(), job.state());
     job.warnings().forEach(warning -> output.println("Warning: " + warning));
     job.recordCounts().forEach(output::println);
-job.laggingProducers().forEach(producer -> output.println(TextTable.sanitizeText(producer.describeLag())));
+    job.laggingProducers()
+        .forEach(producer -> output.println(TextTable.sanitizeText(producer.describeLag())));
     if (job.stallCause() != null) {
       output.println("Stalled by " + TextTable.sanitizeText(job.stallCause()));
     }

@@ -45,10 +45,11 @@ public final class ClusterConnection {
     random = environment.createRandom();
 
     messenger.subscribe(
-        ProduceStatus.class,
+        ProduceStatus.class, Permission.NODE, (sender, status) -> deliverStatus(status));
+    messenger.subscribe(
+        StatusBundle.class,
         Permission.NODE,
-        (sender, status) -> deliverStatus(status));
-messenger.subscribe(StatusBundle.class, Permission.NODE, (sender, bundle) -> bundle.statuses().forEach(this::deliverStatus));
+        (sender, bundle) -> bundle.statuses().forEach(this::deliverStatus));
   }
 
   public EventLoop getLoop() {
@@ -88,5 +89,7 @@ messenger.subscribe(StatusBundle.class, Permission.NODE, (sender, bundle) -> bun
     return staleEpochRejectionCount;
   }
 
-private void deliverStatus(ProduceStatus status) { statusListeners.getOrDefault(status.instanceId(), unused -> {}).accept(status); }
+  private void deliverStatus(ProduceStatus status) {
+    statusListeners.getOrDefault(status.instanceId(), unused -> {}).accept(status);
+  }
 }

@@ -1,12 +1,12 @@
 package dev.gtflow.client;
 
+import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.client.producer.ProducerIds;
 import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.env.Cancellable;
-import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProducerRequest;
@@ -149,13 +149,9 @@ public final class GtflowClient implements AutoCloseable {
         });
   }
 
-  public Environment getEnvironment() {
-    return environment;
-  }
-
-  /** Returns the messenger, for use on the environment's main loop. */
-  public Messenger getMessenger() {
-    return connection.getMessenger();
+  /** Creates a client for deployments and other administration, which shares this connection. */
+  public AdminClient createAdminClient() {
+    return new AdminClient(environment, connection.getMessenger(), config.servers());
   }
 
   /** Returns what non-blocking producers and readers need, for use on the main loop. */

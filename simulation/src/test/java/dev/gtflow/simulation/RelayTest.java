@@ -62,9 +62,12 @@ class RelayTest {
     simulator.await(producer.flush(), TIMEOUT);
     producer.append(List.of(Bytes.encodeUtf8("bad,2")));
     assertThat(stalled).noneMatch(CompletableFuture::isDone);
-simulator.runFor(TIMEOUT);
-ClusterStatus status = simulator.await(job.getCluster().getNodes().get(0).getNode().getClusterStatus(), TIMEOUT);
-assertThat(status.findJob("job").orElseThrow().laggingProducers()).anyMatch(lag -> lag.producer().equals("producer") && lag.cause().equals("its task is stalled"));
+    simulator.runFor(TIMEOUT);
+    ClusterStatus status =
+        simulator.await(job.getCluster().getNodes().get(0).getNode().getClusterStatus(), TIMEOUT);
+    assertThat(status.findJob("job").orElseThrow().laggingProducers())
+        .anyMatch(
+            lag -> lag.producer().equals("producer") && lag.cause().equals("its task is stalled"));
 
     isCodeFixed.set(true);
     simulator.await(job.startChange(ChangeJob.Action.RESUME), DeployedJob.TIMEOUT);

@@ -25,7 +25,7 @@ public final class JobHandle implements AutoCloseable {
     this.name = name;
     config = ClientConfig.load(clientConfigFile);
     client = GtflowClient.connect(config);
-    admin = new AdminClient(client.getEnvironment(), client.getMessenger(), config.servers());
+    admin = client.createAdminClient();
   }
 
   public String getName() {

@@ -144,7 +144,7 @@ public final class AsyncProducer {
       throw new IllegalStateException("append requires hasCapacity()");
     }
     session.bundler.recordAppend(getSource().getCurrentGeneration(), records.getByteCount());
-session.lingerPolicy.recordAppend(loop.nowNanos(), records.getByteCount());
+    session.lingerPolicy.recordAppend(loop.nowNanos(), records.getByteCount());
     if (getSource().keyRule().kind() == SourceKeyRule.Kind.NONE) {
       records.assignRoutingHashes(sequence.getAppendedCount(), session.producerId.hashCode());
     }

@@ -23,16 +23,26 @@ final class BatchBundler {
   private @Nullable TaskId proxyTask;
   private boolean isSmall;
 
-  BatchBundler(ProducerSession session) { this.session = session; }
+  BatchBundler(ProducerSession session) {
+    this.session = session;
+  }
 
   void recordAppend(JobEndpoints.Generation generation, int appendedBytes) {
-    isSmall = appendedBytes <= BatchBundle.MAX_RECORD_BYTES / 2 && generation.partitionCount() > 1 && session.fanIn.getSenderCount() >= MIN_SENDER_COUNT;
-    proxyTask = new TaskId(session.routes.getJobId(), generation.groupId(), Math.floorMod(session.instanceId, generation.partitionCount()));
+    isSmall =
+        appendedBytes <= BatchBundle.MAX_RECORD_BYTES / 2
+            && generation.partitionCount() > 1
+            && session.fanIn.getSenderCount() >= MIN_SENDER_COUNT;
+    proxyTask =
+        new TaskId(
+            session.routes.getJobId(),
+            generation.groupId(),
+            Math.floorMod(session.instanceId, generation.partitionCount()));
   }
 
   /** Returns the node through which to send now, or null to send to the owners. */
   @Nullable Peer findProxy() {
-    JobRoutes.Owner owner = (isSmall && proxyTask != null) ? session.routes.findOwner(proxyTask) : null;
+    JobRoutes.Owner owner =
+        (isSmall && proxyTask != null) ? session.routes.findOwner(proxyTask) : null;
     return owner == null ? null : owner.address();
   }
 

@@ -54,9 +54,9 @@ final class PartitionSender {
   private static final long MAX_PROBE_INTERVAL_NANOS = SECONDS.toNanos(4);
 
   /** After a loss or a silence, which a proxy may have caused, batches go to the owner itself. */
-private static final long DIRECT_PERIOD_NANOS = SECONDS.toNanos(10);
+  private static final long DIRECT_PERIOD_NANOS = SECONDS.toNanos(10);
 
-private static final Duration MIN_BACKOFF = Duration.ofMillis(5);
+  private static final Duration MIN_BACKOFF = Duration.ofMillis(5);
 
   private final ProducerSession session;
   private final EventLoop loop;
@@ -72,13 +72,12 @@ private static final Duration MIN_BACKOFF = Duration.ofMillis(5);
   private final AppendTimes appendTimes = new AppendTimes();
 
   private @Nullable Peer address;
-  
 
-/** The node through which the batches in flight went, unless they went to the owner. */
-private @Nullable Peer proxy;
+  /** The node through which the batches in flight went, unless they went to the owner. */
+  private @Nullable Peer proxy;
 
-private long directEndNanos;
-private long taskEpoch;
+  private long directEndNanos;
+  private long taskEpoch;
   private long grantId;
   private StreamPosition acknowledged;
 
@@ -87,7 +86,7 @@ private long taskEpoch;
 
   private long flushCount;
   private long inFlightBytes;
-private long unprocessedBytes;
+  private long unprocessedBytes;
   private int windowBytes;
 
   /** The largest reported window, or 0. A merged batch overshoots it by a quarter at most. */
@@ -142,11 +141,12 @@ private long unprocessedBytes;
       throw session.createMismatchError("differs from");
     }
     grantId = grant.grantId();
-unprocessedBytes = unsent.stream().mapToLong(batch -> batch.records().length()).sum();
+    unprocessedBytes = unsent.stream().mapToLong(batch -> batch.records().length()).sum();
   }
 
   void addBatch(StreamBatch batch) {
-    unsent.add(batch); unprocessedBytes += batch.records().length();
+    unsent.add(batch);
+    unprocessedBytes += batch.records().length();
     appendTimes.recordAppend(loop.nowNanos(), batch.end().recordCount());
     session.batchBytes += computeCost(batch);
   }
@@ -175,9 +175,12 @@ unprocessedBytes = unsent.stream().mapToLong(batch -> batch.records().length()).
         lastContactNanos = loop.nowNanos();
       }
       StreamBatch batch = takeMergedBatch();
-// The path changes only while nothing is in flight, or batches would overtake each other.
-if (batch.records().length() > BatchBundle.MAX_RECORD_BYTES) { proxy = null; }
-else if (inFlight.isEmpty()) { proxy = loop.nowNanos() < directEndNanos ? null : session.bundler.findProxy(); }
+      // The path changes only while nothing is in flight, or batches would overtake each other.
+      if (batch.records().length() > BatchBundle.MAX_RECORD_BYTES) {
+        proxy = null;
+      } else if (inFlight.isEmpty()) {
+        proxy = loop.nowNanos() < directEndNanos ? null : session.bundler.findProxy();
+      }
       inFlight.add(batch);
       inFlightBytes += batch.records().length();
       transmit(batch);
@@ -195,7 +198,11 @@ else if (inFlight.isEmpty()) { proxy = loop.nowNanos() < directEndNanos ? null :
   }
 
   void probeIfSilent() {
-    if (processed.isEmpty() && inFlight.isEmpty() && backoffTimer == null && (hasGrant() || unsent.isEmpty())) { return;
+    if (processed.isEmpty()
+        && inFlight.isEmpty()
+        && backoffTimer == null
+        && (hasGrant() || unsent.isEmpty())) {
+      return;
     }
     if (isProbeUnanswered && address != null) {
       session.routes.suspectOwner(address);
@@ -205,21 +212,26 @@ else if (inFlight.isEmpty()) { proxy = loop.nowNanos() < directEndNanos ? null :
         Math.max(session.fanIn.getMinProbeIntervalNanos(), session.routes.getRetryNanos());
     if (loop.nowNanos() - lastContactNanos >= Math.max(probeIntervalNanos, minIntervalNanos)) {
       lastContactNanos = loop.nowNanos();
-      isProbeUnanswered = true; avoidProxy(); sendProbe();
+      isProbeUnanswered = true;
+      avoidProxy();
+      sendProbe();
     }
   }
 
   /** Finds out at once what was lost with a connection or a proxy. */
-void probeIfSentThrough(Predicate<Peer> isLost) {
-Peer node = proxy == null ? address : proxy;
-if (node != null && !isProbeUnanswered && !(processed.isEmpty() && inFlight.isEmpty()) && isLost.test(node)) {
-isProbeUnanswered = true;
-avoidProxy();
-sendProbe();
-}
-}
+  void probeIfSentThrough(Predicate<Peer> isLost) {
+    Peer node = proxy == null ? address : proxy;
+    if (node != null
+        && !isProbeUnanswered
+        && !(processed.isEmpty() && inFlight.isEmpty())
+        && isLost.test(node)) {
+      isProbeUnanswered = true;
+      avoidProxy();
+      sendProbe();
+    }
+  }
 
-/** Applies a status, or throws the {@link RequestException} that ends the producer. */
+  /** Applies a status, or throws the {@link RequestException} that ends the producer. */
   void handleStatus(ProduceStatus status) {
     if (status.code() == ProduceStatus.Code.UNAVAILABLE) {
       session.routes.refreshRoutes();
@@ -304,13 +316,19 @@ sendProbe();
     acknowledgeBatches(processed, status.durableCount());
   }
 
-  private void markProcessed(StreamBatch batch) { processed.add(batch); unprocessedBytes -= batch.records().length(); }
+  private void markProcessed(StreamBatch batch) {
+    processed.add(batch);
+    unprocessedBytes -= batch.records().length();
+  }
 
-private void avoidProxy() {
-if (proxy != null) { proxy = null; directEndNanos = loop.nowNanos() + DIRECT_PERIOD_NANOS; }
-}
+  private void avoidProxy() {
+    if (proxy != null) {
+      proxy = null;
+      directEndNanos = loop.nowNanos() + DIRECT_PERIOD_NANOS;
+    }
+  }
 
-private void acknowledgeBatches(Deque<StreamBatch> batches, long durableCount) {
+  private void acknowledgeBatches(Deque<StreamBatch> batches, long durableCount) {
     while (endsBy(batches.peek(), durableCount)) {
       StreamBatch batch = batches.remove();
       acknowledged = batch.end();
@@ -344,14 +362,15 @@ private void acknowledgeBatches(Deque<StreamBatch> batches, long durableCount) {
   }
 
   private void rewindTo(long recordCount) {
-    attempt++; avoidProxy();
+    attempt++;
+    avoidProxy();
     while (!inFlight.isEmpty() && !endsBy(inFlight.getLast(), recordCount)) {
       inFlightBytes -= inFlight.getLast().records().length();
       unsent.addFirst(inFlight.removeLast());
     }
     while (!processed.isEmpty() && !endsBy(processed.getLast(), recordCount)) {
       unprocessedBytes += processed.getLast().records().length();
-unsent.addFirst(processed.removeLast());
+      unsent.addFirst(processed.removeLast());
     }
   }
 
@@ -388,16 +407,24 @@ unsent.addFirst(processed.removeLast());
   private void transmit(StreamBatch batch) {
     if (address != null) {
       boolean isFlush = batch.end().recordCount() == flushCount;
-      ProduceBatch message = new ProduceBatch(
+      ProduceBatch message =
+          new ProduceBatch(
               partition,
               session.producerId,
               session.instanceId,
               grantId,
               attempt,
-              isFlush, !unsent.isEmpty() && inFlightBytes >= windowBytes, unprocessedBytes, appendTimes.getAgeNanos(loop.nowNanos()),
+              isFlush,
+              !unsent.isEmpty() && inFlightBytes >= windowBytes,
+              unprocessedBytes,
+              appendTimes.getAgeNanos(loop.nowNanos()),
               session.backlog.getBacklogNanos(loop.nowNanos()),
               session.isCompressed ? batch.compress() : batch);
-if (proxy == null) { messenger.send(address, message); } else { session.bundler.addBatch(proxy, message); }
+      if (proxy == null) {
+        messenger.send(address, message);
+      } else {
+        session.bundler.addBatch(proxy, message);
+      }
     }
   }
 

@@ -28,7 +28,7 @@ final class ProducerSession {
   final BacklogEstimator backlog = new BacklogEstimator();
   final FanInLimits fanIn = new FanInLimits();
   final LingerPolicy lingerPolicy = new LingerPolicy();
-final BatchBundler bundler = new BatchBundler(this);
+  final BatchBundler bundler = new BatchBundler(this);
 
   /** The size of the unacknowledged batches of all partitions. */
   long batchBytes;

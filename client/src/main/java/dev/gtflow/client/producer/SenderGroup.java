@@ -48,8 +48,14 @@ final class SenderGroup {
     subscriptions.add(
         session.connection.addStatusListener(
             session.instanceId, status -> guard.execute(() -> handleStatus(status))));
-    subscriptions.add(session.connection.getMessenger().addDisconnectListener((peer, cause, detail) -> senders.values().forEach(sender -> sender.probeIfSentThrough(peer::equals))));
-scheduleKeepAlive();
+    subscriptions.add(
+        session
+            .connection
+            .getMessenger()
+            .addDisconnectListener(
+                (peer, cause, detail) ->
+                    senders.values().forEach(sender -> sender.probeIfSentThrough(peer::equals))));
+    scheduleKeepAlive();
   }
 
   /** Adds a sender, and claims its partition if it has no grant. */
@@ -73,7 +79,9 @@ scheduleKeepAlive();
   /** Moves to the tasks' new owners. The source must still have the same generation. */
   void followRoutes() {
     senders.values().forEach(PartitionSender::followRoutes);
-senders.values().forEach(sender -> sender.probeIfSentThrough(node -> !session.routes.isNeededOwner(node)));
+    senders
+        .values()
+        .forEach(sender -> sender.probeIfSentThrough(node -> !session.routes.isNeededOwner(node)));
     if (isSending) {
       sendBatches();
     }

@@ -221,9 +221,7 @@ public final class RouteWatcher {
   }
 
   public boolean isNeededOwner(Peer node) {
-    return !isStopped
-        && !listeners.isEmpty()
-        && ownerNodes.contains(node);
+    return !isStopped && !listeners.isEmpty() && ownerNodes.contains(node);
   }
 
   @Nullable RequestException getFailure() {

@@ -22,9 +22,13 @@ public record ProduceBatch(
     long grantId,
     int attempt,
     boolean isFlush,
-    boolean isWindowFull, long demandBytes, long lagNanos,
+    boolean isWindowFull,
+    long demandBytes,
+    long lagNanos,
     long backlogNanos,
     StreamBatch batch)
     implements Message {
-public ProduceBatch { ProducerRequest.checkProducerId(producerId); }
+  public ProduceBatch {
+    ProducerRequest.checkProducerId(producerId);
+  }
 }

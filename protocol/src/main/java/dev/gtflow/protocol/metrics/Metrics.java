@@ -42,7 +42,7 @@ public final class Metrics {
   private final Map<String, String> helpByName = new ConcurrentHashMap<>();
   private final Map<SeriesId, Counter> counters = new ConcurrentHashMap<>();
   private final Map<SeriesId, DoubleSupplier> gauges = new ConcurrentHashMap<>();
-private final List<Supplier<List<Sample>>> collectors = new CopyOnWriteArrayList<>();
+  private final List<Supplier<List<Sample>>> collectors = new CopyOnWriteArrayList<>();
 
   /** Returns the counter of this series, creating it on first use. Its name ends in "_total". */
   public Counter counter(String name, String help, String... labels) {
@@ -78,13 +78,15 @@ private final List<Supplier<List<Sample>>> collectors = new CopyOnWriteArrayList
         component);
   }
 
-  /** Adds gauges whose labels change, until the result is cancelled. They are read on the main loop. */
-public Cancellable addCollector(Supplier<List<Sample>> collector) {
-collectors.add(collector);
-return () -> collectors.remove(collector);
-}
+  /**
+   * Adds gauges whose labels change, until the result is cancelled. They are read on the main loop.
+   */
+  public Cancellable addCollector(Supplier<List<Sample>> collector) {
+    collectors.add(collector);
+    return () -> collectors.remove(collector);
+  }
 
-/** Forgets every series with this label, such as those of a deleted job. */
+  /** Forgets every series with this label, such as those of a deleted job. */
   public void removeSeries(String labelName, String value) {
     counters.keySet().removeIf(id -> id.hasLabel(labelName, value));
     gauges.keySet().removeIf(id -> id.hasLabel(labelName, value));
@@ -96,7 +98,7 @@ return () -> collectors.remove(collector);
     counters.forEach((id, counter) -> samples.add(createSample(id, true, (double) counter.get())));
     gauges.forEach((id, source) -> samples.add(createSample(id, false, source.getAsDouble())));
     collectors.forEach(collector -> samples.addAll(collector.get()));
-samples.sort(Comparator.comparing(Sample::name));
+    samples.sort(Comparator.comparing(Sample::name));
     return samples;
   }
 

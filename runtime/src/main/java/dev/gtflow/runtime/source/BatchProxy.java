@@ -51,9 +51,12 @@ final class BatchProxy {
   private final EventLoop loop;
   private final Messenger messenger;
   private final ClusterView cluster;
-  private final Coalescer<AddressedBatch> batchesToOwners = new Coalescer<>(NODE_DELAY_NANOS, ForwardedBatches::new);
-  private final Coalescer<AddressedStatus> statusesToProxies = new Coalescer<>(0, ForwardedStatuses::new);
-  private final Coalescer<ProduceStatus> statusesToProducers = new Coalescer<>(CLIENT_DELAY_NANOS, StatusBundle::new);
+  private final Coalescer<AddressedBatch> batchesToOwners =
+      new Coalescer<>(NODE_DELAY_NANOS, ForwardedBatches::new);
+  private final Coalescer<AddressedStatus> statusesToProxies =
+      new Coalescer<>(0, ForwardedStatuses::new);
+  private final Coalescer<ProduceStatus> statusesToProducers =
+      new Coalescer<>(CLIENT_DELAY_NANOS, StatusBundle::new);
 
   BatchProxy(NodeServices services) {
     loop = services.environment().getMainLoop();
@@ -63,12 +66,29 @@ final class BatchProxy {
 
   /** Starts to pass the batches for this node's tasks to {@code receiver}. */
   void start(BiConsumer<ReplyRoute, ProduceBatch> receiver) {
-    messenger.subscribe(ProduceBatch.class, Permission.PRODUCE, (producer, batch) -> receiver.accept(new ReplyRoute(producer, null), batch));
-    messenger.subscribe(BatchBundle.class, Permission.PRODUCE, (producer, bundle) -> forwardBundle(producer, bundle, receiver));
-    messenger.subscribe(ForwardedBatches.class, Permission.NODE,
-        (proxy, message) -> message.batches().forEach(item -> receiver.accept(new ReplyRoute(item.producer(), proxy), item.batch())));
-    messenger.subscribe(ForwardedStatuses.class, Permission.NODE,
-        (owner, message) -> message.statuses().forEach(item -> statusesToProducers.addItem(item.producer(), item.status())));
+    messenger.subscribe(
+        ProduceBatch.class,
+        Permission.PRODUCE,
+        (producer, batch) -> receiver.accept(new ReplyRoute(producer, null), batch));
+    messenger.subscribe(
+        BatchBundle.class,
+        Permission.PRODUCE,
+        (producer, bundle) -> forwardBundle(producer, bundle, receiver));
+    messenger.subscribe(
+        ForwardedBatches.class,
+        Permission.NODE,
+        (proxy, message) ->
+            message
+                .batches()
+                .forEach(
+                    item -> receiver.accept(new ReplyRoute(item.producer(), proxy), item.batch())));
+    messenger.subscribe(
+        ForwardedStatuses.class,
+        Permission.NODE,
+        (owner, message) ->
+            message
+                .statuses()
+                .forEach(item -> statusesToProducers.addItem(item.producer(), item.status())));
   }
 
   void sendStatus(ReplyRoute route, ProduceStatus status) {
@@ -79,7 +99,8 @@ final class BatchProxy {
     }
   }
 
-  private void forwardBundle(Peer producer, BatchBundle bundle, BiConsumer<ReplyRoute, ProduceBatch> receiver) {
+  private void forwardBundle(
+      Peer producer, BatchBundle bundle, BiConsumer<ReplyRoute, ProduceBatch> receiver) {
     Peer localPeer = messenger.getLocalPeer();
     for (ProduceBatch batch : bundle.batches()) {
       Peer owner = cluster.findOwnerAddress(batch.partition().task()).orElse(localPeer);
@@ -94,7 +115,7 @@ final class BatchProxy {
   /** Keeps a forwarded frame within the frame limit, whatever a client sends. */
   private static boolean isSmall(ProduceBatch batch) {
     return batch.batch().records().length() <= BatchBundle.MAX_RECORD_BYTES
-        &&  batch.partition().sourceName().length() <= ProducerRequest.MAX_ID_LENGTH;
+        && batch.partition().sourceName().length() <= ProducerRequest.MAX_ID_LENGTH;
   }
 
   /** Sends the items that are added for a peer within a delay as one message. */

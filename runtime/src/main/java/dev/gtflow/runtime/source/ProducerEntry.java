@@ -49,14 +49,14 @@ final class ProducerEntry {
   int pendingWriteCount;
 
   // The last periods in which it was counted as a sender, and as one with a backlog.
-long countedPeriod = Long.MIN_VALUE;
-long bulkPeriod = Long.MIN_VALUE;
+  long countedPeriod = Long.MIN_VALUE;
+  long bulkPeriod = Long.MIN_VALUE;
 
-/** Whether its last batch reported more demand than an equal share covers. */
-boolean isBulk;
+  /** Whether its last batch reported more demand than an equal share covers. */
+  boolean isBulk;
 
-/** Whether its last batch reported a lag that status shows. */
-boolean isLagging;
+  /** Whether its last batch reported a lag that status shows. */
+  boolean isLagging;
 
   /** Bytes processed since the last status. */
   long unreportedBytes;

@@ -11,26 +11,27 @@ final class SenderCounter {
   private int previousCount;
 
   /** Counts a sender that was last counted in {@code countedPeriod}, and returns this period. */
-long countSender(long countedPeriod, long nowNanos) {
-advancePeriod(nowNanos);
-currentCount += countedPeriod == period ? 0 : 1;
-return period;
-}
+  long countSender(long countedPeriod, long nowNanos) {
+    advancePeriod(nowNanos);
+    currentCount += countedPeriod == period ? 0 : 1;
+    return period;
+  }
 
-void advancePeriod(long nowNanos) {
+  void advancePeriod(long nowNanos) {
     long currentPeriod = nowNanos / PERIOD_NANOS;
     if (currentPeriod != period) {
       previousCount = currentPeriod == period + 1 ? currentCount : 0;
       currentCount = 0;
       period = currentPeriod;
     }
-    
   }
 
   int getCount() {
     return Math.max(currentCount, previousCount);
   }
 
-/** Returns whether {@link #getCount} still covers a sender of {@code countedPeriod}. */
-boolean isRecent(long countedPeriod) { return countedPeriod >= period - 1; }
+  /** Returns whether {@link #getCount} still covers a sender of {@code countedPeriod}. */
+  boolean isRecent(long countedPeriod) {
+    return countedPeriod >= period - 1;
+  }
 }

@@ -30,17 +30,23 @@ import java.util.function.Function;
 /** Connects producers to the sources of this node's tasks. */
 public final class SourcePlugin implements TaskPlugin {
   private record Sources(Map<String, SourceReceiver> receivers) implements TaskComponent {
-@Override
-public void close() { receivers.values().forEach(SourceReceiver::close); }
-}
+    @Override
+    public void close() {
+      receivers.values().forEach(SourceReceiver::close);
+    }
+  }
 
   private final Messenger messenger;
   private final Metrics metrics;
   private final SourceSettings settings;
-private final MemoryBudget memory;
-private final BatchProxy proxy;
+  private final MemoryBudget memory;
+  private final BatchProxy proxy;
 
-  public SourcePlugin(NodeServices services, SourceSettings settings) { messenger = services.messenger(); metrics = services.metrics(); memory = services.environment().getMemoryBudget().createShare(); proxy = new BatchProxy(services);
+  public SourcePlugin(NodeServices services, SourceSettings settings) {
+    messenger = services.messenger();
+    metrics = services.metrics();
+    memory = services.environment().getMemoryBudget().createShare();
+    proxy = new BatchProxy(services);
     this.settings = settings;
   }
 
@@ -86,7 +92,10 @@ private final BatchProxy proxy;
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
       if (source.hasGroup(context.getTaskId().groupId())) {
-        receivers.put(source.name(), new SourceReceiver(context, source.name(), settings, metrics, memory.createShare(), proxy));
+        receivers.put(
+            source.name(),
+            new SourceReceiver(
+                context, source.name(), settings, metrics, memory.createShare(), proxy));
       }
     }
     context.addComponent(new Sources(receivers));
@@ -113,7 +122,8 @@ private final BatchProxy proxy;
             ? router.execute(task, Sources.class, action)
             : router.executeBatched(task, Sources.class, byteCount, action);
     if (!isAccepted) {
-      proxy.sendStatus(sender, ProduceStatus.createRefusal(message, 0, ProduceStatus.Code.UNAVAILABLE));
+      proxy.sendStatus(
+          sender, ProduceStatus.createRefusal(message, 0, ProduceStatus.Code.UNAVAILABLE));
     }
   }
 

@@ -23,28 +23,34 @@ import org.jspecify.annotations.Nullable;
 /**
  * The receiving end of the producer protocol for one source of one task. It admits each record once
  * and in order, and acknowledges it when the checkpoint that reflects it is durable.
- 
  */
 final class SourceReceiver {
-  
 
   private final TaskContext context;
   private final String sourceName;
-private final InputQueue queue;
+  private final InputQueue queue;
   private final MemoryBudget memory;
-private final SourceWindows windows;
-private final BatchProxy proxy;
+  private final SourceWindows windows;
+  private final BatchProxy proxy;
   private final ProducerTable table;
   private final ProducerRegistrar registrar;
-  
+
   private final Counter staleEpochCounter;
   private final Counter recordCounter;
   private final Counter refusalCounter;
-  
 
-  SourceReceiver(TaskContext context, String sourceName, SourceSettings settings, Metrics metrics, MemoryBudget memory, BatchProxy proxy) {
-    this.context = context; this.sourceName = sourceName;
-    this.memory = memory; this.proxy = proxy; windows = new SourceWindows(settings, memory);
+  SourceReceiver(
+      TaskContext context,
+      String sourceName,
+      SourceSettings settings,
+      Metrics metrics,
+      MemoryBudget memory,
+      BatchProxy proxy) {
+    this.context = context;
+    this.sourceName = sourceName;
+    this.memory = memory;
+    this.proxy = proxy;
+    windows = new SourceWindows(settings, memory);
     queue = context.getSourceQueue(sourceName);
     String[] labels = {"job", context.getJob().name(), "source", sourceName};
     recordCounter =
@@ -55,7 +61,9 @@ private final BatchProxy proxy;
             "Batches refused by a full source queue.",
             labels);
     staleEpochCounter = metrics.getStaleEpochCounter("source");
-    table = new ProducerTable(settings.maxProducerCount(), entry -> sendStatus(entry, Code.PROGRESS, 0));
+    table =
+        new ProducerTable(
+            settings.maxProducerCount(), entry -> sendStatus(entry, Code.PROGRESS, 0));
     registrar = new ProducerRegistrar(context, table, staleEpochCounter);
     context.addParticipant("source/" + sourceName, table);
   }
@@ -64,15 +72,18 @@ private final BatchProxy proxy;
     return registrar;
   }
 
-  void close() { memory.close(); }
+  void close() {
+    memory.close();
+  }
 
-void handleBatch(ReplyRoute sender, ProduceBatch message) {
+  void handleBatch(ReplyRoute sender, ProduceBatch message) {
     ProducerEntry entry = table.findEntry(message.producerId());
     reportLag(entry, message);
-if (message.grantId() == ProducerRequest.NO_GRANT) {
-// A probe that only reports the lag of a producer whose claim is pending.
-return; }
-// A superseded task does not know later grants, so it must not declare them fenced.
+    if (message.grantId() == ProducerRequest.NO_GRANT) {
+      // A probe that only reports the lag of a producer whose claim is pending.
+      return;
+    }
+    // A superseded task does not know later grants, so it must not declare them fenced.
     if (!context.isProcessing() || message.grantId() >>> Integer.SIZE > context.getEpoch()) {
 
       refuseBatch(sender, message, Code.UNAVAILABLE);
@@ -97,13 +108,17 @@ return; }
   }
 
   private void reportLag(@Nullable ProducerEntry entry, ProduceBatch message) {
-long lagMillis = NANOSECONDS.toMillis(message.lagNanos());
-boolean isLagging = lagMillis >= LaggingProducer.MIN_LAG_MILLIS;
-if (isLagging || (entry != null && entry.isLagging)) { context.reportProducerLag(sourceName, message.producerId(), lagMillis, message.demandBytes()); }
-if (entry != null) { entry.isLagging = isLagging; }
-}
+    long lagMillis = NANOSECONDS.toMillis(message.lagNanos());
+    boolean isLagging = lagMillis >= LaggingProducer.MIN_LAG_MILLIS;
+    if (isLagging || (entry != null && entry.isLagging)) {
+      context.reportProducerLag(sourceName, message.producerId(), lagMillis, message.demandBytes());
+    }
+    if (entry != null) {
+      entry.isLagging = isLagging;
+    }
+  }
 
-/** Queues the batch's new records, or returns the status to answer with. */
+  /** Queues the batch's new records, or returns the status to answer with. */
   private Optional<Code> admitBatch(ProducerEntry entry, StreamBatch batch) {
     long overlapCount = entry.received.recordCount() - batch.start().recordCount();
     if (overlapCount < 0) {
@@ -132,7 +147,9 @@ if (entry != null) { entry.isLagging = isLagging; }
     StreamPosition end = batch.end();
     entry.received = end;
     memory.acquireBytes(newRecords.length());
-queue.submit(entry.id, entry.isBulk,
+    queue.submit(
+        entry.id,
+        entry.isBulk,
         newRecords,
         (slice, recordCount, isComplete) -> {
           entry.processed = isComplete ? end : entry.processed.advance(slice, recordCount);
@@ -144,10 +161,12 @@ queue.submit(entry.id, entry.isBulk,
   private void recordProgress(
       ProducerEntry entry, int byteCount, int recordCount, boolean isBatchComplete) {
     table.markChanged(entry);
-    recordCounter.add(recordCount); memory.releaseBytes(byteCount);
+    recordCounter.add(recordCount);
+    memory.releaseBytes(byteCount);
     entry.unreportedBytes += byteCount;
     if (isBatchComplete
-        && entry.unreportedBytes >= Math.min(entry.windowBytes, windows.computeWindowBytes(entry)) / 2) {
+        && entry.unreportedBytes
+            >= Math.min(entry.windowBytes, windows.computeWindowBytes(entry)) / 2) {
       sendStatus(entry, Code.PROGRESS, 0);
     }
   }
@@ -156,7 +175,8 @@ queue.submit(entry.id, entry.isBulk,
     entry.unreportedBytes = 0;
     entry.windowBytes = windows.computeWindowBytes(entry);
     if (entry.address != null) {
-      sendStatus(entry.address,
+      sendStatus(
+          entry.address,
           new ProduceStatus(
               context.getTaskId(),
               context.getEpoch(),
@@ -176,5 +196,7 @@ queue.submit(entry.id, entry.isBulk,
     sendStatus(sender, ProduceStatus.createRefusal(message, context.getEpoch(), code));
   }
 
-private void sendStatus(ReplyRoute route, ProduceStatus status) { context.executeOnMainLoop(() -> proxy.sendStatus(route, status)); }
+  private void sendStatus(ReplyRoute route, ProduceStatus status) {
+    context.executeOnMainLoop(() -> proxy.sendStatus(route, status));
+  }
 }

@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.source;
 
-
 /**
  * The bounds of one source of one task.
  *
@@ -9,8 +8,6 @@ package dev.gtflow.runtime.source;
  */
 public record SourceSettings(int queueBytes, int maxProducerCount) {
   public static final SourceSettings DEFAULT = new SourceSettings(8 << 20, 100_000);
-
-  
 
   /**
    * Returns the default bounds with a queue for eight wake-ups of the task. A longer queue gives

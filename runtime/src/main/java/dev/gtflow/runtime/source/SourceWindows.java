@@ -37,25 +37,38 @@ final class SourceWindows {
 
   void recordDemand(ProducerEntry sender, long demandBytes, long nowNanos) {
     replayEndNanos = Math.min(replayEndNanos, nowNanos + REPLAY_NANOS);
-    queueBytes = nowNanos < replayEndNanos ? Math.min(settings.queueBytes(), SourceSettings.DEFAULT.queueBytes()) : settings.queueBytes();
+    queueBytes =
+        nowNanos < replayEndNanos
+            ? Math.min(settings.queueBytes(), SourceSettings.DEFAULT.queueBytes())
+            : settings.queueBytes();
     sender.countedPeriod = senders.countSender(sender.countedPeriod, nowNanos);
-    sender.isBulk = demandBytes >= Math.min(MAX_LIVE_DEMAND_BYTES, queueBytes / countEqualShares() / 2);
+    sender.isBulk =
+        demandBytes >= Math.min(MAX_LIVE_DEMAND_BYTES, queueBytes / countEqualShares() / 2);
     bulkSenders.advancePeriod(nowNanos);
-    if (sender.isBulk) { sender.bulkPeriod = bulkSenders.countSender(sender.bulkPeriod, nowNanos); }
+    if (sender.isBulk) {
+      sender.bulkPeriod = bulkSenders.countSender(sender.bulkPeriod, nowNanos);
+    }
   }
 
-  int getSenderCount() { return senders.getCount(); }
+  int getSenderCount() {
+    return senders.getCount();
+  }
 
   /** Each producer may exceed its window by one batch, and backlogs are refused first. */
   boolean hasRoomFor(ProducerEntry sender) {
     long usedBytes = memory.getUsedBytes();
     long memoryBytes = usedBytes + memory.getAvailableBytes();
-    return usedBytes == 0 || usedBytes < (sender.isBulk ? Math.min(2L * queueBytes, memoryBytes / 4 * 3) : Math.min(3L * queueBytes, memoryBytes));
+    return usedBytes == 0
+        || usedBytes
+            < (sender.isBulk
+                ? Math.min(2L * queueBytes, memoryBytes / 4 * 3)
+                : Math.min(3L * queueBytes, memoryBytes));
   }
 
   /** Divides only the free space, because a refused batch has cost a full transfer. */
   int computeWindowBytes(ProducerEntry sender) {
-    long capacityBytes = Math.min(queueBytes, (memory.getUsedBytes() + memory.getAvailableBytes()) / 2);
+    long capacityBytes =
+        Math.min(queueBytes, (memory.getUsedBytes() + memory.getAvailableBytes()) / 2);
     int freeBytes = (int) Math.max(0, capacityBytes - memory.getUsedBytes());
     if (bulkSenders.isRecent(sender.bulkPeriod)) {
       return freeBytes / Math.max(bulkSenders.getCount(), MIN_SHARE_COUNT);

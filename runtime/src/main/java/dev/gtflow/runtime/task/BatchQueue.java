@@ -22,8 +22,8 @@ final class BatchQueue implements InputQueue {
 
   private final Deque<Batch> batches = new ArrayDeque<>();
 
-/** By sender, in the order of their turns. Empty whenever {@link #batches} is. */
-private final Map<String, Deque<Batch>> deferredBatches = new LinkedHashMap<>();
+  /** By sender, in the order of their turns. Empty whenever {@link #batches} is. */
+  private final Map<String, Deque<Batch>> deferredBatches = new LinkedHashMap<>();
 
   /** The unconsumed records of the first batch, or of several joined ones. */
   private Bytes headRecords = Bytes.EMPTY;
@@ -41,14 +41,16 @@ private final Map<String, Deque<Batch>> deferredBatches = new LinkedHashMap<>();
   }
 
   @Override
-public void submit(String senderId, boolean isBulk, Bytes batch, ProgressListener listener) {
-submit(batch, listener);
-if (batches.size() > 1 && (isBulk || deferredBatches.containsKey(senderId))) {
-deferredBatches.computeIfAbsent(senderId, unused -> new ArrayDeque<>()).add(batches.removeLast());
-}
-}
+  public void submit(String senderId, boolean isBulk, Bytes batch, ProgressListener listener) {
+    submit(batch, listener);
+    if (batches.size() > 1 && (isBulk || deferredBatches.containsKey(senderId))) {
+      deferredBatches
+          .computeIfAbsent(senderId, unused -> new ArrayDeque<>())
+          .add(batches.removeLast());
+    }
+  }
 
-@Override
+  @Override
   public long getQueuedBytes() {
     return queuedBytes;
   }
@@ -86,7 +88,7 @@ deferredBatches.computeIfAbsent(senderId, unused -> new ArrayDeque<>()).add(batc
       boolean isBatchComplete = consumedBytes == batch.records().length();
       if (isBatchComplete) {
         batches.removeFirst();
-admitDeferredBatch();
+        admitDeferredBatch();
         consumedBytes = 0;
       }
       batch.listener().onProcessed(processed, processedCount, isBatchComplete);
@@ -94,15 +96,17 @@ admitDeferredBatch();
   }
 
   private void admitDeferredBatch() {
-if (batches.isEmpty() && !deferredBatches.isEmpty()) {
-String senderId = deferredBatches.keySet().iterator().next();
-Deque<Batch> senderBatches = requireNonNull(deferredBatches.remove(senderId));
-batches.add(senderBatches.remove());
-if (!senderBatches.isEmpty()) { deferredBatches.put(senderId, senderBatches); }
-}
-}
+    if (batches.isEmpty() && !deferredBatches.isEmpty()) {
+      String senderId = deferredBatches.keySet().iterator().next();
+      Deque<Batch> senderBatches = requireNonNull(deferredBatches.remove(senderId));
+      batches.add(senderBatches.remove());
+      if (!senderBatches.isEmpty()) {
+        deferredBatches.put(senderId, senderBatches);
+      }
+    }
+  }
 
-private Bytes joinFirstBatches() {
+  private Bytes joinFirstBatches() {
     List<Bytes> parts = new ArrayList<>();
     int byteCount = 0;
     for (Batch batch : batches) {

@@ -24,11 +24,11 @@ public interface InputQueue {
   /** Appends a well-formed, non-empty batch of (unsigned varint length, encoded record) pairs. */
   void submit(Bytes batch, ProgressListener listener);
 
-/**
- * Like {@link #submit(Bytes, ProgressListener)}, but keeps only each sender's order. Senders with
- * bulk batches take turns when no other batch waits, so a backlog delays nobody else.
- */
-void submit(String senderId, boolean isBulk, Bytes batch, ProgressListener listener);
+  /**
+   * Like {@link #submit(Bytes, ProgressListener)}, but keeps only each sender's order. Senders with
+   * bulk batches take turns when no other batch waits, so a backlog delays nobody else.
+   */
+  void submit(String senderId, boolean isBulk, Bytes batch, ProgressListener listener);
 
   /** Notes that a producer has records that have already waited for {@code backlogNanos}. */
   default void reportBacklog(long backlogNanos) {}

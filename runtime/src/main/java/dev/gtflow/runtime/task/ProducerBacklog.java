@@ -22,22 +22,25 @@ final class ProducerBacklog {
 
   private long windowEndNanos = Long.MIN_VALUE;
   private long windowMinNanos;
-private long intervalLimitNanos;
+  private long intervalLimitNanos;
 
   ProducerBacklog(LongSupplier clock) {
     this.clock = clock;
   }
 
-    /** The least backlog counts, so that no producer's backlog delays one that is current. */
+  /** The least backlog counts, so that no producer's backlog delays one that is current. */
   void recordBatch(int byteCount, long backlogNanos) {
-    if (byteCount == 0) { return; }
-long nowNanos = clock.getAsLong();
+    if (byteCount == 0) {
+      return;
+    }
+    long nowNanos = clock.getAsLong();
     if (nowNanos >= windowEndNanos) {
       intervalLimitNanos = isExpired(nowNanos) ? 0 : windowMinNanos;
       windowEndNanos = nowNanos + WINDOW_NANOS;
       windowMinNanos = MAX_INTERVAL_NANOS;
     }
-    windowMinNanos = Math.min(windowMinNanos, Math.max(0, backlogNanos) / BACKLOG_TO_INTERVAL_RATIO);
+    windowMinNanos =
+        Math.min(windowMinNanos, Math.max(0, backlogNanos) / BACKLOG_TO_INTERVAL_RATIO);
   }
 
   /** Returns the length up to which a task may extend its checkpoint interval. */

@@ -26,27 +26,51 @@ final class ProducerLags {
   private final Map<ProducerKey, Report> reports = new LinkedHashMap<>();
 
   static String explainLag(Optional<String> stallCause, int busyPermille, long commitLagMillis) {
-    if (stallCause.isPresent()) { return "its task is stalled"; }
-    if (busyPermille >= SATURATED_PERMILLE) { return "its task is saturated"; }
-    return commitLagMillis >= SLOW_COMMIT_MILLIS ? "its task's checkpoints are slow" : "the producer or its network link is slow";
+    if (stallCause.isPresent()) {
+      return "its task is stalled";
+    }
+    if (busyPermille >= SATURATED_PERMILLE) {
+      return "its task is saturated";
+    }
+    return commitLagMillis >= SLOW_COMMIT_MILLIS
+        ? "its task's checkpoints are slow"
+        : "the producer or its network link is slow";
   }
 
-  synchronized void recordLag(String sourceName, String producerId, long lagMillis, long backlogBytes, long nowNanos) {
-    reports.put(new ProducerKey(sourceName, producerId), new Report(lagMillis, backlogBytes, nowNanos + REPORT_LIFETIME_NANOS));
+  synchronized void recordLag(
+      String sourceName, String producerId, long lagMillis, long backlogBytes, long nowNanos) {
+    reports.put(
+        new ProducerKey(sourceName, producerId),
+        new Report(lagMillis, backlogBytes, nowNanos + REPORT_LIFETIME_NANOS));
     removeOutdatedReports(nowNanos);
     if (reports.size() > LaggingProducer.MAX_LISTED_COUNT) {
-      reports.values().remove(Collections.min(reports.values(), Comparator.comparingLong(Report::lagMillis)));
+      reports
+          .values()
+          .remove(Collections.min(reports.values(), Comparator.comparingLong(Report::lagMillis)));
     }
   }
 
   synchronized List<LaggingProducer> listProducers(long nowNanos, String cause) {
     removeOutdatedReports(nowNanos);
     List<LaggingProducer> producers = new ArrayList<>();
-    reports.forEach((key, report) -> producers.add(new LaggingProducer(key.sourceName(), key.producerId(), report.lagMillis(), report.backlogBytes(), cause)));
+    reports.forEach(
+        (key, report) ->
+            producers.add(
+                new LaggingProducer(
+                    key.sourceName(),
+                    key.producerId(),
+                    report.lagMillis(),
+                    report.backlogBytes(),
+                    cause)));
     return producers;
   }
 
   private void removeOutdatedReports(long nowNanos) {
-    reports.values().removeIf(report -> report.lagMillis() < LaggingProducer.MIN_LAG_MILLIS || report.expiryNanos() <= nowNanos);
+    reports
+        .values()
+        .removeIf(
+            report ->
+                report.lagMillis() < LaggingProducer.MIN_LAG_MILLIS
+                    || report.expiryNanos() <= nowNanos);
   }
 }

@@ -21,7 +21,7 @@ final class SourceQueue implements InputQueue {
   /** For each queued batch, when the oldest input known at its arrival began to wait. */
   private final Map<Long, Long> waitStartNanos = new LinkedHashMap<>();
 
-private long batchCount;
+  private long batchCount;
 
   /** The unexpired reports that no later one supersedes, so their wait starts increase. */
   private final Deque<Report> reports = new ArrayDeque<>();
@@ -40,16 +40,20 @@ private long batchCount;
   }
 
   @Override
-  public void submit(Bytes batch, ProgressListener listener) { submit("", /* isBulk= */ false, batch, listener); }
+  public void submit(Bytes batch, ProgressListener listener) {
+    submit("", /* isBulk= */ false, batch, listener);
+  }
 
-@Override
-public void submit(String senderId, boolean isBulk, Bytes batch, ProgressListener listener) {
-Long batchNumber = batchCount++;
+  @Override
+  public void submit(String senderId, boolean isBulk, Bytes batch, ProgressListener listener) {
+    Long batchNumber = batchCount++;
     long nowNanos = clock.getAsLong();
     if (batches.isEmpty()) {
       lastProgressNanos = nowNanos;
     }
-    batches.submit(senderId, isBulk,
+    batches.submit(
+        senderId,
+        isBulk,
         batch,
         (records, recordCount, isBatchComplete) -> {
           lastStallEndNanos = getLastStallEndNanos();
@@ -81,7 +85,8 @@ Long batchNumber = batchCount++;
 
   /** Returns a time before which all input that producers had is processed. */
   long getWatermarkNanos() {
-    return waitStartNanos.values().stream().reduce(getProducerWaitStartNanos(clock.getAsLong()), Math::min);
+    return waitStartNanos.values().stream()
+        .reduce(getProducerWaitStartNanos(clock.getAsLong()), Math::min);
   }
 
   /** Returns when queued input last waited for long without any progress, which may be now. */

@@ -280,9 +280,14 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   @Override
-public void reportProducerLag(String sourceName, String producerId, long lagMillis, long backlogBytes) { monitor.getProducerLags().recordLag(sourceName, producerId, lagMillis, backlogBytes, loop.nowNanos()); }
+  public void reportProducerLag(
+      String sourceName, String producerId, long lagMillis, long backlogBytes) {
+    monitor
+        .getProducerLags()
+        .recordLag(sourceName, producerId, lagMillis, backlogBytes, loop.nowNanos());
+  }
 
-@Override
+  @Override
   public void requestCheckpoint() {
     if (commits != null) {
       commits.requestCommit();

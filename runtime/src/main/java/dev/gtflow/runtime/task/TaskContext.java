@@ -75,8 +75,8 @@ public interface TaskContext {
   /** Checkpoints once the queued input is processed, because a sender is waiting for that. */
   void requestCheckpoint();
 
-/** Records the age of a producer's oldest unacknowledged record, for status and metrics. */
-void reportProducerLag(String sourceName, String producerId, long lagMillis, long backlogBytes);
+  /** Records the age of a producer's oldest unacknowledged record, for status and metrics. */
+  void reportProducerLag(String sourceName, String producerId, long lagMillis, long backlogBytes);
 
   /** Stops processing and checkpointing until the next epoch, and shows {@code cause} in status. */
   void suspend(String cause);

@@ -23,7 +23,9 @@ final class TaskGauges {
   }
 
   void addStatusGauges(Supplier<TaskStatus> status) {
-registrations.add(metrics.addCollector(() -> status.get().laggingProducers().stream().map(this::createLagSample).toList()));
+    registrations.add(
+        metrics.addCollector(
+            () -> status.get().laggingProducers().stream().map(this::createLagSample).toList()));
     addTaskGauge(
         "queued_input_bytes",
         "Input that waits for processing.",
@@ -80,8 +82,13 @@ registrations.add(metrics.addCollector(() -> status.get().laggingProducers().str
     registrations.add(metrics.gauge("gtflow_task_" + name, help, source, taskLabels));
   }
 
-private Metrics.Sample createLagSample(LaggingProducer lag) {
-return new Metrics.Sample("gtflow_producer_lag_seconds", "Age of the oldest unacknowledged record of the producers that are furthest behind.", /* isCounter= */ false,
-List.of(appendLabels("source", lag.source(), "producer", lag.producer(), "cause", lag.cause())), lag.lagMillis() / 1e3);
-}
+  private Metrics.Sample createLagSample(LaggingProducer lag) {
+    return new Metrics.Sample(
+        "gtflow_producer_lag_seconds",
+        "Age of the oldest unacknowledged record of the producers that are furthest behind.",
+        /* isCounter= */ false,
+        List.of(
+            appendLabels("source", lag.source(), "producer", lag.producer(), "cause", lag.cause())),
+        lag.lagMillis() / 1e3);
+  }
 }

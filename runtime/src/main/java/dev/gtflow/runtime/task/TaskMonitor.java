@@ -38,7 +38,7 @@ final class TaskMonitor {
   private volatile Progress progress =
       new Progress(TaskState.RESTORING, Optional.empty(), 0, 0, 0, 0, CommitScheduler.NO_CHANGE);
   private final ProducerLags producerLags = new ProducerLags();
-private volatile Supplier<List<RecordCount>> recordCounts = List::of;
+  private volatile Supplier<List<RecordCount>> recordCounts = List::of;
   private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
 
   TaskMonitor(TaskSpec spec, SpillFile spillFile, long startNanos) {
@@ -65,9 +65,11 @@ private volatile Supplier<List<RecordCount>> recordCounts = List::of;
     progress = newProgress;
   }
 
-  ProducerLags getProducerLags() { return producerLags; }
+  ProducerLags getProducerLags() {
+    return producerLags;
+  }
 
-void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
+  void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
     recordCounts = threadSafeSource;
   }
 
@@ -111,8 +113,11 @@ void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
             .or(current::stallCause)
             .or(() -> findSlowRestore(current, nowNanos));
     boolean hasChanges = current.oldestChangeNanos() != CommitScheduler.NO_CHANGE;
-    long commitLagMillis = hasChanges ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNanos - current.oldestChangeNanos())) : 0;
-return new TaskStatus(
+    long commitLagMillis =
+        hasChanges
+            ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNanos - current.oldestChangeNanos()))
+            : 0;
+    return new TaskStatus(
         spec.id(),
         spec.epoch(),
         stopReason == null ? current.state() : TaskState.FENCED,
@@ -121,9 +126,13 @@ return new TaskStatus(
         current.queuedInputBytes(),
         current.retainedOutputBytes(),
         current.checkpointCount(),
-        recordCounts.get(), commitLagMillis,
+        recordCounts.get(),
+        commitLagMillis,
         meter.getInputLagMillis(nowNanos),
-        meter.getBusyPermille(), producerLags.listProducers(nowNanos, ProducerLags.explainLag(stallCause, meter.getBusyPermille(), commitLagMillis)));
+        meter.getBusyPermille(),
+        producerLags.listProducers(
+            nowNanos,
+            ProducerLags.explainLag(stallCause, meter.getBusyPermille(), commitLagMillis)));
   }
 
   private Optional<String> findBlockedUserCode(long nowNanos) {

@@ -30,4 +30,5 @@ public record TaskStatus(
     List<RecordCount> recordCounts,
     long lagMillis,
     long inputLagMillis,
-    int busyPermille, List<LaggingProducer> laggingProducers) {}
+    int busyPermille,
+    List<LaggingProducer> laggingProducers) {}

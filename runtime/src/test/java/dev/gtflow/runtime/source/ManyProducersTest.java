@@ -29,17 +29,28 @@ class ManyProducersTest {
   void forwardedRecordsArriveOnceAndInOrderThroughFaults(long seed) {
     openProducers(seed, PRODUCER_COUNT);
     for (int partition = 1; partition < 3; partition++) {
-      cluster.simulator.getNetwork().blockLink(client.process().getAddress(), cluster.getOwner(partition).getAddress());
+      cluster
+          .simulator
+          .getNetwork()
+          .blockLink(client.process().getAddress(), cluster.getOwner(partition).getAddress());
     }
     long previousCount = producers.get(0).getAcknowledgedCount();
     sendRounds(1);
-    assertThat(producers).as("those whose proxy is the one reachable node")
-        .filteredOn(producer -> producer.getAcknowledgedCount() > previousCount).hasSizeGreaterThan(PRODUCER_COUNT / 5);
+    assertThat(producers)
+        .as("those whose proxy is the one reachable node")
+        .filteredOn(producer -> producer.getAcknowledgedCount() > previousCount)
+        .hasSizeGreaterThan(PRODUCER_COUNT / 5);
 
     cluster.simulator.getNetwork().heal();
-    cluster.simulator.getNetwork().blockLink(cluster.getOwner(0).getAddress(), cluster.getOwner(1).getAddress());
+    cluster
+        .simulator
+        .getNetwork()
+        .blockLink(cluster.getOwner(0).getAddress(), cluster.getOwner(1).getAddress());
     sendRounds(2);
-    cluster.simulator.getNetwork().setFaults(new NetworkFaults(0.02, 0.05, 0.1, Duration.ofMillis(300)));
+    cluster
+        .simulator
+        .getNetwork()
+        .setFaults(new NetworkFaults(0.02, 0.05, 0.1, Duration.ofMillis(300)));
     cluster.restartNode(cluster.getOwner(2));
     sendRounds(2);
 
@@ -53,7 +64,9 @@ class ManyProducersTest {
     AsyncProducer busy = producers.get(0);
     long expectedCount = busy.getAcknowledgedCount() + 2_000;
 
-    for (int index = 0; index < 2_000; index++) { CopyJobCluster.appendLines(busy, List.of("key," + index)); }
+    for (int index = 0; index < 2_000; index++) {
+      CopyJobCluster.appendLines(busy, List.of("key," + index));
+    }
     cluster.simulator.runFor(Duration.ofMillis(700));
 
     assertThat(busy.getAcknowledgedCount()).isEqualTo(expectedCount);
@@ -62,7 +75,10 @@ class ManyProducersTest {
   private void openProducers(long seed, int producerCount) {
     cluster = new CopyJobCluster(seed, 3);
     client = cluster.startClient();
-    producers = Stream.generate(() -> client.createProducer("keyed", ProducerOptions.DEFAULT)).limit(producerCount).toList();
+    producers =
+        Stream.generate(() -> client.createProducer("keyed", ProducerOptions.DEFAULT))
+            .limit(producerCount)
+            .toList();
     producers.forEach(producer -> cluster.await(producer.whenOpen()));
     sendRounds(3);
   }
@@ -71,7 +87,8 @@ class ManyProducersTest {
     for (int round = 0; round < roundCount; round++) {
       for (int index = 0; index < producers.size(); index++) {
         String suffix = index + "," + sentLines.size() / (12 * producers.size());
-        List<String> lines = IntStream.range(0, 12).mapToObj(key -> (char) ('a' + key) + suffix).toList();
+        List<String> lines =
+            IntStream.range(0, 12).mapToObj(key -> (char) ('a' + key) + suffix).toList();
         CopyJobCluster.appendLines(producers.get(index), lines);
         sentLines.addAll(lines);
         cluster.simulator.runFor(Duration.ofMillis(2));

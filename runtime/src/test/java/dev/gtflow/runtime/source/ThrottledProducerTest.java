@@ -24,7 +24,7 @@ class ThrottledProducerTest {
   void checkpointsAreRareOnlyWhileTheProducerHasABacklog() {
     sendFor10Seconds(40);
     long throttledCount = sendFor10Seconds(40);
-assertThat(cluster.sumMetric("gtflow_producer_lag_seconds")).isGreaterThanOrEqualTo(2);
+    assertThat(cluster.sumMetric("gtflow_producer_lag_seconds")).isGreaterThanOrEqualTo(2);
     cluster.await(producer.flush());
     sendFor10Seconds(1);
     long normalCount = sendFor10Seconds(1);

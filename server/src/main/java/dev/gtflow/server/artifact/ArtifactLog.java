@@ -81,7 +81,11 @@ final class ArtifactLog {
         0,
         0,
         0,
-        List.of(), 0, 0, 0, List.of());
+        List.of(),
+        0,
+        0,
+        0,
+        List.of());
   }
 
   void close() {

@@ -91,12 +91,20 @@ final class RelayBuffer {
                             Retries.createUnavailable(
                                 "the source has not acknowledged the records yet")));
     long startNanos = context.getLoop().nowNanos();
-return call.response().whenComplete((unused, cause) -> {
-timeout.cancel();
-// An HTTP client reports no backlog, so only this request's wait is known.
-long waitMillis = NANOSECONDS.toMillis(context.getLoop().nowNanos() - startNanos);
-if (waitMillis >= LaggingProducer.MIN_LAG_MILLIS) { context.reportProducerLag(request.partition().sourceName(), request.producerId(), waitMillis, call.getByteCount()); }
-});
+    return call.response()
+        .whenComplete(
+            (unused, cause) -> {
+              timeout.cancel();
+              // An HTTP client reports no backlog, so only this request's wait is known.
+              long waitMillis = NANOSECONDS.toMillis(context.getLoop().nowNanos() - startNanos);
+              if (waitMillis >= LaggingProducer.MIN_LAG_MILLIS) {
+                context.reportProducerLag(
+                    request.partition().sourceName(),
+                    request.producerId(),
+                    waitMillis,
+                    call.getByteCount());
+              }
+            });
   }
 
   void finishRestore() {

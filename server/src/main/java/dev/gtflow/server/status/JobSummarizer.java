@@ -78,7 +78,12 @@ final class JobSummarizer {
                 .filter(task -> plan.findChain(task.groupId()).isPresent())
                 .map(statuses::get)
                 .filter(Objects::nonNull)
-                .flatMap(status -> status.recordCounts().stream())), LaggingProducer.selectWorst(job.listTasks().stream().map(statuses::get).filter(Objects::nonNull).flatMap(status -> status.laggingProducers().stream())),
+                .flatMap(status -> status.recordCounts().stream())),
+        LaggingProducer.selectWorst(
+            job.listTasks().stream()
+                .map(statuses::get)
+                .filter(Objects::nonNull)
+                .flatMap(status -> status.laggingProducers().stream())),
         plan.chains().stream()
             .flatMap(chain -> chain.stages().stream().map(stage -> summarizeStage(chain, stage)))
             .toList(),

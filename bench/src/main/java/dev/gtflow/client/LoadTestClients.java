@@ -2,7 +2,10 @@ package dev.gtflow.client;
 
 import java.io.IOException;
 
-/** Lets a load test emulate thousands of clients without a thread for each. Not user API. */
+/**
+ * Lets a load test emulate thousands of clients without a thread for each. It is in the client's
+ * package so that the client library needs no public method for this.
+ */
 public final class LoadTestClients {
   private LoadTestClients() {}
 
