@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * Closes a connection to a node that has fallen silent although a new connection works, as after a
  * NAT or proxy has lost its state. The next message then opens a new one.
  *
- * <p>A node that has not answered a message by the second tick is pinged, and from the third its
- * address is probed. A node that is merely paused fails the probe too, and keeps its connections.
- * Counting ticks keeps a pause of this process from looking like silence.
+ * <p>A node that has not answered a message is pinged after half of the timeout, and its address is
+ * probed after the timeout. A node that is merely paused fails the probe too, and keeps its
+ * connections. Counting ticks keeps a pause of this process from looking like silence.
  */
 final class SilenceMonitor {
   private static final long TICK_NANOS = SECONDS.toNanos(1);
-  private static final int PING_TICK = 2;
+  private static final int MIN_TIMEOUT_TICKS = 4;
+  private static final int MAX_TIMEOUT_TICKS = 20;
+  private static final long PROBE_GRACE_NANOS = TICK_NANOS / 4;
   private static final Bytes PING = Bytes.wrap(new byte[] {Network.KEEPALIVE_FRAME_TYPE, 1});
   private static final Bytes PONG = Bytes.wrap(new byte[] {Network.KEEPALIVE_FRAME_TYPE, 0});
 
@@ -32,6 +34,20 @@ final class SilenceMonitor {
     private @Nullable CompletableFuture<?> probe;
     private long lastSendNanos = Network.NEVER;
     private long firstUnansweredReadNanos = Network.NEVER;
+    private double timeoutTicks = MIN_TIMEOUT_TICKS;
+
+    /** A node that answers late is overloaded, and thousands of probes would add to its load. */
+    private void endSilence() {
+      timeoutTicks =
+          Math.max(
+              Math.max(MIN_TIMEOUT_TICKS, timeoutTicks * 15 / 16),
+              Math.min(MAX_TIMEOUT_TICKS, 4 * silentTickCount));
+      silentTickCount = 0;
+      if (probe != null) {
+        probe.cancel(false);
+        probe = null;
+      }
+    }
   }
 
   private final SocketNetwork network;
@@ -59,11 +75,7 @@ final class SilenceMonitor {
   void recordRead(PeerSession session, boolean isWithinFrame) {
     Activity activity = session.getActivity();
     activity.isAwaitingInput = session.getQueue().getByteCount() > 0 && activity.isAwaitingInput;
-    activity.silentTickCount = 0;
-    if (activity.probe != null) {
-      activity.probe.cancel(false);
-      activity.probe = null;
-    }
+    activity.endSilence();
     long now = loop.nowNanos();
     if (activity.firstUnansweredReadNanos <= activity.lastSendNanos) {
       activity.firstUnansweredReadNanos = now;
@@ -99,6 +111,8 @@ final class SilenceMonitor {
     for (PeerSession session :
         sessions.stream().filter(candidate -> candidate.getActivity().isAwaitingInput).toList()) {
       scheduleTick();
+      // The time that the handshake takes counts too, and so sets the first timeout.
+      session.getActivity().silentTickCount++;
       if (session.isEstablished() && !session.isClosed()) {
         checkSession(session);
       }
@@ -107,16 +121,20 @@ final class SilenceMonitor {
 
   private void checkSession(PeerSession session) {
     Activity activity = session.getActivity();
-    activity.silentTickCount++;
-    if (activity.silentTickCount == PING_TICK) {
+    int timeoutTicks = (int) activity.timeoutTicks;
+    if (activity.silentTickCount == timeoutTicks / 2) {
       sendKeepalive(session, PING);
-    } else if (activity.silentTickCount > PING_TICK) {
-      if (activity.probe == null || activity.probe.isCompletedExceptionally()) {
-        activity.probe = network.startProbe(session.getPeer());
-      } else if (activity.probe.isDone()) {
-        network.closeSession(
-            session, DisconnectCause.UNREACHABLE, "the connection is silent, but a new one works");
-      }
+    } else if (activity.silentTickCount >= timeoutTicks
+        && (activity.probe == null || activity.probe.isCompletedExceptionally())) {
+      activity.probe = network.startProbe(session.getPeer());
+      activity.probe.thenRun(() -> loop.schedule(PROBE_GRACE_NANOS, () -> closeIfSilent(session)));
+    }
+  }
+
+  private void closeIfSilent(PeerSession session) {
+    if (session.getActivity().probe != null) {
+      network.closeSession(
+          session, DisconnectCause.UNREACHABLE, "the connection is silent, but a new one works");
     }
   }
 }
