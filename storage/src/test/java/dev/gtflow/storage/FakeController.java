@@ -7,6 +7,7 @@ import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.util.List;
@@ -34,7 +35,23 @@ final class FakeController {
   private final Set<TaskId> deletedTasks = new TreeSet<>();
   private final Map<String, FakeReplica> replicas = new TreeMap<>();
   private Snapshot snapshot = new Snapshot(0, nodes, assignments, segmentLists, deletedTasks);
+  private StripeGroups stripeGroups = new StripeGroups(StripeGroups.MAX_TOLERANCE, List.of());
   private LongSupplier delayNanos = () -> 1_000_000;
+
+  StripeGroups getStripeGroups() {
+    return stripeGroups;
+  }
+
+  /** Replicas see the groups without a delay. */
+  void setStripeGroups(StripeGroups groups) {
+    stripeGroups = groups;
+    commitChanges();
+  }
+
+  void removeServer(String nodeId) {
+    nodes.remove(nodeId);
+    commitChanges();
+  }
 
   Snapshot getSnapshot() {
     return snapshot;

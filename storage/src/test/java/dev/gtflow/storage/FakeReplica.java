@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentList;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
@@ -95,6 +96,11 @@ final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
   @Override
   public boolean isDeleted(LogId log) {
     return snapshot.deletedTasks().contains(log.task());
+  }
+
+  @Override
+  public StripeGroups getStripeGroups() {
+    return controller.getStripeGroups();
   }
 
   @Override

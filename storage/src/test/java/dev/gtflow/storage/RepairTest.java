@@ -3,6 +3,7 @@ package dev.gtflow.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
@@ -125,7 +126,11 @@ class RepairTest {
   @Test
   void boundsTheHealthyDiskWhileTheOthersAreFull() {
     startCluster(3);
+    // With a segment of two members, the owner then tries each full server in turn.
+    getServer(2).powerOff();
+    openLog(0);
     appendEntries(5);
+    cluster.startServers(cluster.servers);
     long usedBytes = getServer(0).getDisk().getUsedBytes();
     cluster.servers.subList(1, 3).forEach(server -> server.getDisk().setCapacityBytes(0));
     IntStream.range(0, 20).forEach(unused -> log.append(createEntry()));
@@ -219,6 +224,60 @@ class RepairTest {
     log.trim(40);
 
     cluster.awaitResult(append);
+  }
+
+  @Test
+  void movesOneShardOfEachEntryWhenAGroupGetsAnotherServer() {
+    startNarrowCluster();
+    appendEntries(100);
+
+    cluster.controller.setStripeGroups(
+        new StripeGroups(1, List.of(List.of("s000", "s001", "s003"))));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(getRepairedBytes()).isEqualTo(100L * ENTRY_BYTES);
+    assertThat(getServer(2).getStorage().getDiskUsage().historyBytes()).isZero();
+    getServer(0).getDisk().failReadsIf(path -> true);
+    assertReadableWithout(cluster.servers.subList(1, 3));
+  }
+
+  @Test
+  void copiesNothingForADeadServerAndOneShardOfEachEntryAfterItsRemoval() {
+    startNarrowCluster();
+    appendEntries(100);
+
+    getServer(2).powerOff();
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(getRepairedBytes()).isZero();
+
+    cluster.controller.removeServer("s002");
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(getRepairedBytes()).isEqualTo(100L * ENTRY_BYTES);
+    assertThat(getServer(0).getStorage().getTolerance()).isEqualTo(new Tolerance(1, 1, 0));
+  }
+
+  @Test
+  void stopsACopyWhenTheServersReturn() {
+    startNarrowCluster();
+    appendEntries(1000);
+    cluster.servers.forEach(server -> server.getDisk().setMaxSyncLatency(Duration.ofMillis(400)));
+    cluster.servers.subList(1, 3).forEach(TestServer::powerOff);
+    cluster.waitUntil("the copy starts", () -> getRepairedBytes() > 0);
+
+    cluster.startServers(cluster.servers);
+    cluster.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(getRepairedBytes()).isLessThan(3 * 300L * ENTRY_BYTES);
+    assertThat(getServer(3).getStorage().getDiskUsage().historyBytes()).isZero();
+    assertReadableWithout(cluster.servers.subList(3, 7));
+  }
+
+  /** Starts seven servers, of which the first three form the log's stripe group. */
+  private void startNarrowCluster() {
+    cluster = TestCluster.startCluster(1, 7, TestCluster.SMALL_FILES);
+    cluster.controller.setStripeGroups(
+        new StripeGroups(1, List.of(List.of("s000", "s001", "s002"))));
+    openLog(0);
   }
 
   private void startCluster(int serverCount) {

@@ -14,14 +14,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -34,15 +31,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class Journal {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
-  private static final long START_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The capacity and the free space of a file system; both are 0 if they are unknown. */
   public record DiskSpace(long totalBytes, long freeBytes) {}
 
-  private record Content(JournalScanner.Result files, List<ExtentGroup> extentGroups) {}
-
   private final JournalDirectory directory;
-  private final JournalScanner.Result scan;
+  private final JournalStartup startup;
   private final ShardIndex index;
   private final StorageSettings settings;
   private final Runnable onCorruption;
@@ -55,7 +49,6 @@ public final class Journal {
   private final Compactor compactor;
   private final Scrubber scrubber;
   private final Counter corruptionCounter;
-  private Optional<String> startFailure = Optional.empty();
   private Function<SegmentId, IndexRange> publishedRanges = segment -> IndexRange.ALL;
 
   private Journal(
@@ -63,7 +56,7 @@ public final class Journal {
       DiskLoop batchLoop,
       JournalDirectory directory,
       LogId.Kind kind,
-      Content content,
+      JournalStartup startup,
       StorageSettings settings,
       Metrics metrics,
       Runnable onCorruption) {
@@ -71,12 +64,12 @@ public final class Journal {
     this.directory = directory;
     this.settings = settings;
     this.onCorruption = onCorruption;
-    scan = content.files();
-    index = scan.index();
+    this.startup = startup;
+    index = startup.getScan().index();
     historyLoop = createDiskLoop(environment, directory.getExtents().path());
     extents =
         new ExtentStore(
-            historyLoop, directory.getExtents(), content.extentGroups(), this::getNeededRange);
+            historyLoop, directory.getExtents(), startup.getExtentGroups(), this::getNeededRange);
     // Files are recycled on the batch loop, so a read there finds every shard that was live.
     batchReader =
         new ShardReader(batchLoop, directory, index, this::getNeededRange, this::handleCorruption);
@@ -128,8 +121,8 @@ public final class Journal {
             "Findings of corrupt or unreadable data.",
             "journal",
             directory.path());
-    corruptionCounter.add(scan.damage().stream().count() + listCorruptSegments().size());
-    scan.damage().ifPresent(damage -> LOG.warn("the journal is damaged: {}", damage));
+    corruptionCounter.add(findDamage().stream().count() + listCorruptSegments().size());
+    findDamage().ifPresent(damage -> LOG.warn("the journal is damaged: {}", damage));
     for (SegmentId segment : listCorruptSegments()) {
       LOG.warn("{} has lost shards of log {}", directory.path(), segment.log());
     }
@@ -149,22 +142,15 @@ public final class Journal {
     JournalDirectory directory = JournalDirectory.ofKind(environment.getDisk(), kind);
     DiskLoop batchLoop = createDiskLoop(environment, directory.path());
     batchLoop.submit(
-        () -> {
-          JournalScanner.Result scan = JournalScanner.scanJournal(directory, false);
-          // Peers must never see a position that a power loss can still undo.
-          if (scan.lastBatch().isPresent()) {
-            directory.syncFile(scan.index().getLastFileId());
-          }
-          return new Content(scan, directory.getExtents().listGroups());
-        },
-        content ->
+        () -> new JournalStartup(directory),
+        startup ->
             result.complete(
                 new Journal(
                     environment,
                     batchLoop,
                     directory,
                     kind,
-                    content,
+                    startup,
                     settings,
                     metrics,
                     onCorruption)),
@@ -192,11 +178,8 @@ public final class Journal {
           scrubber.startPass();
           result.complete(null);
         };
-    Set<Long> usedFileIds =
-        index.summarizeFiles().stream()
-            .map(BatchMetadata.FileSummary::id)
-            .collect(Collectors.toSet());
-    prepareFiles(usedFileIds, onReady);
+    startup.prepareFiles(
+        batchLoop, findDamage().isEmpty() ? onReady : () -> committer.forceCommit(onReady));
     return result;
   }
 
@@ -207,12 +190,12 @@ public final class Journal {
 
   /** Returns the cluster that wrote the last batch, or 0 if it is unknown or nothing is stored. */
   public long getClusterId() {
-    return scan.getClusterId();
+    return startup.getScan().getClusterId();
   }
 
   /** Returns the loss of a batch with unknown content that was found at start-up, if any. */
   public Optional<String> findDamage() {
-    return scan.damage();
+    return startup.getScan().damage();
   }
 
   public long sumLiveBytes() {
@@ -239,7 +222,7 @@ public final class Journal {
 
   /** Returns why no more shards can be stored, if that is the case. */
   public Optional<String> findRefusalCause() {
-    return startFailure.or(committer::findWriteFailure);
+    return startup.findWriteFailure().or(committer::findWriteFailure);
   }
 
   /** Returns a description of a full, slow or corrupt disk. */
@@ -439,30 +422,6 @@ public final class Journal {
 
   private static DiskLoop createDiskLoop(Environment environment, String path) {
     return new DiskLoop(environment.createLoop(path.replace('/', '-')), environment.getMainLoop());
-  }
-
-  private void prepareFiles(Set<Long> usedFileIds, Runnable onReady) {
-    batchLoop.submit(
-        () -> {
-          if (scan.lastBatch().isPresent()) {
-            directory.rewriteBatch(scan.lastBatch().get());
-          }
-          directory.deleteFilesExcept(usedFileIds);
-          return scan.damage();
-        },
-        damage -> {
-          startFailure = Optional.empty();
-          damage.ifPresentOrElse(unused -> committer.forceCommit(onReady), onReady);
-        },
-        failure -> {
-          if (startFailure.isEmpty()) {
-            LOG.warn("cannot write the journal: {}", failure.getMessage());
-          }
-          startFailure = Optional.of("cannot write the journal: " + failure.getMessage());
-          batchLoop
-              .mainLoop()
-              .schedule(START_RETRY_NANOS, () -> prepareFiles(usedFileIds, onReady));
-        });
   }
 
   private IndexRange getNeededRange(SegmentId segment) {

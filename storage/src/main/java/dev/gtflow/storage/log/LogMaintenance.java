@@ -150,7 +150,7 @@ final class LogMaintenance {
             index + 1 < segments.size()
                 ? segments.get(index + 1).firstIndex()
                 : log.getDurableIndex();
-        health.recordAuditStart();
+        health.recordAuditStart(segment);
         repairCheck = policy -> {};
         repair =
             new SegmentAudit(
@@ -193,8 +193,9 @@ final class LogMaintenance {
   }
 
   private boolean isCopyDue(RepairPolicy policy, Segment segment) {
+    SegmentHealth health = getHealth(segment);
     return policy.isCopyDue(
-        segment, selector.selectMembers(segment), getHealth(segment).isOverdue());
+        segment, selector.selectMembers(segment), health.isOverdue(), health.getHolderCount());
   }
 
   private void startMerge(List<Segment> segments, List<Member> members) {

@@ -37,27 +37,28 @@ final class RepairPolicy {
   /** Returns whether the segment differs from what healthy servers would store. */
   boolean isDegraded(Segment segment, List<Member> candidates) {
     return !segment.members().stream().allMatch(selector::isAvailable)
-        || isCopyDue(segment, candidates, true);
+        || isCopyDue(segment, candidates, true, 0);
   }
 
   /**
    * Returns whether a closed segment must be encoded anew on {@code candidates}.
    *
    * @param isOverdue whether it has been degraded for the repair delay
+   * @param holderCount how many available members are known to hold each entry
    */
-  boolean isCopyDue(Segment segment, List<Member> candidates, boolean isOverdue) {
+  boolean isCopyDue(Segment segment, List<Member> candidates, boolean isOverdue, int holderCount) {
     return !candidates.isEmpty()
         && (segment.members().stream().anyMatch(selector::isLost)
             || segment.members().size() - segment.dataShardCount() < tolerance
             || (isOverdue
-                && (isBelowAttainableTolerance(segment)
+                && (isBelowAttainableTolerance(segment, holderCount)
                     || isWasteful(segment, candidates)
                     || isMisplaced(segment, candidates))));
   }
 
   /** Returns whether the log must continue in a new segment on {@code candidates}. */
   boolean isRenewalDue(Segment open, List<Member> candidates, boolean isOverdue) {
-    return isCopyDue(open, candidates, isOverdue)
+    return isCopyDue(open, candidates, isOverdue, 0)
         || (!candidates.isEmpty() && open.writeQuorum() - open.dataShardCount() < tolerance)
         || (isOverdue
             && candidates.size() == open.members().size()
@@ -76,7 +77,7 @@ final class RepairPolicy {
         candidates.stream().filter(candidate -> !memberIds.contains(candidate.nodeId())).iterator();
     boolean isMoveDue = health.isOverdue() && isMisplaced(segment, candidates);
     int holderCount = health.getHolderCount();
-    int quorum = Math.min(Math.max(segment.writeQuorum(), holderCount), health.getMaxHolderCount());
+    int quorum = health.getVerifiedQuorum(segment);
     for (int index = 0; index < members.size(); index++) {
       Member member = members.get(index);
       if (!selector.isLost(member) && (!isMoveDue || candidates.contains(member))) {
@@ -114,8 +115,10 @@ final class RepairPolicy {
         .filter(current -> !current.equals(member) && !selector.isLost(current));
   }
 
-  private boolean isBelowAttainableTolerance(Segment segment) {
-    return selector.computePresentTolerance(segment) < attainableTolerance;
+  private boolean isBelowAttainableTolerance(Segment segment, int holderCount) {
+    return Math.max(
+            selector.computePresentTolerance(segment), holderCount - segment.dataShardCount())
+        < attainableTolerance;
   }
 
   // The next snapshot frees a checkpoint segment's space without any copying.

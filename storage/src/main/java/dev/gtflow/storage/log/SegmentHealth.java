@@ -4,6 +4,7 @@ import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
 import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,7 @@ final class SegmentHealth {
   private Backoff copyBackoff = new Backoff();
   private Set<MemberRun> availableRuns = Set.of();
   private Set<MemberRun> auditedRuns = new HashSet<>();
+  private List<Member> auditedMembers = List.of();
   private int auditedCount;
   private SegmentAudit.@Nullable Result audit;
   private OptionalLong degradedSinceNanos = OptionalLong.empty();
@@ -91,9 +93,11 @@ final class SegmentHealth {
         : Math.max(0, audit.holderCount() - (auditedCount - auditedRuns.size()));
   }
 
-  /** Returns the upper limit that the last audit found for the segment's write quorum. */
-  int getMaxHolderCount() {
-    return audit == null ? Integer.MAX_VALUE : audit.maxHolderCount();
+  /** Returns how many of the segment's members, available or not, hold each entry. */
+  int getVerifiedQuorum(Segment segment) {
+    return audit != null && auditedMembers.equals(segment.members())
+        ? Math.min(Math.max(segment.writeQuorum(), audit.holderCount()), audit.maxHolderCount())
+        : segment.writeQuorum();
   }
 
   boolean isAuditDue() {
@@ -109,7 +113,8 @@ final class SegmentHealth {
     audit = null;
   }
 
-  void recordAuditStart() {
+  void recordAuditStart(Segment segment) {
+    auditedMembers = segment.members();
     audit = null;
     auditedRuns = new HashSet<>(availableRuns);
     auditedCount = auditedRuns.size();

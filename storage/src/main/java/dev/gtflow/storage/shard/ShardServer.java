@@ -22,14 +22,10 @@ import dev.gtflow.storage.shard.ShardMessages.AppendResults;
 import dev.gtflow.storage.shard.ShardMessages.AppendShard;
 import dev.gtflow.storage.shard.ShardMessages.AppendStatus;
 import dev.gtflow.storage.shard.ShardMessages.DiscardSegments;
-import dev.gtflow.storage.shard.ShardMessages.ListShards;
 import dev.gtflow.storage.shard.ShardMessages.MarksReply;
-import dev.gtflow.storage.shard.ShardMessages.ReadShards;
 import dev.gtflow.storage.shard.ShardMessages.ReportCorruption;
 import dev.gtflow.storage.shard.ShardMessages.RestoreReply;
 import dev.gtflow.storage.shard.ShardMessages.RestoreShards;
-import dev.gtflow.storage.shard.ShardMessages.ShardRanges;
-import dev.gtflow.storage.shard.ShardMessages.ShardsReply;
 import dev.gtflow.storage.shard.ShardMessages.UpdateMarks;
 import dev.gtflow.storage.witness.JournalPositions;
 import dev.gtflow.storage.witness.PositionWitness;
@@ -52,9 +48,6 @@ import org.jspecify.annotations.Nullable;
  * Files then tend to be wholly live or wholly dead, and compaction has little to copy.
  */
 public final class ShardServer {
-  private static final int MAX_READ_BYTES = 4 << 20;
-  private static final int MAX_PENDING_READ_COUNT = 1024;
-  private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long CORRUPTION_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -71,8 +64,6 @@ public final class ShardServer {
   private final Map<Peer, List<AppendResult>> unsentResults = new LinkedHashMap<>();
   private Optional<DiskMonitor> monitor = Optional.empty();
   private @Nullable Member identity;
-  private int pendingReadCount;
-  private long readProgressNanos;
   private boolean isCollectionScheduled;
   private boolean isReportScheduled;
 
@@ -170,8 +161,7 @@ public final class ShardServer {
   private void registerHandlers() {
     messenger.subscribe(AppendShard.class, Permission.NODE, this::handleAppend);
     messenger.serve(UpdateMarks.class, Permission.NODE, (peer, request) -> updateMarks(request));
-    messenger.serve(ReadShards.class, Permission.NODE, (peer, request) -> readShards(request));
-    messenger.serve(ListShards.class, Permission.NODE, (peer, request) -> listShards(request));
+    new ShardReadService(loop, catalog, this::getJournal).registerHandlers(messenger);
     messenger.serve(
         RestoreShards.class, Permission.NODE, (peer, request) -> restoreShards(request));
     messenger.subscribe(
@@ -227,55 +217,6 @@ public final class ShardServer {
       journal.writeMarks(segment.log(), request.marks(), reply);
     }
     return result;
-  }
-
-  private CompletableFuture<ShardsReply> readShards(ReadShards request) {
-    admitRead();
-    int maxBytes = Math.max(1, Math.min(request.maxBytes(), MAX_READ_BYTES));
-    return getJournal(request.segment())
-        .readShards(request.segment(), request.fromIndex(), request.endIndex(), maxBytes)
-        .thenApply(
-            shards -> {
-              endRead();
-              return new ShardsReply(shards);
-            });
-  }
-
-  private CompletableFuture<ShardRanges> listShards(ListShards request) {
-    SegmentId segment = request.segment();
-    if (catalog.getSegmentList(segment.log()).version() < request.listVersion()) {
-      throw new RequestException(
-          RequestException.UNAVAILABLE,
-          "version " + request.listVersion() + " of the segment list has not arrived yet");
-    }
-    admitRead();
-    CompletableFuture<ShardRanges> result = new CompletableFuture<>();
-    getJournal(segment)
-        .listShards(
-            segment,
-            request.shardIndex(),
-            request.range(),
-            indexes -> {
-              endRead();
-              result.complete(new ShardRanges(indexes.toBounds()));
-            });
-    return result;
-  }
-
-  private void admitRead() {
-    if (pendingReadCount == 0) {
-      readProgressNanos = loop.nowNanos();
-    } else if (pendingReadCount >= MAX_PENDING_READ_COUNT
-        || loop.nowNanos() - readProgressNanos > READ_TIMEOUT_NANOS) {
-      throw new RequestException(
-          RequestException.UNAVAILABLE, pendingReadCount + " reads are waiting for the disk");
-    }
-    pendingReadCount++;
-  }
-
-  private void endRead() {
-    pendingReadCount--;
-    readProgressNanos = loop.nowNanos();
   }
 
   private CompletableFuture<RestoreReply> restoreShards(RestoreShards request) {
