@@ -1,10 +1,5 @@
 package dev.gtflow.simulation;
 
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
-
 /** The faults that a run may draw. Each run enables a random subset, so that each can dominate. */
 enum Fault {
   KILL,
@@ -59,12 +54,5 @@ enum Fault {
   ROLE_CHANGE,
   RESTART_OF_SURVIVORS,
   TOLERATED_FAILURES,
-  CLUSTER_RESTORE;
-
-  /** The faults that find known defects. A run draws them only on request. */
-  private static final Set<Fault> FAILING = EnumSet.of(LASTING_DISK_FAULT);
-
-  static List<Fault> listDefaults() {
-    return Stream.of(values()).filter(fault -> !FAILING.contains(fault)).toList();
-  }
+  CLUSTER_RESTORE
 }

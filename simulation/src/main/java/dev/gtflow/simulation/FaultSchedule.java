@@ -177,10 +177,11 @@ final class FaultSchedule {
   void checkProgress() {
     LOG.info("checking progress with the failed servers {}", failedServers);
     if (isMembershipChanging) {
-      // A removal includes a repair, for which there is no promised time.
-      workload.awaitCommand();
+      // A removal may be refused, or its repair be slow, until the lasting faults end.
+      workload.finishInput(PROGRESS_TIMEOUT, Optional::empty);
+    } else {
+      workload.finishInput(PROGRESS_TIMEOUT);
     }
-    workload.finishInput(PROGRESS_TIMEOUT);
     workload.resumeInput();
   }
 

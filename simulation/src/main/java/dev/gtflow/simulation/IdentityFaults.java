@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
@@ -44,10 +45,6 @@ final class IdentityFaults {
   /** One server keeps running on its own disk, since nothing else could tell that these are old. */
   void mountOldVolumes() {
     schedule.repairCluster();
-    if (cluster.getTolerance() == 0) {
-      // A server that stores no shards may write nothing, and its copy is then not old.
-      return;
-    }
     Map<SimulatedNode, SimulatedDisk> copies = new LinkedHashMap<>();
     schedule.drawServers().stream()
         .limit(cluster.getServers().size() - 1L)
@@ -172,6 +169,7 @@ final class IdentityFaults {
     LOG.info("mounting wrong volumes on {}", servers);
     schedule.reserveServers(servers);
     List<SimulatedDisk> ownDisks = servers.stream().map(SimulatedNode::getDisk).toList();
+    List<ProcessIdentity> identities = servers.stream().map(IdentityFaults::getIdentity).toList();
     for (SimulatedNode server : servers) {
       server.expectExits(Exits::isIdentityConflict);
       server.replaceDisk(volumes.apply(server));
@@ -179,11 +177,25 @@ final class IdentityFaults {
     }
     workload.runFor(schedule.drawLongDuration());
     for (int index = servers.size() - 1; index >= 0; index--) {
+      if (hasResumedVoter(servers.get(index), identities.get(index))) {
+        continue;
+      }
       LOG.info("{} gets its own volume back", servers.get(index));
       servers.get(index).replaceDisk(ownDisks.get(index));
       servers.get(index).ensureRunning();
       workload.runFor(random.nextBoolean() ? Duration.ZERO : schedule.drawDuration().dividedBy(2));
     }
+  }
+
+  /** A copy that lacks no write is not old. Once it may have voted, the original is. */
+  private static boolean hasResumedVoter(SimulatedNode server, ProcessIdentity previous) {
+    ProcessIdentity current = getIdentity(server);
+    return current.clusterId() == previous.clusterId()
+        && current.claim().incarnations().equals(previous.claim().incarnations());
+  }
+
+  private static ProcessIdentity getIdentity(SimulatedNode server) {
+    return server.getProcess().getNetwork().getPeerPolicy().getLocalIdentity();
   }
 
   private Workload startOtherWorkload() {

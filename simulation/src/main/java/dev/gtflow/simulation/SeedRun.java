@@ -59,8 +59,7 @@ final class SeedRun {
   }
 
   private static List<Fault> drawFaults(RandomGenerator random, List<Fault> requiredFaults) {
-    List<Fault> candidates = new ArrayList<>(Fault.listDefaults());
-    candidates.addAll(requiredFaults);
+    List<Fault> candidates = List.of(Fault.values());
     List<Fault> faults = new ArrayList<>();
     for (int index = random.nextInt(2, 10); index > 0; index--) {
       List<Fault> options =

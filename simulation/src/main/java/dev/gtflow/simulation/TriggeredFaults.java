@@ -1,13 +1,17 @@
 package dev.gtflow.simulation;
 
+import dev.gtflow.control.raft.RaftStatus;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +25,7 @@ final class TriggeredFaults {
   private static final Duration MIN_TRIGGER_INTERVAL = Duration.ofMillis(20);
   private static final Duration ARMED_DURATION = Duration.ofSeconds(10);
   private static final List<String> PACKAGE_PREFIXES =
-      Stream.of("control.raft", "control.raft", "control", "storage", "runtime", "server")
+      Stream.of("control.raft", "control", "storage", "runtime", "server")
           .map("dev.gtflow."::concat)
           .toList();
 
@@ -39,10 +43,9 @@ final class TriggeredFaults {
   private final Simulator simulator;
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
-  private @Nullable TransitionDetector detector;
+  private BiPredicate<SimulatedNode, Long> isTrigger = (node, byteCount) -> false;
   private List<Action> actions = List.of();
   private Runnable endPartition = () -> {};
-  private int meanTransitionCount;
   private int remainingCount;
   private long nextTriggerNanos;
 
@@ -57,11 +60,9 @@ final class TriggeredFaults {
 
   /** Runs {@code stimulus}, and applies up to four faults at the transitions that follow. */
   void disturbOperation(Runnable stimulus) {
-    String packagePrefix = schedule.choose(PACKAGE_PREFIXES);
-    detector = new TransitionDetector(simulator, packagePrefix);
+    isTrigger = random.nextBoolean() ? createLeaderTrigger() : createStackTrigger();
     actions =
         random.nextBoolean() ? List.of(Action.values()) : List.of(Action.ISOLATE, Action.SPLIT);
-    meanTransitionCount = 1 << random.nextInt(1, 5);
     simulator.getNetwork().setFrameListener(this::handleEvent);
     boolean observesDisks = random.nextBoolean();
     for (SimulatedNode server : cluster.getServers()) {
@@ -73,24 +74,45 @@ final class TriggeredFaults {
     schedule.getWorkload().runFor(WARM_UP);
     stimulus.run();
     remainingCount = random.nextInt(1, 5);
-    LOG.info("{} faults follow transitions in {}", remainingCount, packagePrefix);
+    LOG.info("{} faults follow transitions", remainingCount);
     simulator.runUntil(() -> remainingCount == 0, ARMED_DURATION);
     remainingCount = 0;
-    detector = null;
+    isTrigger = (node, byteCount) -> false;
+    simulator.getNetwork().setFrameListener((source, byteCount) -> {});
     schedule.getWorkload().runFor(schedule.drawDuration());
   }
 
+  private BiPredicate<SimulatedNode, Long> createStackTrigger() {
+    TransitionDetector detector =
+        new TransitionDetector(simulator, schedule.choose(PACKAGE_PREFIXES));
+    int meanTransitionCount = 1 << random.nextInt(1, 5);
+    return (node, byteCount) ->
+        detector.isTransition(node.getAddress(), byteCount)
+            && random.nextInt(meanTransitionCount) == 0;
+  }
+
+  /**
+   * Mostly fires at the first frame or write of a leader whose term or voters have just changed.
+   */
+  private BiPredicate<SimulatedNode, Long> createLeaderTrigger() {
+    Map<SimulatedNode, Optional<RaftStatus>> statuses = new HashMap<>();
+    return (node, byteCount) -> {
+      Optional<RaftStatus> status = node.getNode().getControl().findRaftStatus();
+      return !status.equals(statuses.put(node, status))
+          && status.filter(RaftStatus::hasLeaderRole).isPresent()
+          && random.nextInt(4) > 0;
+    };
+  }
+
   private void handleEvent(Peer address, long byteCount) {
-    if (detector != null
-        && SimulatedProcess.findRunning().isPresent()
-        && detector.isTransition(address, byteCount)
-        && remainingCount > 0
-        && simulator.nowNanos() >= nextTriggerNanos
-        && random.nextInt(meanTransitionCount) == 0) {
-      cluster.getNodes().stream()
-          .filter(node -> node.getAddress().equals(address))
-          .findFirst()
-          .ifPresent(this::applyAction);
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (node.getAddress().equals(address)
+          && SimulatedProcess.findRunning().isPresent()
+          && isTrigger.test(node, byteCount)
+          && remainingCount > 0
+          && simulator.nowNanos() >= nextTriggerNanos) {
+        applyAction(node);
+      }
     }
   }
 

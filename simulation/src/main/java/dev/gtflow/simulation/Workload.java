@@ -201,11 +201,16 @@ final class Workload {
 
   /** Requires all input, and one new line for each key, to reach every sink's reader in time. */
   void finishInput(Duration timeout) {
+    finishInput(timeout, administrator::findUnfinishedCommand);
+  }
+
+  /** Waits for {@code otherObstacle} to clear, instead of for the running command. */
+  void finishInput(Duration timeout, Supplier<Optional<String>> otherObstacle) {
     inputs.forEach(ProducerInput::finishInput);
     waitUntilClear(
         () ->
-            administrator
-                .findUnfinishedCommand()
+            otherObstacle
+                .get()
                 .or(
                     () ->
                         inputs.stream()
