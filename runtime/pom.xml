@@ -13,6 +13,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm-commons</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.gtflow</groupId>
       <artifactId>gtflow-api</artifactId>
       <version>${project.version}</version>

@@ -88,7 +88,8 @@ public final class Codecs {
         },
         decoder ->
             decoder.readBoolean() ? Optional.of(elementCodec.read(decoder)) : Optional.empty(),
-        elementCodec.hasImmutableValues() ? null : value -> value.map(elementCodec::copy));
+        elementCodec.hasImmutableValues() ? null : value -> value.map(elementCodec::copy),
+        List.of(elementCodec));
   }
 
   public static <T> Codec<List<T>> ofList(Codec<T> elementCodec) {
@@ -107,7 +108,8 @@ public final class Codecs {
           }
           return Collections.unmodifiableList(list);
         },
-        list -> copyList(list, elementCodec));
+        list -> copyList(list, elementCodec),
+        List.of(elementCodec));
   }
 
   /** Returns a map codec that preserves iteration order. */
@@ -135,7 +137,8 @@ public final class Codecs {
           Map<K, V> copy = new LinkedHashMap<>();
           map.forEach((key, value) -> copy.put(keyCodec.copy(key), valueCodec.copy(value)));
           return Collections.unmodifiableMap(copy);
-        });
+        },
+        List.of(keyCodec, valueCodec));
   }
 
   private static <T> List<T> copyList(List<T> list, Codec<T> elementCodec) {
@@ -151,14 +154,15 @@ public final class Codecs {
   }
 
   // The implementations are records because the JIT compiler constant-folds record fields.
-  private record FunctionCodec<T>(
+  record FunctionCodec<T>(
       Schema schema,
       BiConsumer<Encoder, T> writer,
       Function<Decoder, T> reader,
-      @Nullable UnaryOperator<T> copier)
+      @Nullable UnaryOperator<T> copier,
+      List<Codec<?>> elementCodecs)
       implements Codec<T> {
     FunctionCodec(Schema schema, BiConsumer<Encoder, T> writer, Function<Decoder, T> reader) {
-      this(schema, writer, reader, null);
+      this(schema, writer, reader, null, List.of());
     }
 
     @Override

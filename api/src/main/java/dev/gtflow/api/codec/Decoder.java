@@ -1,6 +1,7 @@
 package dev.gtflow.api.codec;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable read cursor over a range of a byte array. */
 public final class Decoder {
@@ -9,6 +10,18 @@ public final class Decoder {
   private byte[] array = EMPTY;
   private int position;
   private int limit;
+
+  /** Present in a decoder of state. */
+  private @Nullable StringCache stateStrings;
+
+  /**
+   * Returns a long-lived decoder for ranges that change later. Its {@link Text} values are copies.
+   */
+  public static Decoder createForState() {
+    Decoder decoder = new Decoder();
+    decoder.stateStrings = new StringCache();
+    return decoder;
+  }
 
   /** Moves to a new range. Decoded {@link Text} values are views, so it must not change later. */
   public Decoder reset(byte[] source, int offset, int length) {
@@ -104,7 +117,15 @@ public final class Decoder {
 
   /** Returns a view of the next {@code length} bytes. */
   public Text readRaw(int length) {
-    return Text.wrap(array, consumeBytes(length), length);
+    Text view = Text.wrap(array, consumeBytes(length), length);
+    return stateStrings != null ? Text.wrap(view.toByteArray(), 0, length) : view;
+  }
+
+  String readString(int length) {
+    int start = consumeBytes(length);
+    return stateStrings == null
+        ? Utf8.decode(array, start, length)
+        : stateStrings.decode(array, start, length);
   }
 
   private int consumeBytes(int byteCount) {

@@ -6,6 +6,9 @@ import java.util.Arrays;
 public final class Encoder {
   private static final int WORD_PAYLOAD_BITS = 56;
 
+  /** Beyond this, {@link String#getBytes} repays its allocation. */
+  private static final int MAX_LOOPED_STRING_LENGTH = 64;
+
   private byte[] array = new byte[64];
   private int length;
 
@@ -60,11 +63,50 @@ public final class Encoder {
     length += Long.BYTES;
   }
 
+  /** Appends a placeholder for an unsigned varint, and returns its position. */
+  public int reserveCount() {
+    writeUnsigned(0);
+    return length - 1;
+  }
+
+  /** Replaces a placeholder, and moves the bytes after it if the count needs more than one. */
+  public void setCount(int position, int count) {
+    if (count <= Byte.MAX_VALUE) {
+      array[position] = (byte) count;
+      return;
+    }
+    byte[] tail = Arrays.copyOfRange(array, position + 1, length);
+    length = position;
+    writeUnsigned(count);
+    writeRaw(tail, 0, tail.length);
+  }
+
   /** Appends bytes without a length prefix. */
   public void writeRaw(byte[] source, int offset, int byteCount) {
     reserveBytes(byteCount);
     System.arraycopy(source, offset, array, length, byteCount);
     length += byteCount;
+  }
+
+  /** Appends a short ASCII string without an allocation, or returns false for any other. */
+  boolean tryWriteAscii(String value, boolean hasLengthPrefix) {
+    int characterCount = value.length();
+    if (characterCount > MAX_LOOPED_STRING_LENGTH) {
+      return false;
+    }
+    reserveBytes(characterCount + 1);
+    byte[] bytes = array;
+    bytes[length] = (byte) characterCount;
+    int start = hasLengthPrefix ? length + 1 : length;
+    for (int index = 0; index < characterCount; index++) {
+      char character = value.charAt(index);
+      if (character > Byte.MAX_VALUE) {
+        return false;
+      }
+      bytes[start + index] = (byte) character;
+    }
+    length = start + characterCount;
+    return true;
   }
 
   /** Writes up to 56 bits with one store, since a loop would mispredict the length. */

@@ -1,6 +1,7 @@
 package dev.gtflow.api.codec;
 
 import java.lang.invoke.MethodHandle;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,8 @@ record RecordCodec<T>(
     Schema schema,
     MethodHandle writer,
     MethodHandle reader,
-    @Nullable MethodHandle copier)
+    @Nullable MethodHandle copier,
+    List<Codec<?>> componentCodecs)
     implements Codec<T> {
   @Override
   public Schema getSchema() {

@@ -66,7 +66,7 @@ final class RecordCodecFactory {
     MethodHandle writer = MethodHandles.empty(methodType(void.class, Encoder.class, type));
     List<Schema.Field> fields = new ArrayList<>();
     MethodHandle[] componentCopiers = new MethodHandle[components.length];
-    boolean isImmutable = true;
+    List<Codec<?>> codecs = new ArrayList<>();
     // foldArguments runs its combiner first, so composing backwards executes in declaration order.
     for (int index = components.length - 1; index >= 0; index--) {
       RecordComponent component = components[index];
@@ -79,7 +79,7 @@ final class RecordCodecFactory {
       componentCopiers[index] =
           MethodHandles.filterReturnValue(
               lookup.unreflect(component.getAccessor()), findCopier(component.getType(), codec));
-      isImmutable &= codec.hasImmutableValues();
+      codecs.add(0, codec);
       reader = MethodHandles.foldArguments(reader, index, findReader(component.getType(), codec));
     }
     MethodHandle copier =
@@ -92,7 +92,10 @@ final class RecordCodecFactory {
         new Schema(Schema.Kind.RECORD, type.getSimpleName(), fields, List.of()),
         writer.asType(methodType(void.class, Encoder.class, Object.class)),
         reader.asType(methodType(Object.class, Decoder.class)),
-        isImmutable ? null : copier.asType(methodType(Object.class, Object.class)));
+        codecs.stream().allMatch(Codec::hasImmutableValues)
+            ? null
+            : copier.asType(methodType(Object.class, Object.class)),
+        List.copyOf(codecs));
   }
 
   private static MethodHandle findCopier(Class<?> type, Codec<?> codec)

@@ -9,22 +9,26 @@ record StringCodec() implements Codec<String> {
 
   @Override
   public void write(Encoder encoder, String value) {
-    Codecs.TEXT.write(encoder, Text.of(value));
+    if (!encoder.tryWriteAscii(value, /* hasLengthPrefix= */ true)) {
+      Codecs.TEXT.write(encoder, Text.of(value));
+    }
   }
 
   @Override
   public String read(Decoder decoder) {
-    return Codecs.TEXT.read(decoder).toString();
+    return decoder.readString(decoder.readLength());
   }
 
   @Override
   public void writeRecord(Encoder encoder, String value) {
-    Codecs.TEXT.writeRecord(encoder, Text.of(value));
+    if (!encoder.tryWriteAscii(value, /* hasLengthPrefix= */ false)) {
+      Codecs.TEXT.writeRecord(encoder, Text.of(value));
+    }
   }
 
   @Override
   public String readRecord(Decoder decoder) {
-    return Codecs.TEXT.readRecord(decoder).toString();
+    return decoder.readString(decoder.getRemaining());
   }
 
   @Override

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChainBenchmark implements ChainEnvironment, ChainOutput {
   /** One of three partitions at the peak load, with a checkpoint every 250 ms. */
-  private static final int KEY_COUNT = 20_000;
+  private static final int KEY_COUNT = Integer.getInteger("keys", 20_000);
 
   private static final int RECORDS_PER_CHECKPOINT = 125_000;
   private static final int CHECKPOINT_COUNT = Integer.getInteger("checkpoints", 120);

@@ -85,10 +85,11 @@ public final class PlainFleetJob implements Job {
     long windowMs = parameters.getPositiveLong("windowMs", 10_000);
     var byTruck = orderedBy(TRUCK).exactlyOnce();
     var byCustomer = orderedBy(CUSTOMER).exactlyOnce();
-    var events =
-        pipeline
-            .readLines("telemetry", TRUCK, ',', 0)
-            .process("parse", PlainFleetJob::createEventParser, EVENTS, ALERTS, REJECTS);
+    var lines = pipeline.readLines("telemetry", TRUCK, ',', 0);
+    if (parameters.getBoolean("archive", false)) {
+      lines.writeTo("archive", byTruck);
+    }
+    var events = lines.process("parse", PlainFleetJob::createEventParser, EVENTS, ALERTS, REJECTS);
     var plans =
         pipeline
             .readLines("plans", TRUCK, ',', 0)

@@ -70,7 +70,7 @@ public final class ChainInput {
   public boolean isBlockedByState() {
     StateMemory memory = invocation.store.getNodeMemory();
     return usedReserveBytes > memory.getLimitBytes() / STATE_RESERVE_DIVISOR
-        && memory.isExhausted();
+        && memory.isShareExhausted();
   }
 
   /**
@@ -98,7 +98,7 @@ public final class ChainInput {
       nowNanos = environment.nowNanos();
       adjustSliceBytes(position - sliceStart, nowNanos - sliceStartNanos);
       usedReserveBytes =
-          store.getNodeMemory().isExhausted()
+          store.getNodeMemory().isShareExhausted()
               ? usedReserveBytes + store.getUsedBytes() - previousBytes
               : 0;
     }

@@ -41,6 +41,12 @@ final class Invocation {
     this.store = store;
     this.partition = partition;
     this.partitionCount = partitionCount;
+    store.setStringKeySource(this::findStringKey);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Another codec may encode a string differently.
+  private @Nullable String findStringKey() {
+    return Codecs.STRING == (Codec<?>) activeKeyCodec ? (String) activeKey : null;
   }
 
   /** Returns a view of the key's record form that is valid until the next call. */

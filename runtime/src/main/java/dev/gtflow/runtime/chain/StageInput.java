@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.plan.StageCode;
@@ -24,6 +25,7 @@ final class StageInput implements BufferedEmitter {
   private final @Nullable Codec<Object> keyCodec;
   private final Object[] records = new Object[KeyPrefetcher.BATCH_SIZE];
   private final Object[] keys = new Object[KeyPrefetcher.BATCH_SIZE];
+  private final boolean hasStringKeys;
   private int recordCount;
 
   StageInput(
@@ -36,6 +38,7 @@ final class StageInput implements BufferedEmitter {
     this.invocation = invocation;
     this.operator = operator;
     keyCodec = code.keyCodec();
+    hasStringKeys = Codecs.STRING.equals((Codec<?>) keyCodec);
     keySelector = keyCodec == null ? null : code.keySelectors().get(inputIndex);
   }
 
@@ -84,8 +87,10 @@ final class StageInput implements BufferedEmitter {
       try {
         Object key = selector.apply(records[index]);
         keys[index] = key;
-        Text encoded = invocation.encodeKey(key, codec);
-        prefetcher.setKey(index, encoded.getArray(), encoded.getOffset(), encoded.getLength());
+        if (!hasStringKeys || !prefetcher.trySetKey(index, (String) key)) {
+          Text encoded = invocation.encodeKey(key, codec);
+          prefetcher.setKey(index, encoded.getArray(), encoded.getOffset(), encoded.getLength());
+        }
       } catch (Exception | Error e) {
         throw invocation.recordFailure(stageName, records[index], e);
       }

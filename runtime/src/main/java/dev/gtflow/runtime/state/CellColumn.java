@@ -1,19 +1,58 @@
 package dev.gtflow.runtime.state;
 
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Text;
 import org.jspecify.annotations.Nullable;
 
 /** A column whose content is one object, its cell, for each key that has any. */
 abstract class CellColumn<C> extends UpdatedColumn {
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCHED_BYTES = 512;
+
   final SlotArray<C> cells = new SlotArray<>();
+
+  private int useCount;
 
   CellColumn(KeyedStore store) {
     super(store);
   }
 
   final @Nullable C findCurrentCell() {
-    return cells.get(store.currentSlot);
+    C cell = cells.get(store.currentSlot);
+    if (cell != null) {
+      useCount++;
+    }
+    return cell;
+  }
+
+  /** Prefetches only if a good share of the previous batch has used this column. */
+  @Override
+  final long prefetchCells(int[] slots, int slotCount) {
+    long bits = 0;
+    if (useCount > slotCount / 4) {
+      bits = loadCells(slots, slotCount);
+    }
+    useCount = 0;
+    return bits;
+  }
+
+  private long loadCells(int[] slots, int slotCount) {
+    long bits = 0;
+    for (int index = 0; index < slotCount; index++) {
+      bits += cells.get(slots[index]) instanceof byte[] bytes ? bytes.length : 0;
+    }
+    for (int index = 0; index < slotCount; index++) {
+      if (cells.get(slots[index]) instanceof byte[] bytes) {
+        for (int position = Math.min(bytes.length, MAX_PREFETCHED_BYTES) - 1;
+            position >= 0;
+            position -= CACHE_LINE_BYTES) {
+          bits += bytes[position];
+        }
+      }
+    }
+    return bits;
   }
 
   @Override
@@ -21,15 +60,15 @@ abstract class CellColumn<C> extends UpdatedColumn {
     return cells.get(slot) == null;
   }
 
-  static void writeOptionalBytes(Encoder encoder, byte @Nullable [] value) {
-    encoder.writeUnsigned(value == null ? 0 : value.length + 1L);
+  static void writeOptionalBytes(Encoder encoder, @Nullable Text value) {
+    encoder.writeUnsigned(value == null ? 0 : value.getLength() + 1L);
     if (value != null) {
-      encoder.writeRaw(value, 0, value.length);
+      Codecs.TEXT.writeRecord(encoder, value);
     }
   }
 
-  static byte @Nullable [] readOptionalBytes(Decoder decoder) {
+  static @Nullable Text readOptionalBytes(Decoder decoder) {
     int length = (int) decoder.readUnsigned() - 1;
-    return length < 0 ? null : decoder.readRaw(length).toByteArray();
+    return length < 0 ? null : decoder.readRaw(length);
   }
 }

@@ -99,8 +99,14 @@ final class ChunkedList {
     moveHead(index);
   }
 
-  /** Returns to an earlier head and end. */
-  void rollBack(long previousHeadIndex, long previousEndIndex) {
+  /** Returns an action that returns to the present head and end. */
+  Runnable createUndoAction() {
+    long previousHeadIndex = headIndex;
+    long previousEndIndex = endIndex;
+    return () -> rollBack(previousHeadIndex, previousEndIndex);
+  }
+
+  private void rollBack(long previousHeadIndex, long previousEndIndex) {
     Map<Long, ListChunk> addedChunks = chunks.tailMap(previousEndIndex);
     addedChunks.values().forEach(ListChunk::release);
     addedChunks.clear();

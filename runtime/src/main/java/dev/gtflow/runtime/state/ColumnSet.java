@@ -8,7 +8,9 @@ final class ColumnSet {
   final List<RowColumn<?>> rowColumns = new ArrayList<>();
   final List<UpdatedColumn> cellColumns = new ArrayList<>();
 
+  final List<RowValueState<?>> rowValues = new ArrayList<>();
   private final List<String> names = new ArrayList<>();
+  private int valuesStartWord;
 
   void addColumn(String name, Column column) {
     if (column instanceof RowColumn<?> rowColumn) {
@@ -18,6 +20,34 @@ final class ColumnSet {
       names.add(name);
       cellColumns.add((UpdatedColumn) column);
     }
+  }
+
+  /** Lays out the row, with the values last because some are rarely used. Returns its length. */
+  int assignWords(int firstWord) {
+    for (RowValueState<?> value : rowValues) {
+      // Row deltas list their fields in the order of the columns.
+      int index = rowColumns.indexOf(value.row);
+      rowColumns.add(rowColumns.remove(index));
+      names.add(rowColumns.size() - 1, names.remove(index));
+    }
+    int word = firstWord;
+    for (RowColumn<?> column : rowColumns) {
+      word = column.assignWords(word);
+    }
+    valuesStartWord = rowValues.isEmpty() ? word : rowValues.get(0).row.getFirstWord();
+    return word;
+  }
+
+  /**
+   * Returns the part of a row without values used {@code maxUseCount} times or less since the last
+   * call.
+   */
+  int computeUsedRowLength(int maxUseCount) {
+    int length = valuesStartWord;
+    for (RowValueState<?> value : rowValues) {
+      length = value.takeUseCount() > maxUseCount ? value.row.getEndWord() : length;
+    }
+    return length;
   }
 
   List<String> getNames() {

@@ -12,6 +12,7 @@ public final class KeyPrefetcher {
 
   private final KeyedStore store;
   private final KeyTable table;
+  private final ColumnSet columns;
   private final long[] firstWords = new long[BATCH_SIZE];
   private final long[] secondWords = new long[BATCH_SIZE];
   private final int[] hashes = new int[BATCH_SIZE];
@@ -20,7 +21,8 @@ public final class KeyPrefetcher {
   @SuppressWarnings("UnusedVariable") // Java has no prefetch; this keeps the loads from removal.
   private long loadedBits;
 
-  KeyPrefetcher(KeyedStore store, KeyTable table) {
+  KeyPrefetcher(KeyedStore store, KeyTable table, ColumnSet columns) {
+    this.columns = columns;
     this.store = store;
     this.table = table;
   }
@@ -28,6 +30,18 @@ public final class KeyPrefetcher {
   public void setKey(int index, byte[] key, int offset, int length) {
     long first = table.computeFirstWord(key, offset, length);
     long second = KeyTable.computeSecondWord(key, offset, length);
+    setWords(index, first, second);
+  }
+
+  /** Sets a short ASCII key without encoding it, or returns false for any other. */
+  public boolean trySetKey(int index, String key) {
+    long first = RowTexts.packAscii(key, 0);
+    long second = RowTexts.packAscii(key, Long.BYTES);
+    setWords(index, first, second | KeyTable.computeLengthTag(key.length()));
+    return (first | second) >= 0 && key.length() <= KeyTable.MAX_INLINE_LENGTH;
+  }
+
+  private void setWords(int index, long first, long second) {
     firstWords[index] = first;
     secondWords[index] = second;
     hashes[index] = table.hashKey(first, second);
@@ -44,24 +58,31 @@ public final class KeyPrefetcher {
     }
     long[] rows = table.rows;
     int rowLength = table.getRowOffset(1);
+    int usedLength = columns.computeUsedRowLength(keyCount / 4);
     for (int index = 0; index < keyCount; index++) {
-      bits += loadWords(rows, slots[index] * rowLength, rowLength);
+      bits += loadWords(rows, slots[index] * rowLength, usedLength);
     }
     if (table.hasLongKeys()) {
       for (int index = 0; index < keyCount; index++) {
         bits += table.loadLongKey(slots[index], secondWords[index]);
       }
     }
+    for (UpdatedColumn column : columns.cellColumns) {
+      bits += column.prefetchCells(slots, keyCount);
+    }
     loadedBits = bits;
   }
 
   /**
-   * Loads a word in every cache line of up to 25 words, and returns their sum. Constant offsets
-   * share a bounds check, so that more rows fit in the processor's instruction window.
+   * Loads a word in every cache line of a row, and returns their sum. Constant offsets share a
+   * bounds check, so that more rows fit in the processor's instruction window.
    */
   static long loadWords(long[] words, int start, int length) {
     long sum = words[start] + words[start + length - 1];
     if (length > 2 * WORDS_PER_CACHE_LINE) {
+      for (int word = 3 * WORDS_PER_CACHE_LINE; word < length; word += WORDS_PER_CACHE_LINE) {
+        sum += words[start + word];
+      }
       return sum + words[start + WORDS_PER_CACHE_LINE] + words[start + 2 * WORDS_PER_CACHE_LINE];
     }
     return length > WORDS_PER_CACHE_LINE ? sum + words[start + WORDS_PER_CACHE_LINE] : sum;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyTable {
   static final int KEY_WORD_COUNT = 2;
 
-  private static final int MAX_INLINE_LENGTH = 15;
+  static final int MAX_INLINE_LENGTH = 15;
   private static final int TAG_SHIFT = 56;
   private static final long LONG_KEY_TAG = 0xFFL << TAG_SHIFT;
   private static final int INITIAL_CAPACITY = 16;
@@ -84,10 +84,14 @@ final class KeyTable {
     if (length > MAX_INLINE_LENGTH) {
       return LONG_KEY_TAG;
     }
-    long tag = (length + 1L) << TAG_SHIFT;
+    long tag = computeLengthTag(length);
     return length <= Long.BYTES
         ? tag
         : tag | Words.getPartialWord(key, offset + Long.BYTES, length - Long.BYTES);
+  }
+
+  static long computeLengthTag(int length) {
+    return (length + 1L) << TAG_SHIFT;
   }
 
   int hashKey(long first, long second) {
@@ -232,9 +236,9 @@ final class KeyTable {
     index[position] = (hash & ~mask) | (slot + 1);
   }
 
-  // The row and its checkpointed copy, in arrays that are on average a third empty.
+  // The array of rows is up to half empty.
   private long estimateBytes(byte @Nullable [] longKey) {
-    return 3L * Long.BYTES * rowLength + SLOT_OVERHEAD_BYTES + SlotArray.estimateBytes(longKey);
+    return 2L * Long.BYTES * rowLength + SLOT_OVERHEAD_BYTES + SlotArray.estimateBytes(longKey);
   }
 
   private int hashSlot(int slot) {

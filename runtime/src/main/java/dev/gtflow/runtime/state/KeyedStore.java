@@ -2,7 +2,6 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.graph.StateSpec;
@@ -22,7 +21,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keyed state of all stages of one task. They share one key table, so a record pays for one
@@ -30,6 +31,8 @@ import java.util.stream.IntStream;
  */
 public final class KeyedStore implements CheckpointParticipant {
   private static final int DEFAULT_SLICE_BYTES = 512 << 10;
+  private static final int MAX_SLICE_GROWTH = 32;
+  private static final String VALUE_ROW_SUFFIX = "#row";
 
   final MemoryAccount account;
   final SpillFile spillFile;
@@ -44,11 +47,13 @@ public final class KeyedStore implements CheckpointParticipant {
   private final long hashSeed;
   private final int snapshotSliceBytes;
   private final ColumnSet columns = new ColumnSet();
-  private final Encoder valueEncoder = new Encoder();
+
   private final ArrayDeque<Runnable> undoActions = new ArrayDeque<>();
   private final ArrayDeque<Integer> transactionStarts = new ArrayDeque<>();
   private final List<IdleTimerColumn> idleTimers = new ArrayList<>();
   private int rowLength = KeyTable.KEY_WORD_COUNT;
+  private Supplier<@Nullable String> stringKeySource = () -> null;
+  private long changedCollectionBytes;
   private KeyTable table;
   private SectionWriter writer;
   private SectionReader reader;
@@ -70,18 +75,23 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   public <F extends Enum<F>> RowState<F> createRowState(String name, Class<F> fields) {
-    return addRowColumn(name, fields);
+    return addRowColumn(name, fields.getEnumConstants().length);
   }
 
-  private <F extends Enum<F>> RowColumn<F> addRowColumn(String name, Class<F> fields) {
-    int fieldCount = fields.getEnumConstants().length;
-    RowColumn<F> column = addColumn(name, new RowColumn<F>(this, rowLength, fieldCount));
-    rowLength += fieldCount;
-    return column;
+  private <F extends Enum<F>> RowColumn<F> addRowColumn(String name, int fieldCount) {
+    return addColumn(name, new RowColumn<F>(this, fieldCount));
   }
 
   public <T> ValueState<T> createValueState(String name, Codec<T> codec) {
-    return addColumn(name, new ValueColumn<>(this, codec));
+    ValueColumn<T> column = addColumn(name, new ValueColumn<>(this, codec));
+    int wordCount = RowLayout.countStateWords(codec.getSchema());
+    if (wordCount == 0) {
+      return column;
+    }
+    RowValueState<T> state =
+        RowStateGenerator.createState(addRowColumn(name + VALUE_ROW_SUFFIX, wordCount), column);
+    columns.rowValues.add(state);
+    return state;
   }
 
   public <T> ListState<T> createListState(String name, Codec<T> codec) {
@@ -99,7 +109,7 @@ public final class KeyedStore implements CheckpointParticipant {
   public IdleTimerColumn createIdleTimers(String name, long timeoutMillis, LongSupplier clock) {
     IdleTimerColumn column =
         new IdleTimerColumn(
-            this, addRowColumn(name, IdleTimerColumn.Field.class), timeoutMillis, clock);
+            this, addRowColumn(name, IdleTimerColumn.Field.values().length), timeoutMillis, clock);
     idleTimers.add(column);
     return column;
   }
@@ -110,6 +120,7 @@ public final class KeyedStore implements CheckpointParticipant {
 
   /** Fixes the row layout, after all states have been created. */
   public void open() {
+    rowLength = columns.assignWords(KeyTable.KEY_WORD_COUNT);
     createTable();
     rows = table.rows;
   }
@@ -125,8 +136,15 @@ public final class KeyedStore implements CheckpointParticipant {
     return prefetcher;
   }
 
+  /**
+   * Supplies the selected key if it is at hand as a string, which saves converting it in values.
+   */
+  public void setStringKeySource(Supplier<@Nullable String> source) {
+    stringKeySource = source;
+  }
+
   public byte[] copyCurrentKey() {
-    return table.getKey(currentSlot).toByteArray();
+    return getCurrentKey().toByteArray();
   }
 
   /** Starts recording the changes to the selected key, for a rollback. Transactions nest. */
@@ -187,12 +205,14 @@ public final class KeyedStore implements CheckpointParticipant {
     if (!reader.isReplayFinished()) {
       throw new IllegalStateException("writeSection was called before finishReplay");
     }
-    return new CheckpointSection(writer.writeSection(snapshotSliceBytes));
+    Bytes section = writer.writeSection(snapshotSliceBytes);
+    changedCollectionBytes = 0;
+    return new CheckpointSection(section);
   }
 
   @Override
   public void restoreSection(Bytes section) {
-    reader.reserveSlots(reader.readSection(section, /* isImport= */ false, key -> true));
+    table.reserveSlots(reader.readSection(section, /* isImport= */ false, key -> true));
     rows = table.rows;
   }
 
@@ -211,15 +231,20 @@ public final class KeyedStore implements CheckpointParticipant {
 
   /** Makes {@link #importSection} skip a state whose stage moves to another task. */
   public void skipImportedState(String name, StateSpec state) {
+    if (state.kind() == StateSpec.Kind.VALUE) {
+      reader.skipColumn(
+          name + VALUE_ROW_SUFFIX,
+          new RowColumn<>(this, RowLayout.countStateWords(state.schemas().get(0))));
+    }
     reader.skipColumn(
         name,
         switch (state.kind()) {
           case VALUE -> new ValueColumn<>(this, Codecs.BYTES);
           case LIST -> new ListColumn<>(this, Codecs.BYTES);
           case MAP -> new MapColumn<>(this, Codecs.BYTES, Codecs.BYTES);
-          case ROW -> new RowColumn<>(this, 0, state.schemas().get(0).constants().size());
+          case ROW -> new RowColumn<>(this, state.schemas().get(0).constants().size());
           case TIMER -> new TimerColumn(this);
-          case IDLE_TIMER -> new RowColumn<>(this, 0, IdleTimerColumn.Field.values().length);
+          case IDLE_TIMER -> new RowColumn<>(this, IdleTimerColumn.Field.values().length);
           case RECORD_COUNT -> new CountColumn(this);
         });
   }
@@ -262,6 +287,15 @@ public final class KeyedStore implements CheckpointParticipant {
     return slot;
   }
 
+  @Nullable String findStringKey() {
+    return stringKeySource.get();
+  }
+
+  /** Returns a view that is valid until the next call. */
+  Text getCurrentKey() {
+    return table.getKey(currentSlot);
+  }
+
   void selectSlot(int slot) {
     currentSlot = slot;
     currentRow = getRowOffset(slot);
@@ -276,8 +310,16 @@ public final class KeyedStore implements CheckpointParticipant {
     writer.markCellChanged(slot);
   }
 
+  void countChangedBytes(int byteCount) {
+    changedCollectionBytes += byteCount;
+  }
+
+  /** Returns a large list's or map's slice, which must outpace the changes to bound the log. */
   int getSnapshotSliceBytes() {
-    return snapshotSliceBytes;
+    return (int)
+        Math.max(
+            snapshotSliceBytes,
+            Math.min(changedCollectionBytes, (long) MAX_SLICE_GROWTH * snapshotSliceBytes));
   }
 
   void continueSnapshotWith(Runnable continuation) {
@@ -292,20 +334,19 @@ public final class KeyedStore implements CheckpointParticipant {
     undoActions.push(action);
   }
 
-  /** Returns a view of the encoded value that is valid until the next call. */
-  <T> Text encode(Codec<T> codec, T value) {
-    valueEncoder.reset();
-    codec.writeRecord(valueEncoder, value);
-    return Text.wrap(valueEncoder.getArray(), 0, valueEncoder.getLength());
+  int hashBytes(Text bytes) {
+    return table.hashKey(
+        table.computeFirstWord(bytes.getArray(), bytes.getOffset(), bytes.getLength()),
+        KeyTable.computeSecondWord(bytes.getArray(), bytes.getOffset(), bytes.getLength()));
   }
 
   private void createTable() {
     SplittableRandom random = new SplittableRandom(hashSeed);
     table = new KeyTable(rowLength, account, random);
-    prefetcher = new KeyPrefetcher(this, table);
-    RowDeltas rowDeltas = new RowDeltas(table);
-    writer = new SectionWriter(table, columns, rowDeltas, random.nextLong());
-    reader = new SectionReader(this, table, columns, rowDeltas);
+    prefetcher = new KeyPrefetcher(this, table, columns);
+
+    writer = new SectionWriter(table, columns, new RowDeltas(table), random.nextLong());
+    reader = new SectionReader(this, table, columns);
   }
 
   private <C extends Column> C addColumn(String name, C column) {

@@ -12,13 +12,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * List state. An update holds the head index, the appended elements and, during a snapshot, a slice
- * of older elements. Slices go from newest to oldest, so that no entry has to hold a whole list.
+ * List state. A key's cell is a {@link PackedList}, until it outgrows that.
+ *
+ * <p>An update holds the head index, the appended elements and, during a snapshot, a slice of older
+ * elements. Slices go from newest to oldest, so that no entry has to hold a whole list.
  */
-final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListState<T> {
+final class ListColumn<T> extends CellColumn<Object> implements ListState<T> {
   private static final int CELL_BYTES = 128;
 
-  static final class Cell {
+  static final class ChunkedCell {
     final ChunkedList elements;
 
     /** Elements from this index on are in no checkpoint yet. */
@@ -27,17 +29,17 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
     /** Elements before this index are still missing from the current snapshot. */
     long snapshotEndIndex;
 
-    Cell(KeyedStore store) {
+    ChunkedCell(KeyedStore store) {
       elements = new ChunkedList(store);
     }
   }
 
-  private final Codec<T> codec;
+  private final StateCodec<T> codec;
   private final AtomicLong totalSize = new AtomicLong();
 
   ListColumn(KeyedStore store, Codec<T> codec) {
     super(store);
-    this.codec = codec;
+    this.codec = new StateCodec<>(codec);
   }
 
   /** Returns the element count of all keys together. */
@@ -52,19 +54,27 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
 
   @Override
   public long size() {
-    Cell cell = findCurrentCell();
-    return cell == null ? 0 : cell.elements.getSize();
+    return getSize(findCurrentCell());
   }
 
   @Override
   public void add(T element) {
-    Text encoded = store.encode(codec, element);
-    beginChange(1).append(encoded);
+    Text encoded = codec.encode(element);
+    store.countChangedBytes(encoded.getLength());
+    beginChange(1);
+    append(store.currentSlot, encoded);
   }
 
   @Override
   public @Nullable T peekFirst() {
-    return isEmpty() ? null : decode(getOrCreateCell(store.currentSlot).elements.getFirst());
+    Object cell = findCurrentCell();
+    if (cell == null || getSize(cell) == 0) {
+      return null;
+    }
+    return codec.decode(
+        cell instanceof ChunkedCell large
+            ? large.elements.getFirst()
+            : PackedList.getFirst((byte[]) cell));
   }
 
   @Override
@@ -72,74 +82,88 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
     if (isEmpty()) {
       throw new NoSuchElementException("removeFirst was called on an empty list state");
     }
-    ChunkedList elements = beginChange(-1);
-    elements.removeFirst();
-    if (!store.isInTransaction()) {
-      elements.releaseChunksAtBoundary();
+    Object cell = beginChange(-1);
+    if (cell instanceof ChunkedCell large) {
+      large.elements.removeFirst();
+      if (!store.isInTransaction()) {
+        large.elements.releaseChunksAtBoundary();
+      }
+    } else {
+      PackedList.removeFirst((byte[]) cell, 1);
     }
   }
 
   @Override
   public void forEach(Consumer<? super T> action) {
-    Cell cell = findCurrentCell();
-    if (cell != null) {
-      cell.elements.visitRange(
-          cell.elements.getHeadIndex(),
-          cell.elements.getEndIndex(),
-          element -> action.accept(decode(element)));
+    Consumer<Text> visitor = element -> action.accept(codec.decode(element));
+    Object cell = findCurrentCell();
+    if (cell instanceof ChunkedCell large) {
+      large.elements.visitRange(
+          large.elements.getHeadIndex(), large.elements.getEndIndex(), visitor);
+    } else if (cell instanceof byte[] list) {
+      PackedList.visitElements(list, visitor);
     }
   }
 
   @Override
   public void clear() {
-    if (!isEmpty()) {
-      ChunkedList elements = beginChange(-size());
-      elements.moveHead(elements.getEndIndex());
+    long size = size();
+    if (size > 0) {
+      Object cell = beginChange(-size);
+      moveHead(cell, getHeadIndex(cell) + size);
     }
   }
 
   @Override
   void writeCell(int slot, boolean isFull, Encoder encoder) {
-    Cell cell = getOrCreateCell(slot);
+    Object cell = getOrCreateCell(slot);
+    encoder.writeUnsigned(getHeadIndex(cell));
+    if (cell instanceof byte[] list) {
+      int writtenCount = PackedList.getWrittenCount(list);
+      PackedList.writeRange(list, writtenCount, PackedList.getSize(list) - writtenCount, encoder);
+      PackedList.writeRange(list, 0, isFull ? writtenCount : 0, encoder);
+    } else {
+      writeChunks(slot, (ChunkedCell) cell, isFull, encoder);
+    }
+    markWritten(slot);
+  }
+
+  private void writeChunks(int slot, ChunkedCell cell, boolean isFull, Encoder encoder) {
     ChunkedList elements = cell.elements;
-    elements.releaseChunks();
     long headIndex = elements.getHeadIndex();
     long appendedIndex = Math.max(headIndex, cell.writtenEndIndex);
     long sliceEndIndex = isFull ? appendedIndex : Math.max(headIndex, cell.snapshotEndIndex);
-    cell.writtenEndIndex = elements.getEndIndex();
+
     cell.snapshotEndIndex = elements.findRangeStart(sliceEndIndex, store.getSnapshotSliceBytes());
-    encoder.writeUnsigned(headIndex);
+
     writeRange(elements, appendedIndex, elements.getEndIndex(), encoder);
     writeRange(elements, cell.snapshotEndIndex, sliceEndIndex, encoder);
     if (cell.snapshotEndIndex > headIndex) {
       store.continueSnapshotWith(() -> markChanged(slot));
-    } else if (elements.getSize() == 0) {
-      discard(slot);
     }
   }
 
   @Override
   public void readUpdate(int slot, Decoder decoder) {
-    Cell cell = getOrCreateCell(slot);
-    ChunkedList elements = cell.elements;
-    addToTotalSize(-elements.getSize());
+    addToTotalSize(-getSize(cells.get(slot)));
     long headIndex = decoder.readUnsigned();
     long appendedIndex = decoder.readUnsigned();
-    if (appendedIndex != elements.getEndIndex()) {
-      elements.reset(appendedIndex);
-    } else if (headIndex > elements.getHeadIndex()) {
-      elements.moveHead(headIndex);
-      elements.releaseChunks();
+    Object cell = getOrCreateCell(slot);
+    if (appendedIndex != getHeadIndex(cell) + getSize(cell)) {
+      setCell(slot, PackedList.create(appendedIndex));
+    } else if (headIndex > getHeadIndex(cell)) {
+      moveHead(cell, headIndex);
     }
-    for (long remaining = decoder.readUnsigned(); remaining > 0; remaining--) {
-      elements.append(Codecs.TEXT.read(decoder));
-    }
-    readSnapshotSlice(elements, decoder);
-    cell.writtenEndIndex = elements.getEndIndex();
-    addToTotalSize(elements.getSize());
-    if (elements.getSize() == 0) {
-      discard(slot);
-    }
+    appendElements(slot, decoder.readUnsigned(), decoder);
+    readSnapshotSlice(slot, decoder);
+    addToTotalSize(getSize(cells.get(slot)));
+    markWritten(slot);
+  }
+
+  @Override
+  public void discard(int slot) {
+    addToTotalSize(-getSize(cells.get(slot)));
+    setCell(slot, null);
   }
 
   // A snapshot slice cannot be applied without the slices before it.
@@ -150,17 +174,6 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
     skipRange(decoder);
   }
 
-  @Override
-  public void discard(int slot) {
-    Cell cell = cells.get(slot);
-    if (cell != null) {
-      addToTotalSize(-cell.elements.getSize());
-      cell.elements.reset(0);
-      cells.set(slot, null);
-      store.account.addBytes(-CELL_BYTES);
-    }
-  }
-
   private static void writeRange(
       ChunkedList elements, long fromIndex, long toIndex, Encoder encoder) {
     encoder.writeUnsigned(fromIndex);
@@ -168,18 +181,25 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
     elements.writeRange(fromIndex, toIndex, encoder);
   }
 
-  private static void readSnapshotSlice(ChunkedList elements, Decoder decoder) {
+  private void readSnapshotSlice(int slot, Decoder decoder) {
+    Object cell = getOrCreateCell(slot);
     long fromIndex = decoder.readUnsigned();
     long count = decoder.readUnsigned();
-    long missingCount = count == 0 ? 0 : Math.max(0, elements.getHeadIndex() - fromIndex);
+    long missingCount = count == 0 ? 0 : Math.max(0, getHeadIndex(cell) - fromIndex);
     if (missingCount > count) {
       throw new IllegalStateException(
           "a list snapshot ends at "
               + (fromIndex + count)
               + ", before index "
-              + elements.getHeadIndex());
+              + getHeadIndex(cell));
     }
-    elements.prepend(missingCount, decoder);
+    if (cell instanceof ChunkedCell large) {
+      large.elements.prepend(missingCount, decoder);
+    } else if (missingCount > 0) {
+      setCell(slot, PackedList.create(fromIndex));
+      appendElements(slot, missingCount, decoder);
+      PackedList.visitElements((byte[]) cell, element -> append(slot, element));
+    }
     skipElements(decoder, count - missingCount);
   }
 
@@ -194,37 +214,109 @@ final class ListColumn<T> extends CellColumn<ListColumn.Cell> implements ListSta
     }
   }
 
-  private ChunkedList beginChange(long sizeChange) {
-    ChunkedList elements = getOrCreateCell(store.currentSlot).elements;
-    markChanged(store.currentSlot);
+  private Object beginChange(long sizeChange) {
+    int slot = store.currentSlot;
+    Object cell = getOrCreateCell(slot);
+    markChanged(slot);
     addToTotalSize(sizeChange);
     if (store.isInTransaction()) {
-      long headIndex = elements.getHeadIndex();
-      long endIndex = elements.getEndIndex();
+      Runnable undoAction =
+          cell instanceof ChunkedCell large
+              ? large.elements.createUndoAction()
+              : PackedList.createUndoAction((byte[]) cell);
       store.addUndoAction(
           () -> {
-            elements.rollBack(headIndex, endIndex);
+            setCell(slot, cell);
+            undoAction.run();
             addToTotalSize(-sizeChange);
           });
     }
-    return elements;
+    return cell;
+  }
+
+  private void appendElements(int slot, long count, Decoder decoder) {
+    for (long remaining = count; remaining > 0; remaining--) {
+      append(slot, Codecs.TEXT.read(decoder));
+    }
+  }
+
+  private void append(int slot, Text element) {
+    Object cell = getOrCreateCell(slot);
+    if (!(cell instanceof byte[] list)) {
+      ((ChunkedCell) cell).elements.append(element);
+    } else if (PackedList.hasRoom(list, element)) {
+      setCell(slot, PackedList.append(list, element));
+    } else {
+      ChunkedCell large = new ChunkedCell(store);
+      large.elements.reset(PackedList.getHeadIndex(list));
+      large.writtenEndIndex = PackedList.getHeadIndex(list) + PackedList.getWrittenCount(list);
+      PackedList.visitElements(list, large.elements::append);
+      large.elements.append(element);
+      setCell(slot, large);
+    }
+  }
+
+  private void markWritten(int slot) {
+    Object cell = cells.get(slot);
+    if (getSize(cell) == 0) {
+      setCell(slot, null);
+    } else if (cell instanceof ChunkedCell large) {
+      large.elements.releaseChunks();
+      large.writtenEndIndex = large.elements.getEndIndex();
+    } else if (cell instanceof byte[] list) {
+      PackedList.markWritten(list);
+    }
   }
 
   private void addToTotalSize(long amount) {
     totalSize.setOpaque(totalSize.getPlain() + amount);
   }
 
-  private Cell getOrCreateCell(int slot) {
-    Cell cell = cells.get(slot);
+  private Object getOrCreateCell(int slot) {
+    Object cell = cells.get(slot);
     if (cell == null) {
-      cell = new Cell(store);
-      cells.set(slot, cell);
-      store.account.addBytes(CELL_BYTES);
+      cell = PackedList.create(0);
+      setCell(slot, cell);
     }
     return cell;
   }
 
-  private T decode(Text element) {
-    return codec.decode(element.getArray(), element.getOffset(), element.getLength());
+  @SuppressWarnings("ReferenceEquality") // Cells are changed in place.
+  private void setCell(int slot, @Nullable Object cell) {
+    Object previous = cells.get(slot);
+    if (previous != cell) {
+      if (previous instanceof ChunkedCell large) {
+        large.elements.reset(0);
+      }
+      store.account.addBytes(estimateBytes(cell) - estimateBytes(previous));
+      cells.set(slot, cell);
+    }
+  }
+
+  private static long estimateBytes(@Nullable Object cell) {
+    return cell instanceof ChunkedCell ? CELL_BYTES : SlotArray.estimateBytes((byte[]) cell);
+  }
+
+  private static long getSize(@Nullable Object cell) {
+    if (cell == null) {
+      return 0;
+    }
+    return cell instanceof ChunkedCell large
+        ? large.elements.getSize()
+        : PackedList.getSize((byte[]) cell);
+  }
+
+  private static long getHeadIndex(Object cell) {
+    return cell instanceof ChunkedCell large
+        ? large.elements.getHeadIndex()
+        : PackedList.getHeadIndex((byte[]) cell);
+  }
+
+  private static void moveHead(Object cell, long index) {
+    if (cell instanceof ChunkedCell large) {
+      large.elements.moveHead(index);
+    } else {
+      PackedList.removeFirst((byte[]) cell, index - getHeadIndex(cell));
+    }
   }
 }

@@ -9,13 +9,30 @@ import java.util.stream.IntStream;
 /** Row state: fields inside the key's table row. {@link RowDeltas} finds their changes. */
 final class RowColumn<F extends Enum<F>> implements Column, RowState<F> {
   private final KeyedStore store;
-  private final int firstWord;
+
   private final int fieldCount;
 
-  RowColumn(KeyedStore store, int firstWord, int fieldCount) {
+  /** Assigned when the store is opened. */
+  private int firstWord;
+
+  RowColumn(KeyedStore store, int fieldCount) {
     this.store = store;
-    this.firstWord = firstWord;
+
     this.fieldCount = fieldCount;
+  }
+
+  /** Puts the fields at {@code word} of a row, and returns the word after them. */
+  int assignWords(int word) {
+    firstWord = word;
+    return getEndWord();
+  }
+
+  int getFirstWord() {
+    return firstWord;
+  }
+
+  int getEndWord() {
+    return firstWord + fieldCount;
   }
 
   /** Returns the positions of the fields within a table row. */

@@ -7,27 +7,80 @@ import java.util.Arrays;
 /**
  * Encodes a slot's row fields as differences from their last checkpointed values: for each group of
  * 64 fields, a mask of those that changed and then their differences. Comparing with a copy keeps
- * change tracking off the per-record path.
+ * change tracking off the per-record path. A large table has copies only of its recently selected
+ * rows.
  */
 final class RowDeltas {
   /** The word index of a field whose differences {@link #readDelta} drops. */
   static final int NO_WORD = -1;
 
+  private static final int MAX_RETAINED_WORD_COUNT = 1 << 21;
+
   private final KeyTable table;
   private final int fieldCount;
-  private long[] checkpointedFields = new long[0];
+  private long[] copies = new long[0];
+  private int copiesLength;
+
+  /** All slots below this are saved. */
+  private int savedPrefixLength;
+
+  private SlotSet savedSlots = new SlotSet();
+
+  /** For each saved slot, the index of its fields in {@link #copies}. */
+  private int[] copyOffsets = new int[0];
 
   RowDeltas(KeyTable table) {
     this.table = table;
     fieldCount = table.getRowOffset(1) - KeyTable.KEY_WORD_COUNT;
   }
 
-  /** Grows with the table. Call this after insertions, before any other method. */
-  void ensureCapacity() {
-    int length = table.rows.length / table.getRowOffset(1) * fieldCount;
-    if (checkpointedFields.length < length) {
-      checkpointedFields = Arrays.copyOf(checkpointedFields, length);
+  /** Must precede a row's changes. The other methods take only slots saved since {@link #trim}. */
+  void saveRow(int slot) {
+    if (slot >= savedPrefixLength && !savedSlots.contains(slot)) {
+      saveMissingRow(slot);
     }
+  }
+
+  /** Drops the copies if there are many. All changes must have been written. */
+  void trim() {
+    if (copies.length > 2 * MAX_RETAINED_WORD_COUNT) {
+      savedSlots = new SlotSet();
+      copies = copiesLength < copies.length / 4 ? new long[0] : copies;
+      copiesLength = 0;
+      savedPrefixLength = 0;
+    }
+  }
+
+  void markCheckpointed(int slot) {
+    if (savedSlots.contains(slot)) {
+      System.arraycopy(table.rows, getFieldOffset(slot), copies, copyOffsets[slot], fieldCount);
+    }
+  }
+
+  /** Copies a small table in the order of its slots, in which checkpoints read it. */
+  private void saveMissingRow(int slot) {
+    boolean isSmall = (long) table.getSlotLimit() * fieldCount <= MAX_RETAINED_WORD_COUNT;
+    if (isSmall) {
+      while (savedPrefixLength <= slot) {
+        appendCopy(savedPrefixLength++);
+      }
+    } else {
+      appendCopy(slot);
+    }
+  }
+
+  private void appendCopy(int slot) {
+    if (slot >= copyOffsets.length) {
+      copyOffsets = Arrays.copyOf(copyOffsets, table.rows.length / table.getRowOffset(1));
+    }
+    if (copiesLength + fieldCount > copies.length) {
+      copies = Arrays.copyOf(copies, copiesLength + copiesLength / 2 + fieldCount);
+    }
+
+    copyOffsets[slot] = copiesLength;
+    copiesLength += fieldCount;
+    savedSlots.add(slot);
+    markCheckpointed(slot);
   }
 
   /** Loads the slot's row and its copy into the cache, and returns an arbitrary sum of them. */
@@ -35,34 +88,24 @@ final class RowDeltas {
     return fieldCount == 0
         ? 0
         : KeyPrefetcher.loadWords(table.rows, getFieldOffset(slot), fieldCount)
-            + KeyPrefetcher.loadWords(checkpointedFields, slot * fieldCount, fieldCount);
+            + KeyPrefetcher.loadWords(copies, copyOffsets[slot], fieldCount);
   }
 
   boolean hasChanges(int slot) {
     int start = getFieldOffset(slot);
-    int copyStart = slot * fieldCount;
+    int copyStart = copyOffsets[slot];
     return !Arrays.equals(
-        table.rows,
-        start,
-        start + fieldCount,
-        checkpointedFields,
-        copyStart,
-        copyStart + fieldCount);
-  }
-
-  void markCheckpointed(int slot) {
-    System.arraycopy(
-        table.rows, getFieldOffset(slot), checkpointedFields, slot * fieldCount, fieldCount);
+        table.rows, start, start + fieldCount, copies, copyStart, copyStart + fieldCount);
   }
 
   /** Writes the slot's changes, and returns whether any changed field is now nonzero. */
   boolean writeDelta(int slot, Encoder encoder) {
     long[] rows = table.rows;
-    long[] copies = checkpointedFields;
+    long[] copies = this.copies;
     long usedBits = 0;
     for (int group = 0; group < fieldCount; group += Long.SIZE) {
       int start = getFieldOffset(slot) + group;
-      int copyStart = slot * fieldCount + group;
+      int copyStart = copyOffsets[slot] + group;
       long mask = 0;
       for (int field = Math.min(fieldCount - group, Long.SIZE) - 1; field >= 0; field--) {
         mask = mask + mask + (rows[start + field] != copies[copyStart + field] ? 1 : 0);

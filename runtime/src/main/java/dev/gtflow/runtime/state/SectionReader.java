@@ -21,17 +21,15 @@ final class SectionReader {
   private final KeyedStore store;
   private final KeyTable table;
   private final ColumnSet columns;
-  private final RowDeltas rowDeltas;
 
   private final Map<String, Column> skippedColumnsByName = new HashMap<>();
   private SlotBindings bindings = new SlotBindings();
   private long writerId;
 
-  SectionReader(KeyedStore store, KeyTable table, ColumnSet columns, RowDeltas rowDeltas) {
+  SectionReader(KeyedStore store, KeyTable table, ColumnSet columns) {
     this.store = store;
     this.table = table;
     this.columns = columns;
-    this.rowDeltas = rowDeltas;
   }
 
   /** Makes {@code column}, which the store does not have, consume the updates of {@code name}. */
@@ -64,18 +62,7 @@ final class SectionReader {
   void finishReplay() {
     SlotBindings finished = bindings;
     bindings = new SlotBindings();
-    rowDeltas.ensureCapacity();
-    finished.forEachLocalSlot(
-        slot -> {
-          rowDeltas.markCheckpointed(slot);
-          removeIfUnused(slot);
-        });
-  }
-
-  /** Allocates early, so that a standby does not leave it to {@link #finishReplay}. */
-  void reserveSlots(int keyCount) {
-    table.reserveSlots(keyCount);
-    rowDeltas.ensureCapacity();
+    finished.forEachLocalSlot(this::removeIfUnused);
   }
 
   boolean isReplayFinished() {
@@ -158,9 +145,7 @@ final class SectionReader {
 
   private void removeIfUnused(int slot) {
     if (!bindings.isBound(slot) && columns.isEmpty(slot)) {
-      // The slot's next key must not inherit the copy of an earlier writer's row.
-      rowDeltas.ensureCapacity();
-      rowDeltas.markCheckpointed(slot);
+
       table.remove(slot);
     }
   }

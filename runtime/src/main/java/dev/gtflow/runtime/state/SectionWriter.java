@@ -59,10 +59,11 @@ final class SectionWriter {
 
   void markSelected(int slot) {
     selectedSlots.set(slot);
+    rowDeltas.saveRow(slot);
   }
 
   void markCellChanged(int slot) {
-    selectedSlots.set(slot);
+    markSelected(slot);
     updatedSlots.set(slot);
   }
 
@@ -98,7 +99,7 @@ final class SectionWriter {
     NAMES_CODEC.write(encoder, columns.getNames());
     continuations.forEach(Runnable::run);
     continuations.clear();
-    rowDeltas.ensureCapacity();
+
     writeRowDeltas();
     for (int slot = updatedSlots.nextSetBit(0);
         slot >= 0;
@@ -111,6 +112,7 @@ final class SectionWriter {
     }
     selectedSlots.clear();
     updatedSlots.clear();
+    rowDeltas.trim();
     if (!isSnapshotComplete) {
       // A slice at least as large as the changes bounds the log's growth during a pass.
       writeSnapshotSlice((long) encoder.getLength() + Math.max(sliceBytes, encoder.getLength()));
@@ -176,6 +178,7 @@ final class SectionWriter {
     if (bindsSlot) {
       boundSlots.add(slot);
       rowDeltas.markCheckpointed(slot);
+
       for (int index = 0; index < columns.rowColumns.size(); index++) {
         encoder.writeUnsigned(index + 1L);
         columns.rowColumns.get(index).writeUpdate(slot, true, encoder);

@@ -21,12 +21,17 @@ final class SlotArray<T> {
     return presentSlots.contains(slot) ? (T) elements[slot] : null;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Cells are changed in place.
   void set(int slot, @Nullable T element) {
     if (slot >= elements.length) {
       if (element == null) {
         return;
       }
       elements = Arrays.copyOf(elements, Math.max(slot + 1, elements.length * 2));
+    }
+    // Skipping the store avoids the GC write barrier.
+    if (elements[slot] == element) {
+      return;
     }
     elements[slot] = element;
     if (element == null) {

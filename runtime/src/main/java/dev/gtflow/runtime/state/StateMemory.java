@@ -1,14 +1,37 @@
 package dev.gtflow.runtime.state;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The estimated heap bytes of all keyed state on one node, and their limit. Thread-safe. */
+/**
+ * The estimated heap bytes of all keyed state on one node, and their limit, as one job sees them.
+ * Thread-safe.
+ */
 public final class StateMemory {
+  /** Jobs within their share may exceed the limit by this fraction of it. */
+  private static final int OVERDRAFT_DIVISOR = 4;
+
   private final long limitBytes;
-  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong usedBytes;
+  private final Map<String, Long> bytesByJob;
+  private final String jobName;
 
   public StateMemory(long limitBytes) {
+    this(limitBytes, new AtomicLong(), new ConcurrentSkipListMap<>(), "");
+  }
+
+  private StateMemory(
+      long limitBytes, AtomicLong usedBytes, Map<String, Long> bytesByJob, String jobName) {
     this.limitBytes = limitBytes;
+    this.usedBytes = usedBytes;
+    this.bytesByJob = bytesByJob;
+    this.jobName = jobName;
+  }
+
+  /** Returns a view of the same memory whose use counts toward the share of a job. */
+  public StateMemory forJob(String name) {
+    return new StateMemory(limitBytes, usedBytes, bytesByJob, name);
   }
 
   public long getLimitBytes() {
@@ -23,16 +46,34 @@ public final class StateMemory {
     return usedBytes.get() > limitBytes;
   }
 
+  /**
+   * Returns whether this job's state must stop growing. A job may use any free memory, but when
+   * there is none, only those above an equal share pause at once.
+   */
+  public boolean isShareExhausted() {
+    return isExhausted()
+        && (bytesByJob.getOrDefault(jobName, 0L) > limitBytes / Math.max(1, bytesByJob.size())
+            || usedBytes.get() - limitBytes > limitBytes / OVERDRAFT_DIVISOR);
+  }
+
   /** Returns the stall cause of an input that the limit has paused. */
   public String describeLimit() {
     return "keyed state uses "
         + usedBytes.get()
         + " bytes on this node, above the limit of "
         + limitBytes
+        + bytesByJob.entrySet().stream()
+            .max(Map.Entry.comparingByValue())
+            .map(job -> ", and job \"%s\" has %d of them".formatted(job.getKey(), job.getValue()))
+            .orElse("")
         + "; add nodes or raise the heap size";
   }
 
   public void addBytes(long byteCount) {
     usedBytes.addAndGet(byteCount);
+    if (byteCount != 0) {
+      bytesByJob.merge(
+          jobName, byteCount, (first, second) -> first + second == 0 ? null : first + second);
+    }
   }
 }

@@ -13,6 +13,11 @@ abstract class UpdatedColumn implements Column {
 
   abstract void writeCell(int slot, boolean isFull, Encoder encoder);
 
+  /** Loads the content of the slots into the cache, and returns an arbitrary sum of it. */
+  long prefetchCells(int[] slots, int slotCount) {
+    return 0;
+  }
+
   final void markChanged(int slot) {
     changedSlots.add(slot);
     store.markCellChanged(slot);

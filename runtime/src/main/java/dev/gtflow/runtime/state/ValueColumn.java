@@ -1,29 +1,61 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.CodecClasses;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ValueState;
 import org.jspecify.annotations.Nullable;
 
 /** Value state. Values are kept encoded, so that they pin no input batch and have a known size. */
 final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
-  private final Codec<T> codec;
+  private final StateCodec<T> codec;
+  private final @Nullable ValueCache<T> cache;
 
   ValueColumn(KeyedStore store, Codec<T> codec) {
     super(store);
-    this.codec = codec;
+    this.codec = new StateCodec<>(codec);
+    cache = CodecClasses.isCacheable(codec) ? new ValueCache<>(store.getNodeMemory()) : null;
+  }
+
+  Codec<T> getCodec() {
+    return codec.getCodec();
   }
 
   @Override
   public @Nullable T get() {
     byte[] encoded = findCurrentCell();
-    return encoded == null ? null : codec.decode(encoded, 0, encoded.length);
+    if (encoded == null) {
+      return null;
+    }
+    if (cache == null || !cache.touchSlot(store.currentSlot)) {
+      return decode(encoded);
+    }
+    T value = cache.find(store.currentSlot);
+    if (value == null) {
+      value = decode(encoded);
+      cache.put(store.currentSlot, value, encoded.length);
+    }
+    // A record's constructor may have made its lists mutable.
+    return getCodec().copy(value);
   }
 
   @Override
   public void set(T value) {
-    update(store.encode(codec, value).toByteArray());
+    Text encoded = codec.encode(value);
+    boolean wasCached = cache != null && cache.find(store.currentSlot) != null;
+    byte[] cell = findCurrentCell();
+    if (cell == null || cell.length != encoded.getLength() || store.isInTransaction()) {
+      update(encoded.toByteArray());
+    } else {
+      // A new array would survive young collections, only to become garbage in the old generation.
+      System.arraycopy(encoded.getArray(), 0, cell, 0, cell.length);
+      markChanged(store.currentSlot);
+    }
+    if (cache != null && wasCached) {
+      cache.put(store.currentSlot, getCodec().copy(value), encoded.getLength());
+    }
   }
 
   @Override
@@ -35,17 +67,23 @@ final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
 
   @Override
   void writeCell(int slot, boolean isFull, Encoder encoder) {
-    writeOptionalBytes(encoder, cells.get(slot));
+    byte[] cell = cells.get(slot);
+    writeOptionalBytes(encoder, cell == null ? null : Text.wrap(cell, 0, cell.length));
   }
 
   @Override
   public void readUpdate(int slot, Decoder decoder) {
-    replace(slot, readOptionalBytes(decoder));
+    Text encoded = readOptionalBytes(decoder);
+    replace(slot, encoded == null ? null : encoded.toByteArray());
   }
 
   @Override
   public void discard(int slot) {
     replace(slot, null);
+  }
+
+  private T decode(byte[] encoded) {
+    return codec.decode(Text.wrap(encoded, 0, encoded.length));
   }
 
   private void update(byte @Nullable [] encoded) {
@@ -62,5 +100,8 @@ final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
     store.account.addBytes(
         SlotArray.estimateBytes(encoded) - SlotArray.estimateBytes(cells.get(slot)));
     cells.set(slot, encoded);
+    if (cache != null) {
+      cache.remove(slot);
+    }
   }
 }

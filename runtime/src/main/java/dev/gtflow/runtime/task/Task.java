@@ -66,7 +66,7 @@ final class Task implements TaskContext, ChannelContext {
   Task(TaskSpec spec, NodeServices services, StateMemory stateMemory, TaskHandle handle) {
     this.spec = spec;
     this.services = services;
-    this.stateMemory = stateMemory;
+    this.stateMemory = stateMemory.forJob(spec.job().name());
     this.handle = handle;
     phase = handle.getPhase();
     EventLoop thread = services.environment().createLoop(spec.getLoopName());

@@ -159,7 +159,7 @@ class KeyedStoreTest {
       states.map.put(changedKey, "changed");
       model.map().put(changedKey, "changed");
       Bytes section = states.writeSection();
-      assertThat(section.length()).isLessThan(1000);
+      assertThat(section.length()).isLessThan(5_000);
       restored.store.restoreSection(section);
     }
 

@@ -1,0 +1,137 @@
+package dev.gtflow.runtime.state;
+
+import static dev.gtflow.runtime.state.PackedBytes.addToInt;
+import static dev.gtflow.runtime.state.PackedBytes.computeItemSize;
+import static dev.gtflow.runtime.state.PackedBytes.getInt;
+import static dev.gtflow.runtime.state.PackedBytes.getItem;
+import static dev.gtflow.runtime.state.PackedBytes.setInt;
+import static dev.gtflow.runtime.state.PackedBytes.setItem;
+import static dev.gtflow.runtime.state.PackedBytes.skipItem;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Words;
+import java.util.function.Consumer;
+
+/**
+ * A short list in one byte array. Between checkpoints elements are only appended, so restoring the
+ * header undoes any changes.
+ *
+ * <pre>list = head index, element count, count since the last checkpoint, start, end, element*
+ * </pre>
+ */
+final class PackedList {
+  private static final int MAX_BYTES = 2048;
+  private static final int HEAD_INDEX = 0;
+  private static final int SIZE = 8;
+  private static final int APPENDED_COUNT = 12;
+  private static final int START = 16;
+  private static final int END = 20;
+  private static final int HEADER_BYTES = 24;
+
+  private PackedList() {}
+
+  static byte[] create(long headIndex) {
+    byte[] list = new byte[HEADER_BYTES];
+    Words.setWord(list, HEAD_INDEX, headIndex);
+    setInt(list, START, HEADER_BYTES);
+    setInt(list, END, HEADER_BYTES);
+    return list;
+  }
+
+  static long getHeadIndex(byte[] list) {
+    return Words.getWord(list, HEAD_INDEX);
+  }
+
+  static int getSize(byte[] list) {
+    return getInt(list, SIZE);
+  }
+
+  /** Returns how many of the first elements a checkpoint holds. */
+  static int getWrittenCount(byte[] list) {
+    return Math.max(0, getSize(list) - getInt(list, APPENDED_COUNT));
+  }
+
+  static Text getFirst(byte[] list) {
+    return getItem(list, getInt(list, START));
+  }
+
+  static boolean hasRoom(byte[] list, Text element) {
+    return getLiveBytes(list) + element.getLength() <= MAX_BYTES;
+  }
+
+  /** Returns the list, or its replacement. */
+  static byte[] append(byte[] list, Text element) {
+    int itemSize = computeItemSize(element.getLength());
+    byte[] result = list;
+    if (getInt(list, END) + itemSize > list.length) {
+      result = new byte[HEADER_BYTES + 2 * getLiveBytes(list) + itemSize];
+      compact(list, result);
+    }
+    setInt(result, END, setItem(result, getInt(result, END), element));
+    addToInt(result, SIZE, 1);
+    addToInt(result, APPENDED_COUNT, 1);
+    return result;
+  }
+
+  static void removeFirst(byte[] list, long count) {
+    for (long remaining = count; remaining > 0; remaining--) {
+      setInt(list, START, skipItem(list, getInt(list, START)));
+      addToInt(list, SIZE, -1);
+      Words.setWord(list, HEAD_INDEX, getHeadIndex(list) + 1);
+    }
+  }
+
+  static void visitElements(byte[] list, Consumer<Text> visitor) {
+    for (int position = getInt(list, START), end = getInt(list, END);
+        position < end;
+        position = skipItem(list, position)) {
+      visitor.accept(getItem(list, position));
+    }
+  }
+
+  static Runnable createUndoAction(byte[] list) {
+    long headIndex = getHeadIndex(list);
+    long counts = Words.getWord(list, SIZE);
+    long positions = Words.getWord(list, START);
+    return () -> {
+      Words.setWord(list, HEAD_INDEX, headIndex);
+      Words.setWord(list, SIZE, counts);
+      Words.setWord(list, START, positions);
+    };
+  }
+
+  /**
+   * Writes {@code count} elements after the first {@code skippedCount}, with their index and count.
+   */
+  static void writeRange(byte[] list, int skippedCount, int count, Encoder encoder) {
+    encoder.writeUnsigned(getHeadIndex(list) + skippedCount);
+    encoder.writeUnsigned(count);
+    int position = getInt(list, START);
+    for (int index = 0; index < skippedCount + count; index++) {
+      if (index >= skippedCount) {
+        Codecs.TEXT.write(encoder, getItem(list, position));
+      }
+      position = skipItem(list, position);
+    }
+  }
+
+  /** Notes that a checkpoint holds all elements, and reclaims the space of the removed ones. */
+  static void markWritten(byte[] list) {
+    setInt(list, APPENDED_COUNT, 0);
+    compact(list, list);
+  }
+
+  private static int getLiveBytes(byte[] list) {
+    return getInt(list, END) - getInt(list, START);
+  }
+
+  private static void compact(byte[] list, byte[] target) {
+    int liveBytes = getLiveBytes(list);
+    System.arraycopy(list, 0, target, 0, HEADER_BYTES);
+    System.arraycopy(list, getInt(list, START), target, HEADER_BYTES, liveBytes);
+    setInt(target, START, HEADER_BYTES);
+    setInt(target, END, HEADER_BYTES + liveBytes);
+  }
+}

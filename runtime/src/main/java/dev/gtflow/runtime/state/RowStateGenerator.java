@@ -1,0 +1,84 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.api.codec.CodecClasses;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Constructor;
+import java.util.ArrayList;
+import java.util.List;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.GeneratorAdapter;
+import org.objectweb.asm.commons.Method;
+
+/**
+ * Generates a subclass of {@link RowValueState} for each value class. A job's call site then sees
+ * one class with straight-line conversions, which the JIT compiler inlines, often without
+ * allocating the value. See journal/state-layout.md.
+ */
+final class RowStateGenerator {
+  private static final Constructor<?> BASE_CONSTRUCTOR =
+      RowValueState.class.getDeclaredConstructors()[0];
+
+  private static final ClassValue<Constructor<?>> CONSTRUCTORS =
+      new ClassValue<>() {
+        @Override
+        protected Constructor<?> computeValue(Class<?> valueClass) {
+          return generateClass(valueClass).getDeclaredConstructors()[0];
+        }
+      };
+
+  private RowStateGenerator() {}
+
+  @SuppressWarnings("unchecked") // The class is generated for the codec's values.
+  static <T> RowValueState<T> createState(RowColumn<?> row, ValueColumn<T> overflow) {
+    try {
+      return (RowValueState<T>)
+          CodecClasses.findValueClass(overflow.getCodec())
+              .<Constructor<?>>map(CONSTRUCTORS::get)
+              .orElse(BASE_CONSTRUCTOR)
+              .newInstance(row, overflow);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot instantiate a generated value state", e);
+    }
+  }
+
+  private static Class<?> generateClass(Class<?> valueClass) {
+    Type baseType = Type.getType(RowValueState.class);
+    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_FRAMES);
+    writer.visit(
+        Opcodes.V17,
+        Opcodes.ACC_FINAL,
+        baseType.getInternalName() + "Of" + valueClass.getSimpleName(),
+        null,
+        baseType.getInternalName(),
+        null);
+
+    GeneratorAdapter constructor = addMethod(writer, Method.getMethod(BASE_CONSTRUCTOR));
+    constructor.loadThis();
+    constructor.loadArgs();
+    constructor.invokeConstructor(baseType, Method.getMethod(BASE_CONSTRUCTOR));
+    constructor.returnValue();
+    constructor.endMethod();
+
+    try {
+      List<Object> constants = new ArrayList<>();
+      new RowCodeEmitter(
+              addMethod(writer, Method.getMethod("Object readValue(long[], int)")), constants)
+          .emitReadMethod(valueClass);
+      new RowCodeEmitter(
+              addMethod(writer, Method.getMethod("boolean tryWriteValue(Object, long[], int)")),
+              constants)
+          .emitWriteMethod(valueClass);
+      return MethodHandles.lookup()
+          .defineHiddenClassWithClassData(writer.toByteArray(), constants, true)
+          .lookupClass();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot generate the value state of " + valueClass.getName(), e);
+    }
+  }
+
+  private static GeneratorAdapter addMethod(ClassWriter writer, Method method) {
+    return new GeneratorAdapter(0, method, null, null, writer);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.gtflow.runtime.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Words;
+import java.util.Arrays;
+
+/**
+ * Stores text in two words of a row: up to 15 bytes and their count, or a mark that the text equals
+ * the row's key. The code of {@link RowStateGenerator} calls it.
+ */
+final class RowTexts {
+  static final int WORD_COUNT = 2;
+
+  private static final int MAX_LENGTH = 15;
+  private static final int LENGTH_SHIFT = 56;
+  private static final long KEY_MARK = -1;
+
+  private final KeyedStore store;
+  private final Decoder decoder = Decoder.createForState();
+  private final byte[] buffer = new byte[WORD_COUNT * Long.BYTES];
+
+  /** The last string that was read, which an update of its record usually writes back. */
+  private String lastString = "";
+
+  private long lastFirstWord;
+  private long lastSecondWord;
+
+  RowTexts(KeyedStore store) {
+    this.store = store;
+  }
+
+  /**
+   * Returns up to eight characters from {@code fromIndex} on as a word, or -1 if any is not ASCII.
+   */
+  static long packAscii(String value, int fromIndex) {
+    long word = 0;
+    int characterBits = 0;
+    // The constant bound lets the compiler unroll the loop.
+    for (int index = 0; index < Long.BYTES && fromIndex + index < value.length(); index++) {
+      char character = value.charAt(fromIndex + index);
+      characterBits |= character;
+      word |= (long) character << (index * Byte.SIZE);
+    }
+    return characterBits <= Byte.MAX_VALUE ? word : -1;
+  }
+
+  String readString(long[] words, int offset) {
+    long second = words[offset + 1];
+    if (second == KEY_MARK) {
+      String key = store.findStringKey();
+      return key != null ? key : readText(words, offset).toString();
+    }
+    lastString =
+        Codecs.STRING.readRecord(
+            decoder.reset(buffer, 0, viewText(words[offset], second).getLength()));
+    lastFirstWord = words[offset];
+    lastSecondWord = second;
+    return lastString;
+  }
+
+  Text readText(long[] words, int offset) {
+    byte[] bytes =
+        words[offset + 1] == KEY_MARK
+            ? store.copyCurrentKey()
+            : viewText(words[offset], words[offset + 1]).toByteArray();
+    return Text.wrap(bytes, 0, bytes.length);
+  }
+
+  /** Returns false if the string does not fit. */
+  @SuppressWarnings("ReferenceEquality") // An equal string merely takes the longer way.
+  boolean tryWriteString(String value, long[] words, int offset) {
+    if (value == lastString) {
+      return writeWords(lastFirstWord, lastSecondWord, words, offset);
+    }
+    return requireNonNull(value) == store.findStringKey()
+        ? writeWords(0, KEY_MARK, words, offset)
+        : tryPackString(value, words, offset);
+  }
+
+  /** Returns false if the text does not fit. */
+  boolean tryWriteText(Text value, long[] words, int offset) {
+    if (value.getLength() > MAX_LENGTH) {
+      return value.equals(store.getCurrentKey()) && writeWords(0, KEY_MARK, words, offset);
+    }
+    Arrays.fill(buffer, (byte) 0);
+    System.arraycopy(value.getArray(), value.getOffset(), buffer, 0, value.getLength());
+    buffer[MAX_LENGTH] = (byte) value.getLength();
+    return writeWords(Words.getWord(buffer, 0), Words.getWord(buffer, Long.BYTES), words, offset);
+  }
+
+  private boolean tryPackString(String value, long[] words, int offset) {
+    int length = value.length();
+    long first = packAscii(value, 0);
+    long second = packAscii(value, Long.BYTES);
+    return (length <= MAX_LENGTH && (first | second) >= 0)
+        ? writeWords(first, second | ((long) length << LENGTH_SHIFT), words, offset)
+        : tryWriteText(Text.of(value), words, offset);
+  }
+
+  private Text viewText(long first, long second) {
+    Words.setWord(buffer, 0, first);
+    Words.setWord(buffer, Long.BYTES, second);
+    return Text.wrap(buffer, 0, (int) (second >>> LENGTH_SHIFT));
+  }
+
+  private static boolean writeWords(long first, long second, long[] words, int offset) {
+    words[offset] = first;
+    words[offset + 1] = second;
+    return true;
+  }
+}
