@@ -373,7 +373,9 @@ final class Task implements TaskContext, ChannelContext {
   private void makeProgress() {
     if (commits != null && mayCommit()) {
       CommitScheduler scheduler = commits;
-      runUserCode(() -> processAndCommit(scheduler));
+      long startNanos = loop.nowNanos();
+runUserCode(() -> processAndCommit(scheduler));
+ monitor.getMeter().recordWork(loop.nowNanos() - startNanos, chain == null ? 0 : chain.getStore().getUsedBytes(), scheduler.getTiming());
     }
     monitor.publish(
         new TaskMonitor.Progress(

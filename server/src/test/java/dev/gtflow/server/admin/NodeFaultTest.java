@@ -1,5 +1,7 @@
 package dev.gtflow.server.admin;
 
+import dev.gtflow.protocol.cluster.NodeProfile;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.admin.TaskSummary;
@@ -61,5 +63,25 @@ class NodeFaultTest {
     disk.setCapacityBytes(1L << 40);
     cluster.simulator.runFor(Duration.ofSeconds(20));
     assertThat(cluster.getJob().tasks()).extracting(TaskSummary::node).contains("c");
+  }
+
+@Test
+  void statusWarnsOfStateThatNoOtherNodeCanHoldAndItsTaskThenWaits() {
+    for (String nodeId : List.of("a", "b", "c")) {
+      cluster.restartNode(nodeId, new NodeProfile("", StripeGroups.MAX_TOLERANCE, 2 << 20));
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    cluster.awaitResult(cluster.sendLines(IntStream.range(0, 4000).mapToObj(index -> "k".repeat(1000) + index + ",1").toArray(String[]::new)));
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getStatus().tolerance().present()).isZero();
+    assertThat(cluster.getStatus().warnings()).anyMatch(warning -> warning.contains("could not hold"));
+
+    cluster.getProcess("c").kill();
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getJob().stallCause()).contains("waits for a running node with memory");
+
+    cluster.restartNode("c");
+    assertThat(cluster.flushAndReadTotals()).hasSize(4000);
   }
 }
