@@ -138,9 +138,9 @@ final class HealthModel {
     }
   }
 
-  /** Returns whether the node has just returned, so that reports may predate its return. */
+  /** Returns whether the node is down or has just returned, so that reports may predate its return. */
   boolean isSettling(NodeInfo node) {
-    return loop.nowNanos() < getHealth(node.id()).settledNanos;
+    return !node.isRunning() || loop.nowNanos() < getHealth(node.id()).settledNanos;
   }
 
   /** Forgets {@code symptom} without a penalty. */

@@ -1,5 +1,6 @@
 package dev.gtflow.control.leader;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -34,8 +35,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SlowNodeTracker {
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeTracker.class);
-  private static final int SATURATED_CPU_PERCENT = 90;
-  private static final int HEADROOM_CPU_PERCENT = 70;
+  private static final int SATURATED_CPU_PERCENT = 80;
+  private static final int HEADROOM_CPU_PERCENT = 65;
 
   /** A task that works for more of the time causes its backlog itself. */
   private static final int HEAVY_TASK_PERMILLE = 500;
@@ -43,10 +44,25 @@ final class SlowNodeTracker {
   /** For this long, a new epoch may be behind because it replays input on uncompiled code. */
   private static final long CATCH_UP_NANOS = SECONDS.toNanos(10);
 
-  private static final long MIN_TEST_DELAY_NANOS = SECONDS.toNanos(5);
+  /** A pause began before its report. The bound keeps a single one from being confirmed. */
+ private static final long MAX_PAUSE_CREDIT_NANOS = MILLISECONDS.toNanos(550);
+
+private static final long MIN_TEST_DELAY_NANOS = SECONDS.toNanos(5);
   private static final long MAX_TEST_DELAY_NANOS = MINUTES.toNanos(2);
 
-  private record CatchUp(long epoch, long endNanos) {}
+  private static final int REQUIRED_PASS_COUNT = 3;
+
+  /** One epoch of a task, which starts with a backlog. */
+  private static final class CatchUp {
+    final long epoch;
+    final long startNanos;
+    boolean isComplete;
+
+    CatchUp(long epoch, long startNanos) {
+      this.epoch = epoch;
+      this.startNanos = startNanos;
+    }
+  }
 
   private final ControlContext context;
   private final EventLoop loop;
@@ -54,6 +70,9 @@ final class SlowNodeTracker {
   private final LoadTable loads;
   private final RandomGenerator random;
   private final Map<TaskId, CatchUp> catchUps = new HashMap<>();
+  /** The node of each task that has been late ever since it moved. */
+  private final Map<TaskId, String> unrecoveredTasks = new HashMap<>();
+
   private final Map<String, Double> capacities = new HashMap<>();
   private final Set<String> testedNodeIds = new HashSet<>();
   private final Map<String, String> pendingCauses = new TreeMap<>();
@@ -74,7 +93,7 @@ final class SlowNodeTracker {
   /** Returns whether {@code report} confirms that its node is slow. */
   boolean addReport(LeaderInput.Load report) {
     String nodeId = report.nodeId();
-    List<TaskLoad> lateTasks = report.tasks().stream().filter(this::isLate).toList();
+    List<TaskLoad> lateTasks = report.tasks().stream().filter(load -> isLate(nodeId, load)).toList();
     updateCapacity(report, !lateTasks.isEmpty());
     Optional<String> cause = findCause(report, lateTasks);
     if (cause.isEmpty()) {
@@ -86,7 +105,8 @@ final class SlowNodeTracker {
         StateLimits.estimateRestoreNanos(
             report.tasks().stream().mapToLong(TaskLoad::stateBytes).sum());
     Replica replica = context.replica();
-    boolean mayConfirm =
+    // While tasks that have moved stay late, the other nodes have shown no headroom.
+    boolean mayConfirm = unrecoveredTasks.values().stream().allMatch(nodeId::equals) &&
         !replica.getSlowNodes().containsKey(nodeId)
             && 2 * (replica.getSlowNodes().size() + pendingCauses.size() + 1)
                 < replica.getNodes().size();
@@ -94,7 +114,7 @@ final class SlowNodeTracker {
         nodeId,
         Symptom.SLOW,
         loop.nowNanos(),
-        mayConfirm ? restoreNanos + health.getHandshakeNanos() : Long.MAX_VALUE / 2)) {
+        mayConfirm ? restoreNanos + health.getHandshakeNanos() - Math.min(MILLISECONDS.toNanos(report.pauseMillis()), MAX_PAUSE_CREDIT_NANOS) : Long.MAX_VALUE / 2)) {
       return false;
     }
     pendingCauses.put(nodeId, cause.get());
@@ -109,7 +129,8 @@ final class SlowNodeTracker {
           batch.accept(new Command.SetSlowness(nodeId, cause));
         });
     pendingCauses.clear();
-    catchUps.keySet().removeIf(draft.getJobTable()::isDeleted);
+    unrecoveredTasks.keySet().removeIf(draft.getJobTable()::isDeleted);
+catchUps.keySet().removeIf(draft.getJobTable()::isDeleted);
     capacities
         .keySet()
         .removeIf(
@@ -121,20 +142,26 @@ final class SlowNodeTracker {
     }
   }
 
-  private boolean isLate(TaskLoad load) {
+  private boolean isLate(String nodeId, TaskLoad load) {
     long now = loop.nowNanos();
     CatchUp catchUp =
         catchUps.merge(
             load.task(),
-            new CatchUp(load.epoch(), now + CATCH_UP_NANOS),
-            (known, reported) -> known.epoch() == reported.epoch() ? known : reported);
+            new CatchUp(load.epoch(), now), (known, reported) -> known.epoch == reported.epoch ? known : reported);
     boolean isLate =
         hasLateCommits(load)
             || loads
                 .findGroupLoad(load)
                 .filter(group -> isOutlier(load.inputLagMillis(), group.inputLagMillis()))
                 .isPresent();
-    return isLate && now >= catchUp.endNanos();
+    boolean hasHadTime = now - catchUp.startNanos >= CATCH_UP_NANOS;
+    catchUp.isComplete |= hasHadTime && !isLate;
+    if (isLate && !catchUp.isComplete) {
+      unrecoveredTasks.put(load.task(), nodeId);
+    } else {
+      unrecoveredTasks.remove(load.task());
+    }
+    return isLate && hasHadTime;
   }
 
   private boolean hasLateCommits(TaskLoad load) {
@@ -157,7 +184,7 @@ final class SlowNodeTracker {
       return Optional.of("CPU: its process paused for " + report.pauseMillis() + " ms at a time");
     }
     return lateTasks.stream()
-        .filter(load -> report.cpuPercent() < SATURATED_CPU_PERCENT && !isHeavy(load))
+        .filter(load -> !isCpuBound(report) && !isHeavy(load))
         .findFirst()
         .map(
             load ->
@@ -170,7 +197,7 @@ final class SlowNodeTracker {
     String nodeId = report.nodeId();
     long medianPercent = Math.max(1, loads.getMedianCpuPercent());
     if (!hasLateTask
-        || report.cpuPercent() < SATURATED_CPU_PERCENT
+        || !isCpuBound(report)
         || medianPercent > HEADROOM_CPU_PERCENT) {
       health.clearSymptom(nodeId, Symptom.SATURATED);
     } else if (health.recordSymptom(nodeId, Symptom.SATURATED)) {
@@ -182,6 +209,10 @@ final class SlowNodeTracker {
         < Math.max((double) medianPercent / 2, HEADROOM_CPU_PERCENT * getCapacity(nodeId))) {
       capacities.remove(nodeId);
     }
+  }
+
+  private static boolean isCpuBound(LeaderInput.Load report) {
+    return report.cpuPercent() >= SATURATED_CPU_PERCENT;
   }
 
   private static boolean isOutlier(long millis, long medianMillis) {
@@ -198,7 +229,7 @@ final class SlowNodeTracker {
             testedNodeIds.remove(nodeId);
             return;
           }
-          testNode(node.get())
+          testNode(node.get(), REQUIRED_PASS_COUNT)
               .thenAccept(
                   hasPassed -> {
                     if (hasPassed && !loads.isStarved(nodeId)) {
@@ -212,7 +243,7 @@ final class SlowNodeTracker {
         });
   }
 
-  private CompletableFuture<Boolean> testNode(NodeInfo node) {
+  private CompletableFuture<Boolean> testNode(NodeInfo node, int passCount) {
     List<NodeInfo> peers =
         context.replica().getNodes().stream()
             .filter(peer -> peer.isRunning() && !testedNodeIds.contains(peer.id()))
@@ -225,6 +256,6 @@ final class SlowNodeTracker {
         context,
         node,
         peers.get(random.nextInt(peers.size())),
-        loads.computeMeanInputBytesPerSecond() * 3 / 2);
+        loads.computeMeanInputBytesPerSecond() * 3 / 2).thenCompose(hasPassed -> hasPassed && passCount > 1 ? testNode(node, passCount - 1) : CompletableFuture.completedFuture(hasPassed));
   }
 }

@@ -16,7 +16,9 @@ public final class StateLimits {
   /** Returns whether {@code node}, which holds {@code usedBytes}, can restore {@code taskBytes}. */
   public static boolean canHold(NodeInfo node, long usedBytes, long taskBytes) {
     long limitBytes = node.profile().stateLimitBytes();
-    return taskBytes == 0 || usedBytes + taskBytes - limitBytes <= limitBytes / OVERSHOOT_DIVISOR;
+    // A table that has just doubled may exceed the limit by itself, and must still run somewhere.
+    long overshootBytes = usedBytes == 0 ? limitBytes : limitBytes / OVERSHOOT_DIVISOR;
+    return taskBytes == 0 || usedBytes + taskBytes - limitBytes <= overshootBytes;
   }
 
   public static long estimateRestoreNanos(long stateBytes) {

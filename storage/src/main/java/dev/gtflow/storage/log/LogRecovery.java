@@ -99,7 +99,7 @@ final class LogRecovery {
         .anyMatch(
             index ->
                 !poll.hasReplied(index)
-                    && context.selector().isAvailable(segment.members().get(index)));
+                    && context.selector().isAvailable(segment.members().get(index)) && !context.view().getSlowNodes().containsKey(segment.members().get(index).nodeId()));
   }
 
   private void readTail(Result result) {

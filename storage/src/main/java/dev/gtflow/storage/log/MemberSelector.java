@@ -29,7 +29,7 @@ final class MemberSelector {
   private static final long MAX_EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(24);
   private static final long MIN_SLOW_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
-  private record Exclusion(long startNanos, long durationNanos) {
+  private record Exclusion(long startNanos, long durationNanos, boolean isFull) {
     long getEndNanos() {
       return startNanos + durationNanos;
     }
@@ -93,6 +93,10 @@ final class MemberSelector {
 
   /** Avoids a slow or full server for a period that doubles when the problem recurs. */
   void excludeMember(Member member) {
+ excludeMember(member, /* isFull= */ false);
+}
+
+void excludeMember(Member member, boolean isFull) {
     long now = loop.nowNanos();
     Exclusion previous = exclusions.get(member.nodeId());
     long duration = MIN_EXCLUSION_NANOS;
@@ -101,7 +105,7 @@ final class MemberSelector {
     } else if (previous != null && now < previous.getEndNanos() + MAX_EXCLUSION_NANOS) {
       duration = Math.min(2 * previous.durationNanos(), MAX_EXCLUSION_NANOS);
     }
-    exclusions.put(member.nodeId(), new Exclusion(now, duration));
+    exclusions.put(member.nodeId(), new Exclusion(now, duration, isFull || isFull(member)));
     lastExclusionEndNanos = Math.max(lastExclusionEndNanos, now + duration);
   }
 
@@ -152,7 +156,13 @@ final class MemberSelector {
     }
     excluded.sort(
         Comparator.comparing(this::hasFault).thenComparingLong(this::getExclusionStartNanos));
-    excluded.stream().limit(Math.max(0, tolerance + 1 - members.size())).forEach(members::add);
+    for (Member member : excluded) {
+      // With only T + 1 members each stores a whole copy, which would make all of them slow.
+      boolean avoidsWholeCopies = members.size() == tolerance + 1 && members.size() > StripeShape.MAX_BULKY_COPY_COUNT && !hasFault(member) && !isFull(member);
+ if (members.size() <= tolerance || avoidsWholeCopies) {
+        members.add(member);
+      }
+    }
     members.sort(Comparator.comparing(Member::nodeId));
     return members.size() > tolerance ? List.copyOf(members) : List.of();
   }
@@ -199,6 +209,11 @@ final class MemberSelector {
 
   private String findMachine(String nodeId) {
     return view.findNode(nodeId).map(NodeInfo::machine).orElse("");
+  }
+
+  private boolean isFull(Member member) {
+    Exclusion exclusion = exclusions.get(member.nodeId());
+    return exclusion != null && exclusion.isFull() && loop.nowNanos() < exclusion.getEndNanos();
   }
 
   private boolean hasFault(Member member) {

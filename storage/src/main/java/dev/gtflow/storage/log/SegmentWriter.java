@@ -133,7 +133,7 @@ final class SegmentWriter {
     long memberBit = findMemberBit(sender.nodeId());
     if (result.status() == AppendStatus.DISK_FULL) {
       fullMask |= memberBit;
-      context.selector().excludeMember(sender);
+      context.selector().excludeMember(sender, /* isFull= */ true);
     } else if (result.status() == AppendStatus.DURABLE && (entry.confirmedMask & memberBit) == 0) {
       fullMask &= ~memberBit;
       entry.confirmedMask |= memberBit;

@@ -5,7 +5,7 @@ package dev.gtflow.storage.log;
  */
 record StripeShape(int memberCount, int dataShardCount, int writeQuorum) {
   private static final int MEMBERS_PER_SPARE = 16;
-  private static final int MAX_BULKY_COPY_COUNT = 3;
+  static final int MAX_BULKY_COPY_COUNT = 3;
 
   /**
    * Returns the shape that does not wait for its slowest members, if it can spare any. A log that
