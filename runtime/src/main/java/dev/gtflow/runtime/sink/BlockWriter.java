@@ -11,9 +11,12 @@ import java.util.concurrent.TimeUnit;
 /** Appends a sink's blocks to its log in groups, so that several share each server's sync. */
 final class BlockWriter {
   /** How long a checkpoint waits for blocks, before it includes copies of them instead. */
-  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final BlockLog log;
+  /** Each such amount adds that wait again. Large copies would slow saturated disks further. */
+ private static final long BYTES_PER_WAIT = 1 << 20;
+
+private final BlockLog log;
   private final EventLoop loop;
   private final int capacityBytes;
   private final Runnable onDurable;
@@ -75,7 +78,7 @@ final class BlockWriter {
     awaitedOffset = getEndOffset();
     waitTimer.cancel();
     if (isWaiting()) {
-      waitTimer = loop.schedule(MAX_WAIT_NANOS, () -> awaitedOffset = 0);
+      waitTimer = loop.schedule(WAIT_NANOS * (1 + pendingBytes / BYTES_PER_WAIT), () -> awaitedOffset = 0);
     }
   }
 
