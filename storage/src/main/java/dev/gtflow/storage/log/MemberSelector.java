@@ -1,5 +1,6 @@
 package dev.gtflow.storage.log;
 
+import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.LogId;
@@ -38,6 +39,7 @@ final class MemberSelector {
   private final EventLoop loop;
   private final ClusterView view;
   private final FailureReporter failures;
+ private final Messenger messenger;
 
   private final Map<String, Exclusion> exclusions = new HashMap<>();
   private List<NodeInfo> servers = List.of();
@@ -46,7 +48,8 @@ final class MemberSelector {
   // Starts high, because a JVM's first commits are slow.
   private long meanCommitNanos = TimeUnit.MILLISECONDS.toNanos(200);
 
-  MemberSelector(EventLoop loop, ClusterView view, FailureReporter failures) {
+  MemberSelector(EventLoop loop, ClusterView view, FailureReporter failures, Messenger messenger) {
+ this.messenger = messenger;
     this.loop = loop;
     this.view = view;
     this.failures = failures;
@@ -158,7 +161,7 @@ void excludeMember(Member member, boolean isFull) {
         Comparator.comparing(this::hasFault).thenComparingLong(this::getExclusionStartNanos));
     for (Member member : excluded) {
       // With only T + 1 members each stores a whole copy, which would make all of them slow.
-      boolean avoidsWholeCopies = members.size() == tolerance + 1 && members.size() > StripeShape.MAX_BULKY_COPY_COUNT && !hasFault(member) && !isFull(member);
+      boolean avoidsWholeCopies = members.size() == tolerance + 1 && members.size() > StripeShape.MAX_BULKY_COPY_COUNT && !hasFault(member) && !isFull(member) && isSending(member);
  if (members.size() <= tolerance || avoidsWholeCopies) {
         members.add(member);
       }
@@ -209,6 +212,11 @@ void excludeMember(Member member, boolean isFull) {
 
   private String findMachine(String nodeId) {
     return view.findNode(nodeId).map(NodeInfo::machine).orElse("");
+  }
+
+  /** Tells a busy member from a paused one. */
+  private boolean isSending(Member member) {
+    return view.findNode(member.nodeId()).filter(node -> loop.nowNanos() - messenger.getLastReceiveNanos(node.address()) < getSlowTimeoutNanos()).isPresent();
   }
 
   private boolean isFull(Member member) {

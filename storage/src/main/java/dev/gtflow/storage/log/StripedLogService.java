@@ -39,7 +39,7 @@ public final class StripedLogService implements LogService {
       FailureReporter failures,
       PositionWitness witness,
       StorageSettings settings) {
-    MemberSelector selector = new MemberSelector(loop, view, failures);
+    MemberSelector selector = new MemberSelector(loop, view, failures, messenger);
     RepairScheduler repairs = new RepairScheduler(loop);
     context =
         new LogContext(
