@@ -7,9 +7,12 @@ import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 
 /** Placement by the loads that each test makes the nodes report. */
@@ -103,6 +106,38 @@ class LoadTest {
     leader.startProcess();
     full.waitUntilOwned(fullJob, full.nodes);
     assertThat(full.listTaskCounts()).containsOnly(1);
+  }
+
+  /** Producers are throttled by the fullest machine, whose tasks are the late ones. */
+  @Test
+  void machinesAtHalfSpeedGetHalfAsManyTasks() {
+    TestCluster mixed = TestCluster.startCluster(1, 9, 0);
+    JobInfo mixedJob = mixed.createJob("job", 90);
+    ToDoubleFunction<TestNode> work =
+        node ->
+            node.getView().getLocalAssignments().size()
+                * (mixed.nodes.indexOf(node) < 3 ? 2.0 : 1.0);
+    Set<String> saturatedIds = new HashSet<>();
+    reportLoads(
+        mixed,
+        owner -> createLoad(owner, saturatedIds.contains(owner.nodeId()) ? 5000 : 300, 100, 0));
+    double maxWork = 0;
+    List<Long> epochs = List.of();
+    for (int second = 0; second < 300; second++) {
+      maxWork = mixed.nodes.stream().mapToDouble(work).max().orElseThrow();
+      saturatedIds.clear();
+      for (TestNode node : mixed.nodes) {
+        node.getProcess().setCpuPercent((int) (100 * work.applyAsDouble(node) / maxWork));
+        if (work.applyAsDouble(node) == maxWork) {
+          saturatedIds.add(node.id);
+        }
+      }
+      mixed.simulator.runFor(Duration.ofSeconds(1));
+      epochs = second == 120 ? mixed.listEpochs(mixedJob) : epochs;
+    }
+
+    assertThat(90 / 7.5 / maxWork).as("share of the summed capacity").isGreaterThan(0.85);
+    assertThat(mixed.listEpochs(mixedJob)).isEqualTo(epochs);
   }
 
   private static TaskLoad createLoad(

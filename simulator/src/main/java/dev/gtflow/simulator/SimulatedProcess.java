@@ -30,6 +30,7 @@ public final class SimulatedProcess implements Environment {
   private MemoryBudget memoryBudget = new MemoryBudget(768 << 20);
   private long clockOffsetMillis;
   private long monotonicOffsetNanos;
+  private int cpuPercent;
   private boolean isAlive = true;
   private boolean isPaused;
 
@@ -77,6 +78,15 @@ public final class SimulatedProcess implements Environment {
   @Override
   public RandomGenerator createRandom() {
     return simulator.createRandom();
+  }
+
+  @Override
+  public int sampleCpuPercent() {
+    return cpuPercent;
+  }
+
+  public void setCpuPercent(int percent) {
+    cpuPercent = percent;
   }
 
   @Override

@@ -138,7 +138,9 @@ final class HealthModel {
     }
   }
 
-  /** Returns whether the node is down or has just returned, so that reports may predate its return. */
+  /**
+   * Returns whether the node is down or has just returned, so that reports may predate its return.
+   */
   boolean isSettling(NodeInfo node) {
     return !node.isRunning() || loop.nowNanos() < getHealth(node.id()).settledNanos;
   }

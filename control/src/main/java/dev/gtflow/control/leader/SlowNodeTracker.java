@@ -45,9 +45,9 @@ final class SlowNodeTracker {
   private static final long CATCH_UP_NANOS = SECONDS.toNanos(10);
 
   /** A pause began before its report. The bound keeps a single one from being confirmed. */
- private static final long MAX_PAUSE_CREDIT_NANOS = MILLISECONDS.toNanos(550);
+  private static final long MAX_PAUSE_CREDIT_NANOS = MILLISECONDS.toNanos(550);
 
-private static final long MIN_TEST_DELAY_NANOS = SECONDS.toNanos(5);
+  private static final long MIN_TEST_DELAY_NANOS = SECONDS.toNanos(5);
   private static final long MAX_TEST_DELAY_NANOS = MINUTES.toNanos(2);
 
   private static final int REQUIRED_PASS_COUNT = 3;
@@ -70,6 +70,7 @@ private static final long MIN_TEST_DELAY_NANOS = SECONDS.toNanos(5);
   private final LoadTable loads;
   private final RandomGenerator random;
   private final Map<TaskId, CatchUp> catchUps = new HashMap<>();
+
   /** The node of each task that has been late ever since it moved. */
   private final Map<TaskId, String> unrecoveredTasks = new HashMap<>();
 
@@ -93,7 +94,8 @@ private static final long MIN_TEST_DELAY_NANOS = SECONDS.toNanos(5);
   /** Returns whether {@code report} confirms that its node is slow. */
   boolean addReport(LeaderInput.Load report) {
     String nodeId = report.nodeId();
-    List<TaskLoad> lateTasks = report.tasks().stream().filter(load -> isLate(nodeId, load)).toList();
+    List<TaskLoad> lateTasks =
+        report.tasks().stream().filter(load -> isLate(nodeId, load)).toList();
     updateCapacity(report, !lateTasks.isEmpty());
     Optional<String> cause = findCause(report, lateTasks);
     if (cause.isEmpty()) {
@@ -106,15 +108,20 @@ private static final long MIN_TEST_DELAY_NANOS = SECONDS.toNanos(5);
             report.tasks().stream().mapToLong(TaskLoad::stateBytes).sum());
     Replica replica = context.replica();
     // While tasks that have moved stay late, the other nodes have shown no headroom.
-    boolean mayConfirm = unrecoveredTasks.values().stream().allMatch(nodeId::equals) &&
-        !replica.getSlowNodes().containsKey(nodeId)
+    boolean mayConfirm =
+        unrecoveredTasks.values().stream().allMatch(nodeId::equals)
+            && !replica.getSlowNodes().containsKey(nodeId)
             && 2 * (replica.getSlowNodes().size() + pendingCauses.size() + 1)
                 < replica.getNodes().size();
     if (!health.recordSymptom(
         nodeId,
         Symptom.SLOW,
         loop.nowNanos(),
-        mayConfirm ? restoreNanos + health.getHandshakeNanos() - Math.min(MILLISECONDS.toNanos(report.pauseMillis()), MAX_PAUSE_CREDIT_NANOS) : Long.MAX_VALUE / 2)) {
+        mayConfirm
+            ? restoreNanos
+                + health.getHandshakeNanos()
+                - Math.min(MILLISECONDS.toNanos(report.pauseMillis()), MAX_PAUSE_CREDIT_NANOS)
+            : Long.MAX_VALUE / 2)) {
       return false;
     }
     pendingCauses.put(nodeId, cause.get());
@@ -130,7 +137,7 @@ private static final long MIN_TEST_DELAY_NANOS = SECONDS.toNanos(5);
         });
     pendingCauses.clear();
     unrecoveredTasks.keySet().removeIf(draft.getJobTable()::isDeleted);
-catchUps.keySet().removeIf(draft.getJobTable()::isDeleted);
+    catchUps.keySet().removeIf(draft.getJobTable()::isDeleted);
     capacities
         .keySet()
         .removeIf(
@@ -147,7 +154,8 @@ catchUps.keySet().removeIf(draft.getJobTable()::isDeleted);
     CatchUp catchUp =
         catchUps.merge(
             load.task(),
-            new CatchUp(load.epoch(), now), (known, reported) -> known.epoch == reported.epoch ? known : reported);
+            new CatchUp(load.epoch(), now),
+            (known, reported) -> known.epoch == reported.epoch ? known : reported);
     boolean isLate =
         hasLateCommits(load)
             || loads
@@ -196,9 +204,7 @@ catchUps.keySet().removeIf(draft.getJobTable()::isDeleted);
   private void updateCapacity(LeaderInput.Load report, boolean hasLateTask) {
     String nodeId = report.nodeId();
     long medianPercent = Math.max(1, loads.getMedianCpuPercent());
-    if (!hasLateTask
-        || !isCpuBound(report)
-        || medianPercent > HEADROOM_CPU_PERCENT) {
+    if (!hasLateTask || !isCpuBound(report) || medianPercent > HEADROOM_CPU_PERCENT) {
       health.clearSymptom(nodeId, Symptom.SATURATED);
     } else if (health.recordSymptom(nodeId, Symptom.SATURATED)) {
       capacities.put(nodeId, getCapacity(nodeId) * (double) medianPercent / report.cpuPercent());
@@ -253,9 +259,14 @@ catchUps.keySet().removeIf(draft.getJobTable()::isDeleted);
     }
     // Half as much again covers shards and shuffles.
     return BandwidthTester.testNode(
-        context,
-        node,
-        peers.get(random.nextInt(peers.size())),
-        loads.computeMeanInputBytesPerSecond() * 3 / 2).thenCompose(hasPassed -> hasPassed && passCount > 1 ? testNode(node, passCount - 1) : CompletableFuture.completedFuture(hasPassed));
+            context,
+            node,
+            peers.get(random.nextInt(peers.size())),
+            loads.computeMeanInputBytesPerSecond() * 3 / 2)
+        .thenCompose(
+            hasPassed ->
+                hasPassed && passCount > 1
+                    ? testNode(node, passCount - 1)
+                    : CompletableFuture.completedFuture(hasPassed));
   }
 }

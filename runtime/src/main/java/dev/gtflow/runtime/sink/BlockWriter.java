@@ -14,9 +14,9 @@ final class BlockWriter {
   private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Each such amount adds that wait again. Large copies would slow saturated disks further. */
- private static final long BYTES_PER_WAIT = 1 << 20;
+  private static final long BYTES_PER_WAIT = 1 << 20;
 
-private final BlockLog log;
+  private final BlockLog log;
   private final EventLoop loop;
   private final int capacityBytes;
   private final Runnable onDurable;
@@ -78,7 +78,8 @@ private final BlockLog log;
     awaitedOffset = getEndOffset();
     waitTimer.cancel();
     if (isWaiting()) {
-      waitTimer = loop.schedule(WAIT_NANOS * (1 + pendingBytes / BYTES_PER_WAIT), () -> awaitedOffset = 0);
+      waitTimer =
+          loop.schedule(WAIT_NANOS * (1 + pendingBytes / BYTES_PER_WAIT), () -> awaitedOffset = 0);
     }
   }
 

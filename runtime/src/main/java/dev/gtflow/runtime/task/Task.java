@@ -374,8 +374,13 @@ final class Task implements TaskContext, ChannelContext {
     if (commits != null && mayCommit()) {
       CommitScheduler scheduler = commits;
       long startNanos = loop.nowNanos();
-runUserCode(() -> processAndCommit(scheduler));
- monitor.getMeter().recordWork(loop.nowNanos() - startNanos, chain == null ? 0 : chain.getStore().getUsedBytes(), scheduler.getTiming());
+      runUserCode(() -> processAndCommit(scheduler));
+      monitor
+          .getMeter()
+          .recordWork(
+              loop.nowNanos() - startNanos,
+              chain == null ? 0 : chain.getStore().getUsedBytes(),
+              scheduler.getTiming());
     }
     monitor.publish(
         new TaskMonitor.Progress(

@@ -1,10 +1,10 @@
 package dev.gtflow.server.admin;
 
-import dev.gtflow.protocol.cluster.NodeProfile;
-import dev.gtflow.protocol.cluster.StripeGroups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.protocol.cluster.NodeProfile;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.simulator.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -65,17 +65,22 @@ class NodeFaultTest {
     assertThat(cluster.getJob().tasks()).extracting(TaskSummary::node).contains("c");
   }
 
-@Test
+  @Test
   void statusWarnsOfStateThatNoOtherNodeCanHoldAndItsTaskThenWaits() {
     for (String nodeId : List.of("a", "b", "c")) {
       cluster.restartNode(nodeId, new NodeProfile("", StripeGroups.MAX_TOLERANCE, 2 << 20));
     }
     cluster.simulator.runFor(Duration.ofSeconds(20));
     cluster.awaitResult(cluster.deployJob(Map.of()));
-    cluster.awaitResult(cluster.sendLines(IntStream.range(0, 4000).mapToObj(index -> "k".repeat(1000) + index + ",1").toArray(String[]::new)));
+    cluster.awaitResult(
+        cluster.sendLines(
+            IntStream.range(0, 4000)
+                .mapToObj(index -> "k".repeat(1000) + index + ",1")
+                .toArray(String[]::new)));
     cluster.simulator.runFor(Duration.ofSeconds(5));
     assertThat(cluster.getStatus().tolerance().present()).isZero();
-    assertThat(cluster.getStatus().warnings()).anyMatch(warning -> warning.contains("could not hold"));
+    assertThat(cluster.getStatus().warnings())
+        .anyMatch(warning -> warning.contains("could not hold"));
 
     cluster.getProcess("c").kill();
     cluster.simulator.runFor(Duration.ofSeconds(10));

@@ -99,7 +99,11 @@ final class LogRecovery {
         .anyMatch(
             index ->
                 !poll.hasReplied(index)
-                    && context.selector().isAvailable(segment.members().get(index)) && !context.view().getSlowNodes().containsKey(segment.members().get(index).nodeId()));
+                    && context.selector().isAvailable(segment.members().get(index))
+                    && !context
+                        .view()
+                        .getSlowNodes()
+                        .containsKey(segment.members().get(index).nodeId()));
   }
 
   private void readTail(Result result) {

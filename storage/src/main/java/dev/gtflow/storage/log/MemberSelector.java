@@ -1,6 +1,5 @@
 package dev.gtflow.storage.log;
 
-import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.LogId;
@@ -9,6 +8,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Messenger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,7 +39,7 @@ final class MemberSelector {
   private final EventLoop loop;
   private final ClusterView view;
   private final FailureReporter failures;
- private final Messenger messenger;
+  private final Messenger messenger;
 
   private final Map<String, Exclusion> exclusions = new HashMap<>();
   private List<NodeInfo> servers = List.of();
@@ -49,7 +49,7 @@ final class MemberSelector {
   private long meanCommitNanos = TimeUnit.MILLISECONDS.toNanos(200);
 
   MemberSelector(EventLoop loop, ClusterView view, FailureReporter failures, Messenger messenger) {
- this.messenger = messenger;
+    this.messenger = messenger;
     this.loop = loop;
     this.view = view;
     this.failures = failures;
@@ -96,10 +96,10 @@ final class MemberSelector {
 
   /** Avoids a slow or full server for a period that doubles when the problem recurs. */
   void excludeMember(Member member) {
- excludeMember(member, /* isFull= */ false);
-}
+    excludeMember(member, /* isFull= */ false);
+  }
 
-void excludeMember(Member member, boolean isFull) {
+  void excludeMember(Member member, boolean isFull) {
     long now = loop.nowNanos();
     Exclusion previous = exclusions.get(member.nodeId());
     long duration = MIN_EXCLUSION_NANOS;
@@ -161,8 +161,13 @@ void excludeMember(Member member, boolean isFull) {
         Comparator.comparing(this::hasFault).thenComparingLong(this::getExclusionStartNanos));
     for (Member member : excluded) {
       // With only T + 1 members each stores a whole copy, which would make all of them slow.
-      boolean avoidsWholeCopies = members.size() == tolerance + 1 && members.size() > StripeShape.MAX_BULKY_COPY_COUNT && !hasFault(member) && !isFull(member) && isSending(member);
- if (members.size() <= tolerance || avoidsWholeCopies) {
+      boolean avoidsWholeCopies =
+          members.size() == tolerance + 1
+              && members.size() > StripeShape.MAX_BULKY_COPY_COUNT
+              && !hasFault(member)
+              && !isFull(member)
+              && isSending(member);
+      if (members.size() <= tolerance || avoidsWholeCopies) {
         members.add(member);
       }
     }
@@ -216,7 +221,12 @@ void excludeMember(Member member, boolean isFull) {
 
   /** Tells a busy member from a paused one. */
   private boolean isSending(Member member) {
-    return view.findNode(member.nodeId()).filter(node -> loop.nowNanos() - messenger.getLastReceiveNanos(node.address()) < getSlowTimeoutNanos()).isPresent();
+    return view.findNode(member.nodeId())
+        .filter(
+            node ->
+                loop.nowNanos() - messenger.getLastReceiveNanos(node.address())
+                    < getSlowTimeoutNanos() / 2)
+        .isPresent();
   }
 
   private boolean isFull(Member member) {
