@@ -55,7 +55,7 @@ public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan>
   }
 
   /** Returns only the sources and sinks, which is all that a retired plan is needed for. */
-  ExecutionPlan retainEndpoints() {
+  public ExecutionPlan retainEndpoints() {
     List<Stage> stages = new ArrayList<>();
     List<ChainPlan> endpointChains = new ArrayList<>();
     for (ChainPlan chain : chains) {

@@ -97,9 +97,7 @@ public record JobDefinition(
     Reconfiguration.Upgrade code =
         change
             .upgrade()
-            .orElseGet(
-                () ->
-                    Reconfiguration.Upgrade.of(this, parameters, retentionMillis, artifact, false));
+            .orElse(new Reconfiguration.Upgrade(parameters, retentionMillis, artifact, false));
     List<ExecutionPlan> retired = new ArrayList<>(retiredPlans);
     if (isReplacingTasks()) {
       retired.add(plan);
@@ -108,7 +106,7 @@ public record JobDefinition(
             formatVersion,
             change.upgrade().isPresent() ? change.operationId() : deploymentId,
             change.plan(),
-            code.applyToParameters(parameters),
+            code.parameters(),
             code.retentionMillis(),
             code.artifact(),
             retired.stream().map(ExecutionPlan::retainEndpoints).toList(),

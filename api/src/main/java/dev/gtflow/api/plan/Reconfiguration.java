@@ -1,11 +1,8 @@
 package dev.gtflow.api.plan;
 
 import dev.gtflow.api.graph.Since;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * A job's latest upgrade or repartitioning, unfinished or finished.
@@ -33,32 +30,10 @@ public record Reconfiguration(
    * @param allowsMixedVersions whether the new code may get channel records that cannot drain
    */
   public record Upgrade(
-      Map<String, String> changedParameters,
-      List<String> keptParameterNames,
+      Map<String, String> parameters,
       Map<String, Long> retentionMillis,
       JobDefinition.Artifact artifact,
-      boolean allowsMixedVersions) {
-    /** Omits the values that {@code job} has already, because the metadata's size is limited. */
-    public static Upgrade of(
-        JobDefinition job,
-        Map<String, String> parameters,
-        Map<String, Long> retentionMillis,
-        JobDefinition.Artifact artifact,
-        boolean allowsMixedVersions) {
-      Map<String, String> changed = new TreeMap<>(parameters);
-      changed.entrySet().removeAll(job.parameters().entrySet());
-      List<String> keptNames =
-          parameters.keySet().stream().filter(name -> !changed.containsKey(name)).toList();
-      return new Upgrade(changed, keptNames, retentionMillis, artifact, allowsMixedVersions);
-    }
-
-    Map<String, String> applyToParameters(Map<String, String> oldParameters) {
-      Map<String, String> parameters = new TreeMap<>(oldParameters);
-      parameters.keySet().retainAll(Set.copyOf(keptParameterNames));
-      parameters.putAll(changedParameters);
-      return parameters;
-    }
-  }
+      boolean allowsMixedVersions) {}
 
   public Reconfiguration withPlan(ExecutionPlan newPlan) {
     return new Reconfiguration(

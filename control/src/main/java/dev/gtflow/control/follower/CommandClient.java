@@ -35,6 +35,9 @@ public final class CommandClient {
   /** Callers have at most a few changes pending per log, so more indicates a leak. */
   private static final int MAX_PENDING_COUNT = 4 * JobTable.MAX_TASK_COUNT;
 
+  /** Fits a job with both its old and its new definition. */
+  private static final int MAX_JOB_UPDATE_BYTES = 5 << 19;
+
   private static final int MAX_PROPOSAL_BYTES = 1 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(CommandClient.class);
   private static final int RETRIES_PER_WARNING = 20;
@@ -75,14 +78,18 @@ public final class CommandClient {
           "more than " + MAX_PENDING_COUNT + " metadata changes are pending");
     }
     int byteCount = WireFormat.of(Change.class).encode(change).length();
-    if (byteCount > MAX_PROPOSAL_BYTES) {
+    int limitBytes =
+        change instanceof Change.UpdateJob update && update.job().version() > 0
+            ? MAX_JOB_UPDATE_BYTES
+            : MAX_PROPOSAL_BYTES;
+    if (byteCount > limitBytes) {
       return CompletableFuture.failedFuture(
           new RequestException(
               JobCatalog.JOB_CONFLICT,
               "the change has "
                   + byteCount
                   + " bytes of metadata; the limit is "
-                  + MAX_PROPOSAL_BYTES
+                  + limitBytes
                   + ", so shorten the job's parameters"));
     }
     CompletableFuture<Outcome> result = new CompletableFuture<>();

@@ -17,7 +17,7 @@ final class ProposalQueue {
   private static final int MAX_QUEUED_BYTES = 16 << 20;
 
   /** Leaves room for one more command of the largest size, and for the assignments. */
-  private static final int TARGET_BATCH_BYTES = RaftGroup.MAX_BATCH_BYTES / 3;
+  private static final int TARGET_BATCH_BYTES = RaftGroup.MAX_BATCH_BYTES / 5;
 
   private record Key(String nodeId, long startId, long sequence) {}
 

@@ -252,7 +252,9 @@ public final class JobTable {
     long definitionBytes = 0;
     for (JobRecord other : resulting.values()) {
       taskCount += other.info().groups().stream().mapToLong(TaskGroup::partitionCount).sum();
-      definitionBytes += other.info().definition().length();
+      // An unfinished change at most doubles a definition, and must not be refused for that.
+      definitionBytes +=
+          other.info().definition().length() / (other.info().state().isReconfiguring() ? 2 : 1);
     }
     if (taskCount > MAX_TASK_COUNT) {
       return refuseJob(
@@ -263,7 +265,9 @@ public final class JobTable {
               + MAX_TASK_COUNT
               + ", so use fewer partitions or delete a job");
     }
-    if (definitionBytes > MAX_DEFINITION_BYTES) {
+    boolean isChangeAccepted =
+        findJob(job.id()).filter(old -> old.state().isReconfiguring()).isPresent();
+    if (definitionBytes > MAX_DEFINITION_BYTES && !isChangeAccepted) {
       return refuseJob(
           job,
           "would bring all plans and parameters to "

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 /** This server's part in the controller's Raft group. Main loop only. */
 public final class RaftGroup {
   /** The limit on one batch, well below that on a frame. */
-  public static final int MAX_BATCH_BYTES = 3 << 20;
+  public static final int MAX_BATCH_BYTES = 5 << 20;
 
   private final ControlContext context;
   private final Replica replica;

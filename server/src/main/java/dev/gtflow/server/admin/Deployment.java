@@ -9,6 +9,7 @@ import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.DeployJob;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.Names;
+import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskGroup;
@@ -91,6 +92,7 @@ final class Deployment {
                 options.isFusionEnabled(),
                 0));
     checkRetention(plan, options.retentionMillis());
+    TaskLimit.checkDefinitionSize(plan, List.of(), options.parameters(), JobCatalog.JOB_CONFLICT);
     return plan;
   }
 

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +24,8 @@ import java.util.stream.Stream;
  * code has committed nothing, so {@link #abortChange} is always possible.
  */
 final class ReconfigurationSteps {
+  private static final int MAX_FAILURE_LENGTH = 4_000;
+
   private final AdminContext context;
 
   ReconfigurationSteps(AdminContext context) {
@@ -94,17 +95,12 @@ final class ReconfigurationSteps {
   CompletableFuture<JobInfo> abortChange(JobInfo job, RequestException cause) {
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     long operationId = definition.reconfiguration().orElseThrow().operationId();
-    Function<String, CompletableFuture<JobInfo>> attempt =
-        failure ->
-            finishChange(
-                job,
-                definition.finishReconfiguration(
-                    operationId, cause.getCode(), Optional.of(failure)),
-                job.state() == JobState.IMPORTING);
-    // Only the message can make the definition larger than the committed one.
-    return attempt
-        .apply(cause.getMessage())
-        .exceptionallyCompose(refusal -> attempt.apply("metadata limit reached"));
+    String failure =
+        cause.getMessage().substring(0, Math.min(cause.getMessage().length(), MAX_FAILURE_LENGTH));
+    return finishChange(
+        job,
+        definition.finishReconfiguration(operationId, cause.getCode(), Optional.of(failure)),
+        job.state() == JobState.IMPORTING);
   }
 
   /** Deletes the jar that an upgrade is storing. That upgrade then finds the definition changed. */

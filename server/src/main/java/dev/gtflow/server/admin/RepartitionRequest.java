@@ -4,6 +4,7 @@ import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.api.plan.JobDefinition;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.RepartitionJob;
+import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
@@ -11,6 +12,7 @@ import dev.gtflow.runtime.task.JobDefinitions;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Records a change of partition counts for {@link ReconfigurationDriver}, and awaits its outcome.
@@ -51,6 +53,11 @@ final class RepartitionRequest {
       return CompletableFuture.completedFuture(job);
     }
     TaskLimit.checkPlanChange(context.getCluster(), definition.plan(), plan.get());
+    TaskLimit.checkDefinitionSize(
+        plan.get(),
+        Stream.concat(definition.retiredPlans().stream(), Stream.of(definition.plan())).toList(),
+        definition.parameters(),
+        JobCatalog.JOB_CONFLICT);
     TaskLimit.checkStateSizes(context.getCluster(), job, definition.plan(), plan.get());
     return new ReconfigurationSteps(context)
         .beginChange(

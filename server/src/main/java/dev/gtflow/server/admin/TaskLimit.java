@@ -8,13 +8,37 @@ import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
-/** Refuses more tasks than the cluster's nodes can run, before a request changes any metadata. */
+/** Refuses a job that is too large for the cluster, before a request changes any metadata. */
 final class TaskLimit {
   /** Each task has a thread, and state for each of its peers; see journal/task-limit.md. */
   private static final int MAX_TASKS_PER_NODE = 768;
 
+  private static final int MAX_DEFINITION_BYTES = 1 << 20;
+
   private TaskLimit() {}
+
+  static void checkDefinitionSize(
+      ExecutionPlan plan,
+      List<ExecutionPlan> retiredPlans,
+      Map<String, String> parameters,
+      String errorCode) {
+    WireWriter writer = new WireWriter();
+    Stream.concat(Stream.of(plan), retiredPlans.stream().map(ExecutionPlan::retainEndpoints))
+        .forEach(stored -> WireFormat.of(ExecutionPlan.class).write(writer, stored));
+    parameters.forEach((name, value) -> writer.writeString(name + value));
+    if (writer.getSize() > MAX_DEFINITION_BYTES) {
+      throw new RequestException(
+          errorCode,
+          "the job's plans and parameters would have %d bytes; the limit is %d, so shorten the job's parameters"
+              .formatted(writer.getSize(), MAX_DEFINITION_BYTES));
+    }
+  }
 
   static void checkPlanChange(ClusterView cluster, ExecutionPlan oldPlan, ExecutionPlan newPlan) {
     checkAddedTasks(cluster, newPlan.countTasks() - oldPlan.countTasks());

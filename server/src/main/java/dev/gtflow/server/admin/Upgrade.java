@@ -150,6 +150,8 @@ final class Upgrade {
   private ExecutionPlan createPlan(JobGraph graph) {
     ExecutionPlan plan = UpgradePlanner.createPlan(oldDefinition, graph);
     Deployment.checkRetention(plan, retentionMillis);
+    TaskLimit.checkDefinitionSize(
+        plan, oldDefinition.retiredPlans(), parameters, AdminErrors.INVALID_JOB);
     return plan;
   }
 
@@ -185,8 +187,8 @@ final class Upgrade {
             || !selectJobParameters(parameters)
                 .equals(selectJobParameters(oldDefinition.parameters()));
     var upgrade =
-        Reconfiguration.Upgrade.of(
-            oldDefinition, parameters, retentionMillis, artifact, options.allowsMixedVersions());
+        new Reconfiguration.Upgrade(
+            parameters, retentionMillis, artifact, options.allowsMixedVersions());
     return new ReconfigurationSteps(context)
         .beginChange(job, request.operationId(), plan, Optional.of(upgrade), mustDrain)
         .exceptionally(

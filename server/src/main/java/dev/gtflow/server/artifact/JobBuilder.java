@@ -55,6 +55,9 @@ public final class JobBuilder {
 
   /** Classifies what loading, building or checking a job threw. */
   public static RequestException convertFailure(Throwable failure) {
+    if (failure instanceof RequestException refusal) {
+      return refusal;
+    }
     if (failure instanceof JobRejectedException) {
       return new RequestException(
           AdminErrors.JOB_REJECTED, "the job is rejected:\n" + failure.getMessage());

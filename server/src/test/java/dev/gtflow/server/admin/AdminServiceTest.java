@@ -174,17 +174,27 @@ class AdminServiceTest {
   }
 
   @Test
-  void repartitioningThatFillsTheMetadataRollsBack() {
-    // Finds the longest parameter, within 4 bytes, with which a repartitioning can begin.
+  void jobAtTheMetadataLimitCanStillBeUpgraded() {
+    deployAndSend("x,1");
+    // Finds the longest parameter, within 32 bytes.
     int length = (1 << 20) - 8192;
-    for (int step = 4096; step >= 4; step /= 2) {
-      length += deployAndRepartition(length + step).equals(JobCatalog.JOB_CONFLICT) ? 0 : step;
-      cluster.awaitResult(
-          cluster.admin.changeJob(JOB, ChangeJob.Action.DELETE).exceptionally(notDeployed -> null));
+    for (int step = 4096; step >= 32; step /= 2) {
+      length +=
+          cluster.awaitResult(
+                  upgradeWithLongParameter(length + step)
+                      .handle((value, failure) -> failure == null))
+              ? step
+              : 0;
     }
 
-    assertThat(deployAndRepartition(length)).isEqualTo(AdminErrors.REPARTITION_FAILED);
+    assertFailure(
+        cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()),
+        JobCatalog.JOB_CONFLICT,
+        "shorten the job's parameters");
     assertThat(cluster.getJob().state()).isEqualTo("running");
+    cluster.awaitResult(upgradeWithLongParameter(length - 1));
+    cluster.awaitResult(cluster.upgradeJob(Map.of("factor", "1")));
+    cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()));
 
     cluster.awaitResult(cluster.sendLines("x,2"));
     assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("x", 3L));
@@ -336,16 +346,8 @@ class AdminServiceTest {
     assertThat(cluster.getStatus().warnings()).first().asString().contains("majority");
   }
 
-  /** Returns the error code, or the empty string. */
-  private String deployAndRepartition(int parameterLength) {
-    return cluster.awaitResult(
-        cluster
-            .deployJob(Map.of("factor", "0".repeat(parameterLength) + "1"))
-            .thenCompose(deployed -> cluster.sendLines("x,1"))
-            .thenCompose(sent -> cluster.admin.repartitionJob(JOB, Optional.of(2), Map.of()))
-            .handle(
-                (value, failure) ->
-                    failure == null ? "" : RequestException.from(failure).getCode()));
+  private CompletableFuture<Void> upgradeWithLongParameter(int length) {
+    return cluster.upgradeJob(Map.of("factor", "0".repeat(length) + "1"));
   }
 
   private void deployAndSend(String line) {
