@@ -27,6 +27,14 @@ between collections that fall into one call of job code. The limit is a quarter 
 By calculation, a quarter of the whole heap would be too late: with 384 MiB it takes three young collections, after which the old
 generation is full.
 
+## Results
+
+With three servers and heaps of 384 MiB and 3 GiB, each of the three faults suspended its task and named the stage and record. No node
+exited, and the longest gap in a second job's output, whose input came every 0.5 s, was 1.0 s.
+
+The checks' cost is within the noise. Three alternating runs of `gtflow bench --warmup 35 --duration 15` on 32 AMD EPYC cores gave 2.71,
+2.41 and 2.74 million events per CPU-second before, and 2.57, 2.79 and 2.67 after.
+
 ## What remains
 
 Job code can still end a node by reflection, through native code, or by leaking a little with each record. An exit by reflection is
