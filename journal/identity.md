@@ -63,6 +63,8 @@ A connection from a new process used to replace the session of the old one, so a
 - **A late registration removed a live voter** (5 of about 5,000 seeds). A controller without a majority queued the registration
   of an empty disk, and committed it with the real disk's vote. It removed the old voter before the successor had caught up, which
   also cut that server off from the metadata for 3.5 s. The model had assumed one atomic replacement, and the leader now makes it so.
+- **A relayed position under an old token** (one run of 1,000 servers). A witness heard a restarted server's position through a Raft
+  relay before its handshake, recorded it for the previous start, and then refused the intact disk. Raft positions now name their run.
 
 ## Leaving a cluster without a supervisor
 

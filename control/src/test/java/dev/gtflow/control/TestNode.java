@@ -83,7 +83,7 @@ final class TestNode {
       incarnation++;
     }
     plane.startVoter(
-        incarnation, (server, seen) -> witnessedPositions.merge(server, seen, Math::max));
+        incarnation, (server, startId, seen) -> witnessedPositions.merge(server, seen, Math::max));
     plane.joinCluster(new Incarnations(incarnation, incarnation));
   }
 

@@ -45,7 +45,8 @@ public final class RaftGroup {
     store.open(
         local,
         bootstrapVoters,
-        position -> witness.observeRaftPosition(local.toMember(), position));
+        position ->
+            witness.observeRaftPosition(local.toMember(), replica.getLocalStartId(), position));
     node =
         new RaftNode(
             context.environment(),
@@ -139,7 +140,7 @@ public final class RaftGroup {
   }
 
   private Sender createSender() {
-    return new Sender(getClusterId(), local, store.getPosition());
+    return new Sender(getClusterId(), local, replica.getLocalStartId(), store.getPosition());
   }
 
   private boolean acceptSender(Sender sender, RaftMessage message) {
@@ -147,7 +148,7 @@ public final class RaftGroup {
     if (ControlContext.isForeignCluster(getClusterId(), sender.clusterId())) {
       return false;
     }
-    witness.observeRaftPosition(sender.voter().toMember(), sender.position());
+    witness.observeRaftPosition(sender.voter().toMember(), sender.startId(), sender.position());
     if (isFromLeader && message.term() < store.getTerm()) {
       context.metrics().countStaleEpochRejection(ControlContext.COMPONENT);
     }

@@ -7,5 +7,6 @@ package dev.gtflow.protocol.cluster;
  */
 @FunctionalInterface
 public interface RaftPositionWitness {
-  void observeRaftPosition(Member server, long position);
+  /** {@code startId} names the run, which may reach this node only through a relay. */
+  void observeRaftPosition(Member server, long startId, long position);
 }

@@ -55,6 +55,7 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
   private final ObservationTable table = new ObservationTable();
   private final FileSaver<WitnessFile> saver;
   private final Map<Peer, String> connectedNodeIds = new HashMap<>();
+  private final Map<String, Long> acceptedStartIds = new HashMap<>();
   private final Set<String> exitedNodeIds = new HashSet<>();
   private List<ServerAddress> witnesses = List.of();
   private CompletableFuture<Void> lastClaimSave = CompletableFuture.completedFuture(null);
@@ -91,8 +92,11 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
   }
 
   @Override
-  public void observeRaftPosition(Member server, long position) {
-    raiseCounts(server, Incarnations::voter, new WriteCounts(0, 0, position));
+  public void observeRaftPosition(Member server, long startId, long position) {
+    // Recorded under the token of an earlier run, the position would look like a lost write.
+    if (startId == acceptedStartIds.getOrDefault(server.nodeId(), 0L)) {
+      raiseCounts(server, Incarnations::voter, new WriteCounts(0, 0, position));
+    }
   }
 
   /** Starts to record peers, in memory only. A worker never calls this. */
@@ -142,6 +146,7 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
   /** Starts to record and report this server's own writes, and to write the file. */
   void trackLocalClaim(DiskClaim claim) {
     isPersistent = true;
+    acceptedStartIds.put(localNodeId, identity.getProcess().startId());
     table.trackClaim(localNodeId, claim);
     lastClaimSave = saver.saveState();
   }
@@ -173,6 +178,7 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
     }
     connectedNodeIds.put(remote.address(), nodeId);
     exitedNodeIds.remove(nodeId);
+    acceptedStartIds.put(nodeId, remote.startId());
     if (table.trackClaim(nodeId, remote.claim()) && isPersistent) {
       lastClaimSave = saver.saveState();
       // A restarted server may have lost what it had seen of this one.
@@ -202,7 +208,10 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
         new Member(report.nodeId(), report.incarnations().journal()),
         Incarnations::journal,
         new WriteCounts(counts.checkpoint(), counts.output(), 0));
-    observeRaftPosition(new Member(report.nodeId(), report.incarnations().voter()), counts.raft());
+    raiseCounts(
+        new Member(report.nodeId(), report.incarnations().voter()),
+        Incarnations::voter,
+        new WriteCounts(0, 0, counts.raft()));
   }
 
   private void raiseCounts(Member server, ToLongFunction<Incarnations> store, WriteCounts counts) {
