@@ -15,7 +15,9 @@ final class IdleCheck {
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(20);
 
   private static final Duration WINDOW = Duration.ofSeconds(10);
-  private static final int MAX_WINDOW_COUNT = 6;
+
+  /** The repair of a slow disk can take minutes. */
+  private static final int MAX_WINDOW_COUNT = 60;
   private static final long MAX_GROWTH_BYTES = 16 << 10;
 
   private IdleCheck() {}
