@@ -24,24 +24,20 @@ final class ClockFaults {
     workload = schedule.getWorkload();
   }
 
+  /** Sets the clock of {@code node} for a while, or that of some server until the next repair. */
   void setWrongClock(SimulatedNode node) {
-    long wrongServerCount =
-        Stream.concat(wrongNodes.stream(), Stream.of(node))
-            .filter(wrong -> wrong.getRole() == NodeRole.SERVER)
-            .count();
-    if (wrongServerCount > schedule.getTolerance() || !wrongNodes.add(node)) {
-      return;
+    if (schedule.getRandom().nextInt(3) > 0) {
+      schedule.applyFor(
+          schedule.drawLongDuration(), () -> offsetClock(node), () -> resetClock(node));
+    } else {
+      schedule
+          .reserveServer()
+          .ifPresent(
+              server -> {
+                offsetClock(server);
+                schedule.addLastingFault(server, () -> resetClock(server));
+              });
     }
-    Duration offset =
-        schedule.choose(ERRORS).multipliedBy(schedule.getRandom().nextBoolean() ? 1 : -1);
-    LOG.info("the clock of {} is off by {}", node, offset);
-    schedule.applyFor(
-        schedule.drawLongDuration(),
-        () -> node.setClockOffset(offset),
-        () -> {
-          node.setClockOffset(Duration.ZERO);
-          wrongNodes.remove(node);
-        });
   }
 
   /** Lets time pass without input, so that some records expire, and then starts a new reader. */
@@ -51,5 +47,24 @@ final class ClockFaults {
         RetainedRead.RETENTION.multipliedBy(schedule.getRandom().nextInt(10)).dividedBy(10));
     workload.resumeInput();
     workload.flushAndRead();
+  }
+
+  private void offsetClock(SimulatedNode node) {
+    long wrongServerCount =
+        Stream.concat(wrongNodes.stream(), Stream.of(node))
+            .filter(wrong -> wrong.getRole() == NodeRole.SERVER)
+            .count();
+    if (wrongServerCount <= schedule.getTolerance()) {
+      Duration offset =
+          schedule.choose(ERRORS).multipliedBy(schedule.getRandom().nextBoolean() ? 1 : -1);
+      LOG.info("the clock of {} is off by {}", node, offset);
+      wrongNodes.add(node);
+      node.setClockOffset(offset);
+    }
+  }
+
+  private void resetClock(SimulatedNode node) {
+    node.setClockOffset(Duration.ZERO);
+    wrongNodes.remove(node);
   }
 }

@@ -25,6 +25,18 @@ final class FaultInjector {
           Fault.REPARTITION,
           Fault.DRAIN_AND_RESTART);
 
+  /** The faults that lose no data and return at once, so that they fit inside any other. */
+  private static final List<Fault> BACKGROUND_FAULTS =
+      List.of(
+          Fault.KILL,
+          Fault.KILL_CONTROLLER,
+          Fault.PAUSE,
+          Fault.POWER_LOSS,
+          Fault.POWER_LOSS_DURING_SYNC,
+          Fault.ISOLATION,
+          Fault.PARTITION,
+          Fault.UNRELIABLE_NETWORK);
+
   private final Simulator simulator;
   private final Workload workload;
   private final SimulatedCluster cluster;
@@ -49,7 +61,8 @@ final class FaultInjector {
     processes = new ProcessFaults(schedule);
     links = new LinkFaults(schedule);
     disks = new DiskFaults(schedule, processes);
-    identities = new IdentityFaults(schedule);
+    identities =
+        new IdentityFaults(schedule, () -> injectFault(schedule.choose(BACKGROUND_FAULTS)));
     membership = new MembershipFaults(schedule);
     clocks = new ClockFaults(schedule);
     triggers = new TriggeredFaults(schedule, processes, links);
@@ -68,6 +81,7 @@ final class FaultInjector {
     switch (fault) {
       case KILL, KILL_CONTROLLER -> processes.killProcess(node);
       case PAUSE -> processes.pauseProcess(node);
+      case LOW_MEMORY -> processes.lowerMemoryLimits();
       case POWER_LOSS -> processes.cutPower(node);
       case POWER_LOSS_EVERYWHERE -> cluster.getNodes().forEach(processes::cutPower);
       case POWER_LOSS_DURING_SYNC -> disks.cutPowerDuringSync(node);

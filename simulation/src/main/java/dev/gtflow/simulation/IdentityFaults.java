@@ -27,9 +27,11 @@ final class IdentityFaults {
   private final Workload workload;
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
+  private final Runnable backgroundFault;
   private int hostPrefixCount;
 
-  IdentityFaults(FaultSchedule schedule) {
+  IdentityFaults(FaultSchedule schedule, Runnable backgroundFault) {
+    this.backgroundFault = backgroundFault;
     this.schedule = schedule;
     simulator = schedule.getSimulator();
     workload = schedule.getWorkload();
@@ -39,7 +41,7 @@ final class IdentityFaults {
 
   void mountEmptyVolumes() {
     schedule.repairCluster();
-    mountVolumes(schedule.drawServers(), server -> simulator.createDisk());
+    mountVolumes(schedule.drawServers(), server -> simulator.createDisk(), backgroundFault);
   }
 
   /** One server keeps running on its own disk, since nothing else could tell that these are old. */
@@ -50,7 +52,8 @@ final class IdentityFaults {
         .limit(cluster.getServers().size() - 1L)
         .forEach(server -> copies.put(server, server.getDisk().copy()));
     workload.runFor(schedule.drawDuration().plusSeconds(4));
-    mountVolumes(List.copyOf(copies.keySet()), server -> requireNonNull(copies.get(server)));
+    mountVolumes(
+        List.copyOf(copies.keySet()), server -> requireNonNull(copies.get(server)), () -> {});
   }
 
   /** The other cluster must be intact too, once it has its volumes back. */
@@ -66,7 +69,10 @@ final class IdentityFaults {
         volumes.put(server, owners.get(index).getDisk());
       }
     }
-    mountVolumes(List.copyOf(volumes.keySet()), server -> requireNonNull(volumes.get(server)));
+    mountVolumes(
+        List.copyOf(volumes.keySet()),
+        server -> requireNonNull(volumes.get(server)),
+        backgroundFault);
     owners.forEach(SimulatedNode::ensureRunning);
     verifyAndStop(other);
   }
@@ -165,7 +171,9 @@ final class IdentityFaults {
    * back, it may admit successors of the rest, whose own disks are then old.
    */
   private void mountVolumes(
-      List<SimulatedNode> servers, Function<SimulatedNode, SimulatedDisk> volumes) {
+      List<SimulatedNode> servers,
+      Function<SimulatedNode, SimulatedDisk> volumes,
+      Runnable otherFault) {
     LOG.info("mounting wrong volumes on {}", servers);
     schedule.reserveServers(servers);
     List<SimulatedDisk> ownDisks = servers.stream().map(SimulatedNode::getDisk).toList();
@@ -174,6 +182,10 @@ final class IdentityFaults {
       server.expectExits(Exits::isIdentityConflict);
       server.replaceDisk(volumes.apply(server));
       server.ensureRunning();
+    }
+    for (int count = random.nextInt(4); count > 0; count--) {
+      otherFault.run();
+      workload.runFor(schedule.drawDuration().dividedBy(4));
     }
     workload.runFor(schedule.drawLongDuration());
     for (int index = servers.size() - 1; index >= 0; index--) {

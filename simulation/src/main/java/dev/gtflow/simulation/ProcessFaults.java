@@ -8,6 +8,7 @@ import org.slf4j.LoggerFactory;
 /** Crashes, pauses and power losses. */
 final class ProcessFaults {
   private static final Logger LOG = LoggerFactory.getLogger(ProcessFaults.class);
+  private static final long MIN_MEMORY_LIMIT_BYTES = 256 << 10;
 
   private final FaultSchedule schedule;
   private final Workload workload;
@@ -29,6 +30,14 @@ final class ProcessFaults {
 
   void cutPower(SimulatedNode node) {
     schedule.applyTemporarily(node.getProcess()::losePower, node::ensureRunning);
+  }
+
+  /** Restarts servers with a budget so small that their buffers compete for it. */
+  void lowerMemoryLimits() {
+    for (SimulatedNode server : schedule.drawServers()) {
+      server.setMemoryLimit(MIN_MEMORY_LIMIT_BYTES << random.nextInt(4));
+      server.restartProcess();
+    }
   }
 
   /** Stops {@code server} until the next repair, without resetting its connections. */

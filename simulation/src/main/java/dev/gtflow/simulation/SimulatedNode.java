@@ -14,6 +14,7 @@ import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ final class SimulatedNode {
   private Duration clockOffset = Duration.ZERO;
   private Predicate<Throwable> isExpectedExit = Exits::isRestartRequest;
   private boolean isHeld;
+  private OptionalLong memoryLimitBytes = OptionalLong.empty();
   private int startCount;
 
   SimulatedNode(
@@ -116,6 +118,11 @@ final class SimulatedNode {
             control, settings.storage(), settings.tasks(), settings.source(), settings.sink());
   }
 
+  /** Sets the memory budget of later processes. */
+  void setMemoryLimit(long limitBytes) {
+    memoryLimitBytes = OptionalLong.of(limitBytes);
+  }
+
   /** Sets the error of the machine's wall clock, which outlives the process. */
   void setClockOffset(Duration offset) {
     process.stepWallClock(offset.minus(clockOffset));
@@ -183,6 +190,7 @@ final class SimulatedNode {
   private void startProcess() {
     SimulatedProcess started = simulator.startDuplicateNode(address, disk);
     started.stepWallClock(clockOffset);
+    memoryLimitBytes.ifPresent(started::setMemoryLimit);
     // No two processes share the origin of their monotonic clocks.
     started.setMonotonicOffset(
         Duration.ofHours(Math.floorMod(Objects.hash(address.host(), startCount++), 1000)));

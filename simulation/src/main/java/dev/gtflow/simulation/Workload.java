@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.runtime.task.TaskState;
 import dev.gtflow.runtime.task.TaskStatus;
@@ -133,6 +134,7 @@ final class Workload {
     for (long nanos = duration.toNanos(); nanos > 0; nanos -= CHECK_INTERVAL.toNanos()) {
       simulator.runFor(Duration.ofNanos(Math.min(nanos, CHECK_INTERVAL.toNanos())));
       checkTasks();
+      cluster.getNodes().forEach(Workload::checkMemoryBudget);
       if (checkCount++ % CHECKS_PER_METADATA_CHECK == 0) {
         cluster.getNodes().stream()
             .limit(MAX_CHECKED_REPLICA_COUNT)
@@ -247,6 +249,15 @@ final class Workload {
       producers.add(new ProducerClient(cluster, input, simulator.createRandom(), Optional.empty()));
     }
     reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW, 0);
+  }
+
+  private static void checkMemoryBudget(SimulatedNode node) {
+    MemoryBudget budget = node.getProcess().getMemoryBudget();
+    long excessBytes = budget.getUsedBytes() - budget.getLimitBytes();
+    if (excessBytes > 0
+        && excessBytes > BOUND_EXCESS_BYTES * node.getNode().getTaskStatuses().size()) {
+      throw new Violation(node + " exceeds its memory budget by " + excessBytes + " bytes");
+    }
   }
 
   private void checkTasks() {
