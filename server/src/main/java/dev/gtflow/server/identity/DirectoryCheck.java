@@ -45,8 +45,10 @@ final class DirectoryCheck {
       return identity;
     }
     if (identity.membership().clusterId() == 0) {
-      // A founder stopped between the first commit and the save of its identity.
-      return identity.withMembership(createMembership(raft.clusterId(), List.of()));
+      // A founder stopped between the first commit and the save of its identity. Calling that
+      // cluster established would keep it from yielding.
+      return identity.withMembership(
+          new Membership(raft.clusterId(), false, 0, List.of(), List.of()));
     }
     requireCluster("Raft store", raft.clusterId(), identity.membership().clusterId());
     return identity;

@@ -168,7 +168,7 @@ final class NodePeerPolicy implements PeerPolicy {
   private boolean trySwitchCluster(Membership other) {
     Membership own = getMembership();
     List<ServerAddress> ownServers =
-        own.clusterId() == 0 ? List.of(identity.getLocalNode()) : own.servers();
+        own.servers().isEmpty() ? List.of(identity.getLocalNode()) : own.servers();
     if (own.isEstablished()
         || !other.isEstablished()
         || own.clusterId() == other.clusterId()
