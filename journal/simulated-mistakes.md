@@ -54,6 +54,7 @@ storage, reconfiguration or any later protocol.
 | `status` counted a server whose writes took seconds | | Only a write of over 3 s was a fault |
 | The heap grew behind a hung disk | | Each repeated audit queued another read |
 | Two intact disks of three did not resume | About 1 of 300 with wrong volumes | The registration of an empty disk's dead process committed after the real disk was back, and evicted it |
+| Servers on empty volumes formed a cluster that never yielded, and clients failed | 1 of 726, once power losses overlapped the mounts | A founder that stopped before saving its cluster id assumed that the cluster had had a job |
 
 ## Errors of the model
 

@@ -2,6 +2,7 @@ package dev.gtflow.simulation;
 
 import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.Node;
@@ -55,14 +56,15 @@ final class HttpProducerClient {
     boolean isReachable = target.getProcess().isAlive();
     if (isReachable && firstIndex < endIndex) {
       Node node = target.getNode();
-      node.getConnection().getLoop().execute(() -> postLines(node, firstIndex, endIndex));
+      Network network = target.getProcess().getNetwork();
+      node.getConnection().getLoop().execute(() -> postLines(node, network, firstIndex, endIndex));
     }
     // After a refused connection, the client soon tries another node.
     simulator.schedule(
         random.nextLong(isReachable ? MAX_TICK_NANOS : MAX_TICK_NANOS / 10), this::startSending);
   }
 
-  private void postLines(Node node, int firstIndex, int endIndex) {
+  private void postLines(Node node, Network network, int firstIndex, int endIndex) {
     ClusterConnection connection = node.getConnection();
     boolean mayLeaveGap = firstIndex > input.getAcknowledgedCount();
     WireWriter body = new WireWriter();
@@ -83,7 +85,7 @@ final class HttpProducerClient {
     response.whenComplete(
         (unused, failure) -> {
           // Servers on wrong volumes may form a cluster of their own, which rightly knows no job.
-          long clusterId = node.getControl().getClusterView().getClusterId();
+          long clusterId = network.getPeerPolicy().getLocalIdentity().clusterId();
           if (failure == null
               || !(RequestException.from(failure).isTransient()
                   || cluster.isForeignId(clusterId))) {

@@ -175,14 +175,20 @@ public final class SimulatedDisk implements Disk {
     return writtenByteCount;
   }
 
-  /** Returns the recent writes whose range still exists, oldest first, under the present paths. */
+  /** Returns the recent writes whose bytes still exist, oldest first, under the present paths. */
   public List<Write> listWrites() {
     Map<FileContent, String> paths = new HashMap<>();
     files.forEach((path, content) -> paths.put(content, path));
     List<Write> writes = new ArrayList<>();
     for (ContentWrite write : recentWrites) {
       String path = paths.get(write.content());
-      if (path != null && write.position() + write.length() <= write.content().getSize()) {
+      int end = write.position() + write.length();
+      writes.removeIf(
+          old ->
+              old.position() < end
+                  && write.position() < old.position() + old.length()
+                  && old.path().equals(path));
+      if (path != null && end <= write.content().getSize()) {
         writes.add(new Write(path, write.position(), write.length(), write.isFirstSinceSync()));
       }
     }
