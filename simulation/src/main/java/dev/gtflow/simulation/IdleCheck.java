@@ -18,6 +18,7 @@ final class IdleCheck {
 
   /** The repair of a slow disk can take minutes. */
   private static final int MAX_WINDOW_COUNT = 60;
+
   private static final long MAX_GROWTH_BYTES = 16 << 10;
 
   private IdleCheck() {}
