@@ -130,13 +130,16 @@ class RepairTest {
     getServer(2).powerOff();
     openLog(0);
     appendEntries(5);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
     cluster.startServers(cluster.servers);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
     long usedBytes = getServer(0).getDisk().getUsedBytes();
-    cluster.servers.subList(1, 3).forEach(server -> server.getDisk().setCapacityBytes(0));
+    cluster.servers.subList(1, 3).forEach(this::fillDisk);
     IntStream.range(0, 20).forEach(unused -> log.append(createEntry()));
 
-    cluster.simulator.runFor(Duration.ofMinutes(10));
+    cluster.simulator.runFor(Duration.ofMinutes(1));
     assertThat(getServer(0).getDisk().getUsedBytes()).isLessThan(usedBytes + 50 * ENTRY_BYTES);
+    assertThat(getServer(0).getDisk().getWrittenByteCount()).isLessThan(150L * ENTRY_BYTES);
 
     getServer(1).getDisk().setCapacityBytes(1 << 30);
     cluster.waitUntil("appends resume", () -> log.getDurableIndex() == 25);
@@ -194,9 +197,9 @@ class RepairTest {
         TestCluster.startCluster(1, 3, TestCluster.SMALL_FILES.withJournalFileBytes(64 << 10));
     openLog(0);
     appendEntries(50);
-    getServer(2).getDisk().setCapacityBytes(getServer(2).getDisk().getUsedBytes() + (64 << 10));
+    fillDisk(getServer(2));
     appendEntries(1);
-    getServer(1).getDisk().setCapacityBytes(getServer(1).getDisk().getUsedBytes() + (64 << 10));
+    fillDisk(getServer(1));
     IntStream.range(0, 20).forEach(unused -> log.append(createEntry()));
     cluster.simulator.runFor(Duration.ofSeconds(3));
     if (isServerDown) {
@@ -215,8 +218,7 @@ class RepairTest {
   void resumesAfterATrimWhileAllDisksAreFull() {
     startCluster(3);
     appendEntries(50);
-    cluster.servers.forEach(
-        server -> server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes() + (16 << 10)));
+    cluster.servers.forEach(this::fillDisk);
     CompletableFuture<Void> append = log.append(createEntry());
     cluster.simulator.runFor(Duration.ofSeconds(10));
     assertThat(append).isNotDone();
@@ -292,6 +294,13 @@ class RepairTest {
   private void openLog(int serverIndex) {
     long epoch = cluster.controller.assignTask(LOG.task(), getServer(serverIndex).getId());
     log = cluster.awaitResult(getServer(serverIndex).openLog(LOG, epoch, () -> {}));
+  }
+
+  /** Leaves only the reserve free. */
+  private void fillDisk(TestServer server) {
+    server
+        .getDisk()
+        .setCapacityBytes(server.getDisk().getUsedBytes() + cluster.settings.reservedDiskBytes());
   }
 
   private Bytes createEntry() {

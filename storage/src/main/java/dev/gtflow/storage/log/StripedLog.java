@@ -213,7 +213,12 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     if (delay.fullMask() != 0) {
       segmentList.publishTrim(trimIndex);
     }
-    replaceUnusableMembers();
+    // Each attempt writes to the healthy members, so among full disks there is one a second.
+    if (delay.fullMask() == 0
+        || !isPublicationOverdue()
+        || delay.waitNanos() >= QuorumDelay.STALL_NANOS) {
+      replaceUnusableMembers();
+    }
   }
 
   long getEpoch() {
