@@ -1,5 +1,7 @@
 package dev.gtflow.control.failure;
 
+import dev.gtflow.protocol.net.Network;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.control.metadata.ControlContext;
@@ -18,8 +20,8 @@ public final class BandwidthTester {
   private static final long DURATION_NANOS = SECONDS.toNanos(1);
   private static final int STREAM_COUNT = 4;
 
-  /** Round trips in sequence, so that a long delay fails the test at any rate. */
-  private static final int MIN_ROUND_COUNT = 5;
+  private static final long PING_NANOS = MILLISECONDS.toNanos(500);
+ private static final long PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(LoadReporter.NOTICEABLE_DELAY_MILLIS);
 
   private static final int MAX_CHUNK_BYTES = 1 << 20;
 
@@ -42,7 +44,7 @@ public final class BandwidthTester {
   public void start() {
     context
         .messenger()
-        .serve(TestBandwidth.class, Permission.NODE, (leader, request) -> runTest(request));
+        .serve(TestBandwidth.class, Permission.NODE, (leader, request) -> pingUntil(request.peer(), context.getLoop().nowNanos() + PING_NANOS).thenCompose(done -> transferData(request)));
     context
         .messenger()
         .serve(
@@ -68,10 +70,19 @@ public final class BandwidthTester {
         .handle((passed, failure) -> failure == null);
   }
 
-  private CompletableFuture<TestPassed> runTest(TestBandwidth request) {
+  /** Bulk transfers recover quickly from lost packets. Single messages, such as commits, do not. */
+  private CompletableFuture<Void> pingUntil(Peer peer, long endNanos) {
+    if (context.getLoop().nowNanos() >= endNanos) {
+      return CompletableFuture.completedFuture(null);
+    }
+    boolean isConnected = context.messenger().getLastReceiveNanos(peer) != Network.NEVER;
+    return context.messenger().call(peer, new ReadPadding(0, Bytes.EMPTY), Padding.class, isConnected ? PING_TIMEOUT_NANOS : DURATION_NANOS).thenCompose(response -> pingUntil(peer, endNanos));
+  }
+
+  private CompletableFuture<TestPassed> transferData(TestBandwidth request) {
     long deadlineNanos = context.getLoop().nowNanos() + DURATION_NANOS;
     long streamBytes = request.bytesPerSecond() / STREAM_COUNT;
-    long roundCount = Math.max(MIN_ROUND_COUNT, streamBytes / MAX_CHUNK_BYTES + 1);
+    long roundCount = streamBytes / MAX_CHUNK_BYTES + 1;
     int chunkBytes = (int) (streamBytes / roundCount);
     ReadPadding read = new ReadPadding(chunkBytes, createPadding(chunkBytes / 2));
     CompletableFuture<?>[] streams = new CompletableFuture<?>[STREAM_COUNT];

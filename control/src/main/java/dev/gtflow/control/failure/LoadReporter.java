@@ -59,10 +59,8 @@ public final class LoadReporter {
   /** Starts to sample, at random intervals so that periodic pauses cannot avoid the timer. */
   public void scheduleSample() {
     boolean hasJustPaused =
-        NANOSECONDS.toMillis(timerDelaysNanos[sampleIndex]) > NOTICEABLE_DELAY_MILLIS;
-    long delayNanos =
-        hasJustPaused
-            ? SAMPLE_INTERVAL_NANOS / 5
+        NANOSECONDS.toMillis(timerDelaysNanos[sampleIndex]) > NOTICEABLE_DELAY_MILLIS / 4;
+ long delayNanos = hasJustPaused ? SAMPLE_INTERVAL_NANOS / 10
             : SAMPLE_INTERVAL_NANOS / 2 + random.nextLong(SAMPLE_INTERVAL_NANOS);
     long dueNanos = loop.nowNanos() + delayNanos;
     loop.schedule(
@@ -71,7 +69,7 @@ public final class LoadReporter {
           sampleIndex = (sampleIndex + 1) % timerDelaysNanos.length;
           timerDelaysNanos[sampleIndex] = loop.nowNanos() - dueNanos;
           sendReportIfDue(
-              NANOSECONDS.toMillis(Arrays.stream(timerDelaysNanos).max().orElseThrow()),
+              NANOSECONDS.toMillis(Arrays.stream(timerDelaysNanos).sum()),
               taskSampler.get());
           scheduleSample();
         });

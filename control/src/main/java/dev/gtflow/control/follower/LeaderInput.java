@@ -31,7 +31,7 @@ public sealed interface LeaderInput {
   /**
    * A node's measurements of itself.
    *
-   * @param pauseMillis the longest recent delay of a timer on its main loop
+   * @param pauseMillis the total delay of the last three timers on its main loop
    * @param cpuPercent the utilization of its machine or container
    */
   @Tag(5)

@@ -189,7 +189,7 @@ final class SlowNodeTracker {
 
   private Optional<String> findCause(LeaderInput.Load report, List<TaskLoad> lateTasks) {
     if (isOutlier(report.pauseMillis(), loads.getMedianPauseMillis())) {
-      return Optional.of("CPU: its process paused for " + report.pauseMillis() + " ms at a time");
+      return Optional.of("CPU: its process paused for " + report.pauseMillis() + " ms");
     }
     return lateTasks.stream()
         .filter(load -> !isCpuBound(report) && !isHeavy(load))
