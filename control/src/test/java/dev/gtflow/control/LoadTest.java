@@ -55,6 +55,23 @@ class LoadTest {
   }
 
   @Test
+  void starvedProcessesOnSaturatedMachinesKeepTheirTasks() {
+    TestCluster wide = TestCluster.startCluster(1, 3, 27);
+    JobInfo wideJob = wide.createJob("job", 30);
+    wide.nodes.forEach(node -> node.getProcess().setCpuPercent(100));
+    reportLoads(wide, owner -> createLoad(owner, 300, 100, 0));
+    wide.simulator.runFor(Duration.ofSeconds(5));
+    for (int cycle = 0; cycle < 60; cycle++) {
+      wide.nodes.subList(20, 30).forEach(node -> node.getProcess().pause());
+      wide.simulator.runFor(Duration.ofMillis(400));
+      wide.nodes.forEach(node -> node.getProcess().resume());
+      wide.simulator.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(wide.listEpochs(wideJob)).filteredOn(epoch -> epoch > 1).hasSizeLessThan(2);
+  }
+
+  @Test
   void heavyTaskIsNoEvidenceAgainstItsNode() {
     reportLoads(
         cluster,

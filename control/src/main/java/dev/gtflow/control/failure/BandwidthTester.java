@@ -1,6 +1,5 @@
 package dev.gtflow.control.failure;
 
-import dev.gtflow.protocol.net.Network;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,6 +7,7 @@ import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
+import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
@@ -21,7 +21,8 @@ public final class BandwidthTester {
   private static final int STREAM_COUNT = 4;
 
   private static final long PING_NANOS = MILLISECONDS.toNanos(500);
- private static final long PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(LoadReporter.NOTICEABLE_DELAY_MILLIS);
+  private static final long PING_TIMEOUT_NANOS =
+      MILLISECONDS.toNanos(LoadReporter.NOTICEABLE_DELAY_MILLIS);
 
   private static final int MAX_CHUNK_BYTES = 1 << 20;
 
@@ -44,7 +45,12 @@ public final class BandwidthTester {
   public void start() {
     context
         .messenger()
-        .serve(TestBandwidth.class, Permission.NODE, (leader, request) -> pingUntil(request.peer(), context.getLoop().nowNanos() + PING_NANOS).thenCompose(done -> transferData(request)));
+        .serve(
+            TestBandwidth.class,
+            Permission.NODE,
+            (leader, request) ->
+                pingUntil(request.peer(), context.getLoop().nowNanos() + PING_NANOS)
+                    .thenCompose(done -> transferData(request)));
     context
         .messenger()
         .serve(
@@ -76,7 +82,14 @@ public final class BandwidthTester {
       return CompletableFuture.completedFuture(null);
     }
     boolean isConnected = context.messenger().getLastReceiveNanos(peer) != Network.NEVER;
-    return context.messenger().call(peer, new ReadPadding(0, Bytes.EMPTY), Padding.class, isConnected ? PING_TIMEOUT_NANOS : DURATION_NANOS).thenCompose(response -> pingUntil(peer, endNanos));
+    return context
+        .messenger()
+        .call(
+            peer,
+            new ReadPadding(0, Bytes.EMPTY),
+            Padding.class,
+            isConnected ? PING_TIMEOUT_NANOS : DURATION_NANOS)
+        .thenCompose(response -> pingUntil(peer, endNanos));
   }
 
   private CompletableFuture<TestPassed> transferData(TestBandwidth request) {

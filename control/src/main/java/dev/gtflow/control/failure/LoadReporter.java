@@ -60,7 +60,9 @@ public final class LoadReporter {
   public void scheduleSample() {
     boolean hasJustPaused =
         NANOSECONDS.toMillis(timerDelaysNanos[sampleIndex]) > NOTICEABLE_DELAY_MILLIS / 4;
- long delayNanos = hasJustPaused ? SAMPLE_INTERVAL_NANOS / 10
+    long delayNanos =
+        hasJustPaused
+            ? SAMPLE_INTERVAL_NANOS / 10
             : SAMPLE_INTERVAL_NANOS / 2 + random.nextLong(SAMPLE_INTERVAL_NANOS);
     long dueNanos = loop.nowNanos() + delayNanos;
     loop.schedule(
@@ -69,8 +71,7 @@ public final class LoadReporter {
           sampleIndex = (sampleIndex + 1) % timerDelaysNanos.length;
           timerDelaysNanos[sampleIndex] = loop.nowNanos() - dueNanos;
           sendReportIfDue(
-              NANOSECONDS.toMillis(Arrays.stream(timerDelaysNanos).sum()),
-              taskSampler.get());
+              NANOSECONDS.toMillis(Arrays.stream(timerDelaysNanos).sum()), taskSampler.get());
           scheduleSample();
         });
   }

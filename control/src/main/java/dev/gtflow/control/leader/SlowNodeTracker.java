@@ -107,12 +107,16 @@ final class SlowNodeTracker {
         StateLimits.estimateRestoreNanos(
             report.tasks().stream().mapToLong(TaskLoad::stateBytes).sum());
     Replica replica = context.replica();
+    // Among starved processes, some always pause longer than the median.
+    int maxSlowCount =
+        Math.min(
+            (replica.getNodes().size() - 1) / 2,
+            loads.getMedianCpuPercent() > HEADROOM_CPU_PERCENT ? 1 : Integer.MAX_VALUE);
     // While tasks that have moved stay late, the other nodes have shown no headroom.
     boolean mayConfirm =
         unrecoveredTasks.values().stream().allMatch(nodeId::equals)
             && !replica.getSlowNodes().containsKey(nodeId)
-            && 2 * (replica.getSlowNodes().size() + pendingCauses.size() + 1)
-                < replica.getNodes().size();
+            && replica.getSlowNodes().size() + pendingCauses.size() < maxSlowCount;
     if (!health.recordSymptom(
         nodeId,
         Symptom.SLOW,
@@ -188,7 +192,9 @@ final class SlowNodeTracker {
   }
 
   private Optional<String> findCause(LeaderInput.Load report, List<TaskLoad> lateTasks) {
-    if (isOutlier(report.pauseMillis(), loads.getMedianPauseMillis())) {
+    // Short pauses are normal on a busy machine, whose capacity is lowered instead.
+    if (isOutlier(
+        report.pauseMillis() / (isCpuBound(report) ? 3 : 1), loads.getMedianPauseMillis())) {
       return Optional.of("CPU: its process paused for " + report.pauseMillis() + " ms");
     }
     return lateTasks.stream()
