@@ -11,7 +11,7 @@ import java.util.Set;
 /**
  * How a node joins its cluster.
  *
- * @param servers on a founding server, all founding servers; on any other node, some existing ones
+ * @param servers on a bootstrap voter, all bootstrap voters; on any other node, some existing ones
  * @param failureTimeout the silence after which a node's tasks move; large clusters raise it
  * @param hasHotStandbys whether another node keeps a current copy of each task's state, so that a
  *     failover's stall does not grow with the state. It is off by default because it doubles state

@@ -40,13 +40,13 @@ final class TestCluster {
 
   final Simulator simulator;
   final List<TestNode> nodes = new ArrayList<>();
-  private final List<ServerAddress> founders;
+  private final List<ServerAddress> bootstrapVoters;
   final Map<Member, Long> witnessedPositions = new HashMap<>();
 
   /** Creates the nodes without starting them. */
   TestCluster(long seed, int serverCount, int workerCount) {
     simulator = new Simulator(seed);
-    founders =
+    bootstrapVoters =
         IntStream.range(0, serverCount)
             .mapToObj(index -> new ServerAddress("n" + index, new Peer("n" + index, 1)))
             .toList();
@@ -70,7 +70,7 @@ final class TestCluster {
                 id,
                 machine,
                 startRole,
-                founders,
+                bootstrapVoters,
                 ControlSettings.DEFAULT_FAILURE_TIMEOUT,
                 /* hasHotStandbys= */ false,
                 0,

@@ -74,7 +74,7 @@ final class Workload {
             options.isTimed()
                 ? Map.of(RetainedRead.SINK.getName(), RetainedRead.RETENTION.toMillis())
                 : Map.of());
-    // A founder that has never started is indistinguishable from one that lost its disk.
+    // A bootstrap voter that has never started is indistinguishable from one that lost its disk.
     long deadlineNanos = simulator.nowNanos() + OPERATION_TIMEOUT.toNanos();
     while (!cluster.isRepaired()) {
       if (simulator.nowNanos() >= deadlineNanos) {

@@ -111,16 +111,16 @@ class OperationsTest {
   }
 
   private LocalNode describeNewServer(String id) {
-    LocalNode founder = scenario.cluster.getNodes().get(0);
+    LocalNode firstServer = scenario.cluster.getNodes().get(0);
     int port = ClusterLayout.withFreePorts(1, 1).basePort();
     return new LocalNode(
         id,
         id,
-        founder.role(),
+        firstServer.role(),
         port,
         port + 1,
-        founder.dataDirectory().resolveSibling(id),
-        founder.logFile().resolveSibling(id + ".log"));
+        firstServer.dataDirectory().resolveSibling(id),
+        firstServer.logFile().resolveSibling(id + ".log"));
   }
 
   private CompletableFuture<Void> repartitionJob(int partitionCount, int ledgerPartitionCount) {

@@ -14,11 +14,11 @@ public sealed interface Command {
   record Batch(List<Command> commands) {}
 
   /**
-   * Begins a Raft term. The first one also sets {@code clusterId}, and lists the {@code founders}
-   * as servers that are down.
+   * Begins a Raft term. The first one also sets {@code clusterId}, and lists the {@code
+   * bootstrapVoters} as servers that are down.
    */
   @Tag(1)
-  record BeginTerm(int term, String leaderId, long clusterId, List<ServerAddress> founders)
+  record BeginTerm(int term, String leaderId, long clusterId, List<ServerAddress> bootstrapVoters)
       implements Command {}
 
   /**

@@ -51,7 +51,7 @@ public record ControlContext(
 
   /**
    * Returns whether two cluster identifiers differ. The handshake refuses other clusters, but a
-   * founder states its identifier there only a moment after it has learned it.
+   * bootstrap voter states its identifier there only a moment after it has learned it.
    */
   public static boolean isForeignCluster(long localId, long remoteId) {
     return localId != 0 && remoteId != 0 && localId != remoteId;

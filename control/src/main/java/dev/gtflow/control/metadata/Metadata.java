@@ -171,7 +171,7 @@ public final class Metadata {
     if (command instanceof Command.BeginTerm begin) {
       if (term == 0) {
         clusterId = begin.clusterId();
-        begin.founders().forEach(nodes::addFounder);
+        begin.bootstrapVoters().forEach(nodes::addBootstrapVoter);
       }
       term = begin.term();
       leaderId = begin.leaderId();

@@ -101,14 +101,14 @@ public final class NodeTable {
         || (previous.startId() != node.startId() && previous.address().equals(node.address()));
   }
 
-  void addFounder(ServerAddress founder) {
-    String id = founder.nodeId();
+  void addBootstrapVoter(ServerAddress bootstrapVoter) {
+    String id = bootstrapVoter.nodeId();
     NodeInfo node =
         new NodeInfo(
             id,
             id,
             NodeRole.SERVER,
-            founder.address(),
+            bootstrapVoter.address(),
             Member.FIRST_INCARNATION,
             0,
             NodeState.DOWN,

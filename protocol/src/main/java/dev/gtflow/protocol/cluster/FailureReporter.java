@@ -2,7 +2,7 @@ package dev.gtflow.protocol.cluster;
 
 /** Connects the data path to failure detection. Main loop only; repeated reports are cheap. */
 public interface FailureReporter {
-  /** Reports that a node has not answered in time. The controller seeks corroboration. */
+  /** Reports that a node has not answered in time. The controller confirms it by probes. */
   void reportUnresponsive(String nodeId);
 
   /** Reports that a local task cannot commit, so that the controller may move it. */

@@ -5,7 +5,7 @@ package dev.gtflow.protocol.identity;
  * confirmed write gets a new incarnation. Incarnations are random and have no order.
  */
 public record Incarnations(long journal, long voter) {
-  /** The incarnation of a store that is in doubt, until the controller has admitted a new one. */
+  /** The incarnation of a store that is unverified, until the controller has admitted a new one. */
   public static final long UNASSIGNED = 0;
 
   public static final Incarnations NONE = new Incarnations(UNASSIGNED, UNASSIGNED);

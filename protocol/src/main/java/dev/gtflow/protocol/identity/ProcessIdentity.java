@@ -28,7 +28,7 @@ public record ProcessIdentity(
   /** Returns why this process and {@code remote} are not of one cluster. */
   public Optional<Refusal> findClusterMismatch(ProcessIdentity remote) {
     boolean isForeign = clusterId != 0 && remote.clusterId != 0 && clusterId != remote.clusterId;
-    // A founder votes with an empty log, so it must not be mistaken for the server that it
+    // A bootstrap voter votes with an empty log, so it must not be mistaken for the server that it
     // replaces.
     if (isForeign
         || (isFounding() && remote.isEstablished)

@@ -22,7 +22,10 @@ record DiskReplacementModel(int serverCount, Rule rule)
     START_SUPERSEDES,
     /** A committed registration supersedes the original for good. */
     REGISTRATION_SUPERSEDES,
-    /** An empty disk of which no witness knows takes the founder's incarnation after a timeout. */
+    /**
+     * An empty disk of which no witness knows takes the bootstrap voter's incarnation after a
+     * timeout.
+     */
     EMPTY_FOUNDER_VOTES
   }
 

@@ -41,11 +41,12 @@ final class DirectoryCheck {
     if (raft.voter()
         .filter(voter -> voter.incarnation() == identity.claim().incarnations().voter())
         .isEmpty()) {
-      // The store is in doubt, and will be set aside.
+      // The store is unverified, and will be set aside.
       return identity;
     }
     if (identity.membership().clusterId() == 0) {
-      // A founder stopped between the first commit and the save of its identity. Calling that
+      // A bootstrap voter stopped between the first commit and the save of its identity. Calling
+      // that
       // cluster established would keep it from yielding.
       return identity.withMembership(
           new Membership(raft.clusterId(), false, 0, List.of(), List.of()));

@@ -14,10 +14,10 @@ record DiskState(RaftStoreState raft, JournalState journals) {
   /**
    * Which stores keep their incarnations.
    *
-   * @param incarnations unassigned for each store that is in doubt
-   * @param doubt why one is
+   * @param incarnations unassigned for each store that is unverified
+   * @param suspicion why one is
    */
-  record Verdict(Incarnations incarnations, Optional<String> doubt) {}
+  record Decision(Incarnations incarnations, Optional<String> suspicion) {}
 
   WriteCounts getCounts() {
     return new WriteCounts(
@@ -25,7 +25,7 @@ record DiskState(RaftStoreState raft, JournalState journals) {
   }
 
   /** Compares the stores with the directory's claim, and with what witnesses have seen. */
-  Verdict verifyClaim(DiskClaim stored, List<Observation> observations) {
+  Decision verifyClaim(DiskClaim stored, List<Observation> observations) {
     Incarnations claimed = stored.incarnations();
     DiskClaim claim = stored.withStart(getCounts(), /* randomBits= */ 0);
     Optional<String> journalDamage =
@@ -46,7 +46,7 @@ record DiskState(RaftStoreState raft, JournalState journals) {
                         .flatMap(seen -> claim.findVoterLoss(seen).stream())
                         .findFirst())
             .or(() -> rollback);
-    return new Verdict(
+    return new Decision(
         new Incarnations(
             journalDoubt.isPresent() ? Incarnations.UNASSIGNED : claimed.journal(),
             voterDoubt.isPresent() ? Incarnations.UNASSIGNED : claimed.voter()),

@@ -151,7 +151,7 @@ final class NodePeerPolicy implements PeerPolicy {
 
   /** The configured list may name a server by another host name than the server's own. */
   private boolean isAlias(Peer address, ProcessIdentity remote) {
-    // Only a founder's list must have the servers' true identifiers.
+    // Only a bootstrap voter's list must have the servers' true identifiers.
     boolean isIdKnown = configuredServers.contains(identity.getLocalNode());
     return configuredServers.stream()
             .anyMatch(

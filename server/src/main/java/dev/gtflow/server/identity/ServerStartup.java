@@ -13,7 +13,7 @@ import dev.gtflow.protocol.identity.Observation;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.WriteCounts;
 import dev.gtflow.protocol.net.Messenger;
-import dev.gtflow.server.identity.DiskState.Verdict;
+import dev.gtflow.server.identity.DiskState.Decision;
 import dev.gtflow.server.identity.WitnessMessages.Registration;
 import dev.gtflow.storage.JournalState;
 import dev.gtflow.storage.Storage;
@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The order in which a server starts. It reads its disk without changing it, and checks it with its
  * witnesses. With an intact Raft store it votes at once, or no bare majority could restart. It
- * writes to a store in doubt, and serves shards, only after the controller has registered it.
+ * writes to an unverified store, and serves shards, only after the controller has registered it.
  */
 final class ServerStartup {
   private static final Logger LOG = LoggerFactory.getLogger(ServerStartup.class);
@@ -45,7 +45,7 @@ final class ServerStartup {
   private final RandomGenerator random;
   private final String nodeId;
   private @Nullable StartupCheck check;
-  private Optional<String> doubt = Optional.empty();
+  private Optional<String> suspicion = Optional.empty();
 
   ServerStartup(
       Environment environment,
@@ -90,12 +90,12 @@ final class ServerStartup {
     return Optional.ofNullable(check)
         .flatMap(
             running ->
-                running.findStallCause().or(() -> doubt.map(running::describeAdmissionWait)));
+                running.findStallCause().or(() -> suspicion.map(running::describeAdmissionWait)));
   }
 
   /** Returns why this run has a new incarnation, until repair has replaced the earlier one. */
   Optional<String> findUnrepairedLoss() {
-    return doubt
+    return suspicion
         .filter(cause -> storage.isAwaitingRepair())
         .map(cause -> "repairing lost data: " + cause);
   }
@@ -123,19 +123,19 @@ final class ServerStartup {
     witness.startAnswering(this::getRegistration);
     return requireNonNull(check)
         .verifyDisk(disk)
-        .thenCompose(verdict -> joinCluster(disk, verdict));
+        .thenCompose(decision -> joinCluster(disk, decision));
   }
 
-  private CompletableFuture<Void> joinCluster(DiskState disk, Verdict verdict) {
+  private CompletableFuture<Void> joinCluster(DiskState disk, Decision decision) {
     DirectoryCheck.requireCluster("journal", disk.journals().clusterId(), identity.getClusterId());
-    doubt = verdict.doubt();
-    doubt.ifPresent(cause -> LOG.warn("starting as a new incarnation: {}", cause));
-    Incarnations intact = verdict.incarnations();
+    suspicion = decision.suspicion();
+    suspicion.ifPresent(cause -> LOG.warn("starting as a new incarnation: {}", cause));
+    Incarnations intact = decision.incarnations();
     Incarnations proposed =
         new Incarnations(
             intact.hasJournal() ? intact.journal() : createIncarnation(),
             intact.hasVoter() ? intact.voter() : createIncarnation());
-    // Journals in doubt confirm nothing under their old incarnation, so they bound nothing.
+    // Unverified journals confirm nothing under their old incarnation, so they bound nothing.
     WriteCounts counts =
         intact.hasJournal()
             ? disk.getCounts()

@@ -12,7 +12,7 @@ import dev.gtflow.protocol.identity.Incarnations;
 import dev.gtflow.protocol.identity.Observation;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.net.Messenger;
-import dev.gtflow.server.identity.DiskState.Verdict;
+import dev.gtflow.server.identity.DiskState.Decision;
 import dev.gtflow.server.identity.WitnessMessages.Registration;
 import dev.gtflow.server.identity.WitnessMessages.WitnessReply;
 import java.util.List;
@@ -36,8 +36,8 @@ final class StartupCheck {
 
   private static final int MAX_FOUNDING_QUORUM = 4;
 
-  private static final Verdict FOUNDER =
-      new Verdict(
+  private static final Decision BOOTSTRAP_VOTER =
+      new Decision(
           new Incarnations(Member.FIRST_INCARNATION, Member.FIRST_INCARNATION), Optional.empty());
 
   private final EventLoop loop;
@@ -47,7 +47,7 @@ final class StartupCheck {
   private final WitnessPoll poll;
   private final long startNanos;
   private final boolean wasInCluster;
-  private final CompletableFuture<Verdict> result = new CompletableFuture<>();
+  private final CompletableFuture<Decision> result = new CompletableFuture<>();
   private List<ServerAddress> witnesses = List.of();
   private @Nullable DiskState disk;
   private String progress = "reading the journals";
@@ -72,7 +72,7 @@ final class StartupCheck {
     loop.schedule(MISSING_WITNESS_TIMEOUT_NANOS, this::advanceCheck);
   }
 
-  CompletableFuture<Verdict> verifyDisk(DiskState state) {
+  CompletableFuture<Decision> verifyDisk(DiskState state) {
     disk = state;
     advanceCheck();
     return result;
@@ -95,7 +95,7 @@ final class StartupCheck {
   }
 
   /** Describes the wait for admission, and names the disk that the witnesses saw last. */
-  String describeAdmissionWait(String doubt) {
+  String describeAdmissionWait(String suspicion) {
     String expectedDisk =
         listReplies().stream()
             .map(WitnessReply::observations)
@@ -103,7 +103,7 @@ final class StartupCheck {
             .map(seen -> "; this server last ran with " + seen.get(seen.size() - 1).describeDisk())
             .findFirst()
             .orElse("");
-    return doubt
+    return suspicion
         + "; waiting to be admitted by a majority of the servers with their current disks"
         + expectedDisk;
   }
@@ -146,11 +146,11 @@ final class StartupCheck {
       poll.stopPolling();
       result.completeExceptionally(new IllegalStateException(conflict.get()));
     } else if (poll.hasTriedAll()) {
-      Optional<Verdict> verdict =
-          identity.getClusterId() == 0 ? decideFounding(selector) : decideJoining(state);
-      if (verdict.isPresent()) {
+      Optional<Decision> decision =
+          identity.getClusterId() == 0 ? decideBootstrap(selector) : decideJoining(state);
+      if (decision.isPresent()) {
         poll.stopPolling();
-        result.complete(verdict.get());
+        result.complete(decision.get());
       }
     }
   }
@@ -171,21 +171,21 @@ final class StartupCheck {
                         local.nodeId()));
   }
 
-  private Optional<Verdict> decideFounding(ClusterSelector selector) {
+  private Optional<Decision> decideBootstrap(ClusterSelector selector) {
     int quorum = Math.min(configuredServers.size() / 2, MAX_FOUNDING_QUORUM);
     if (selector.hasAnyCluster()) {
-      return deferVerdict(selector.describeAmbiguity());
+      return deferDecision(selector.describeAmbiguity());
     } else if (!configuredServers.contains(identity.getLocalNode())) {
-      return deferVerdict("waiting for a configured server that belongs to a cluster");
+      return deferDecision("waiting for a configured server that belongs to a cluster");
     } else if (poll.getReplies().size() < quorum
         || (witnesses.isEmpty() && !hasElapsed(SOLE_FOUNDER_DELAY_NANOS))) {
-      return deferVerdict(
+      return deferDecision(
           "waiting for a majority of the configured servers; " + describeMissingWitnesses());
     }
-    return Optional.of(FOUNDER);
+    return Optional.of(BOOTSTRAP_VOTER);
   }
 
-  private Optional<Verdict> decideJoining(DiskState state) {
+  private Optional<Decision> decideJoining(DiskState state) {
     List<WitnessReply> replies = listReplies();
     boolean hasController =
         replies.stream().anyMatch(reply -> reply.registration() != Registration.UNKNOWN);
@@ -193,13 +193,13 @@ final class StartupCheck {
         && !hasController
         && replies.stream().noneMatch(WitnessReply::hasSeenExit)
         && !hasElapsed(MISSING_WITNESS_TIMEOUT_NANOS)) {
-      return deferVerdict(
+      return deferDecision(
           "waiting for other servers to verify the disk; " + describeMissingWitnesses());
     }
     // With one other server listed, this one may still be the only voter.
     boolean mayStartAlone = replies.isEmpty() && identity.getMembership().servers().size() <= 2;
     if (poll.findAddressProblem().isPresent() && !mayStartAlone) {
-      return deferVerdict(poll.findAddressProblem().get());
+      return deferDecision(poll.findAddressProblem().get());
     }
     List<Observation> observations =
         Stream.concat(
@@ -207,7 +207,8 @@ final class StartupCheck {
                 replies.stream().flatMap(reply -> reply.observations().stream()))
             .toList();
     if (!wasInCluster && observations.isEmpty() && isFounder()) {
-      // Only the controller can tell a founder that is late from one that has lost its disk.
+      // Only the controller can tell a bootstrap voter that is late from one that has lost its
+      // disk.
       boolean isInterrupted =
           state.raft().voter().isPresent()
               && !state.raft().isDamaged()
@@ -215,15 +216,15 @@ final class StartupCheck {
       if (isInterrupted
           || replies.stream()
               .anyMatch(reply -> reply.registration() == Registration.NEVER_REGISTERED)) {
-        return Optional.of(FOUNDER);
+        return Optional.of(BOOTSTRAP_VOTER);
       } else if (!hasController) {
-        return deferVerdict(describeAdmissionWait("the disk is empty"));
+        return deferDecision(describeAdmissionWait("the disk is empty"));
       }
     }
     return Optional.of(state.verifyClaim(identity.getStoredClaim(), observations));
   }
 
-  private Optional<Verdict> deferVerdict(String reason) {
+  private Optional<Decision> deferDecision(String reason) {
     progress = reason;
     return Optional.empty();
   }
