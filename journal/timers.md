@@ -23,6 +23,20 @@ is replayed at least as fast as it arose brings an active key's next record with
 
 The price is that one suspended task delays all idle timers behind it and behind its senders' channels. Any key could be waiting there.
 
+## Timers that are due together
+
+After an outage many timers are overdue at once, and the first version fired them in the order of its data structures. Four
+results were wrong, each because a callback that has yet to run is input that waits.
+
+| Case | Result | Rule now |
+|---|---|---|
+| A 30 s window feeds a 40 s window, and the job stops for 40 s | Counts of 2 and 1 instead of 3, fused or not | An idle timer waits for earlier upstream timers, and a sender's watermark does not pass them |
+| Two idle timers in one stage | They fired in the order of declaration | The earliest deadline fires first |
+| A late timer calls `resumeLater` under expiry | The state was cleared before the resumption | Resumptions are checked before each idle timer, not once in a run |
+| A repartitioning fuses a channel that has a backlog | A timer's record overtook 2,414 earlier ones of its key | Timers and resumptions upstream of that backlog pause, like the inputs |
+
+The price is that a short idle timer may wait for the 30 s that an earlier, longer one gives producers after an interruption.
+
 ## Cost for each record
 
 An idle deadline is a field of the key's row, so postponing it is one store and a one-byte difference in the checkpoint. The queue

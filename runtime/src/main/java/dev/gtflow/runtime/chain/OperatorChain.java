@@ -21,6 +21,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
@@ -53,6 +55,11 @@ public final class OperatorChain {
   private final Map<String, ChainInput> sourceInputs = new HashMap<>();
   private final Map<Integer, ChainInput> channelInputs = new HashMap<>();
 
+  /** For each stage, the stages of this chain whose output can reach it. */
+  private final Map<String, Set<String>> upstreamNamesByStage = new HashMap<>();
+
+  private final Set<String> pausedStageNames = new HashSet<>();
+
   /** Creates the operators and their states in {@code store}, which can then be restored. */
   public OperatorChain(
       ExecutionPlan plan,
@@ -71,6 +78,7 @@ public final class OperatorChain {
     for (int index = chain.stages().size() - 1; index >= 0; index--) {
       addStage(chain.stages().get(index));
     }
+    chain.getStageNames().forEach(this::addUpstreamNames);
     chain.inboundChannels().forEach(inbound -> getChannelInput(inbound.id()));
     store.open();
     skipStatesOfOtherChains(store);
@@ -145,34 +153,83 @@ public final class OperatorChain {
     return findEarliestDeadline(StageTimers::getNextIdleTimerMillis);
   }
 
+  /** Returns the earliest timer of any kind whose callback may cause output of a stage. */
+  public long getEarliestOutputMillis(String stageName) {
+    return Math.min(getEarliestDeadline(stageName), getEarliestInputMillis(stageName));
+  }
+
+  /** Pauses exactly the timers and resumptions that may cause output of these stages. */
+  public void pauseCallbacksInto(List<String> stageNames) {
+    pausedStageNames.clear();
+    pausedStageNames.addAll(stageNames);
+    stageNames.forEach(name -> pausedStageNames.addAll(getUpstreamNames(name)));
+  }
+
   public boolean hasResumptions() {
     return runnersByStage.values().stream().anyMatch(StageRunner::hasResumptions);
   }
 
   /** Runs a bounded number of due timers, and returns whether it ran any. */
   public boolean runTimers() {
-    // The records that a resumption still has to emit are input that waits.
-    boolean isInputComplete = !hasResumptions();
     return runCallbacks(
-        runner ->
+        (stageName, runner) ->
             runner.getTimers().tryFireTimer(invocation.sliceTimeMillis)
-                || (isInputComplete
-                    && runner.getTimers().tryFireIdleTimer(invocation.sliceTimeMillis)));
+                || tryFireIdleTimer(stageName, runner.getTimers()));
   }
 
   /** Continues a bounded number of yielded invocations, and returns whether it continued any. */
   public boolean runResumptions() {
-    return runCallbacks(StageRunner::tryResume);
+    return runCallbacks((stageName, runner) -> runner.tryResume());
+  }
+
+  /** What a resumption or an earlier upstream timer has yet to emit is input that waits. */
+  private boolean tryFireIdleTimer(String stageName, StageTimers timers) {
+    return timers.getNextIdleTimerMillis() <= invocation.sliceTimeMillis
+        && !hasResumptions()
+        && timers.tryFireIdleTimer(invocation.sliceTimeMillis, getEarliestInputMillis(stageName));
+  }
+
+  private long getEarliestInputMillis(String stageName) {
+    long earliest = Long.MAX_VALUE;
+    for (String upstreamName : getUpstreamNames(stageName)) {
+      earliest = Math.min(earliest, getEarliestDeadline(upstreamName));
+    }
+    return earliest;
+  }
+
+  private long getEarliestDeadline(String stageName) {
+    StageRunner runner = runnersByStage.get(stageName);
+    return runner == null
+        ? Long.MAX_VALUE
+        : runner.getTimers().findEarliestDeadline(invocation.sliceTimeMillis);
+  }
+
+  /** Must be called in topological order. */
+  private void addUpstreamNames(String stageName) {
+    for (Channel channel : chain.fusedChannels()) {
+      if (channel.toStage().equals(stageName)) {
+        getUpstreamNames(stageName).add(channel.fromStage());
+        getUpstreamNames(stageName).addAll(getUpstreamNames(channel.fromStage()));
+      }
+    }
+  }
+
+  private Set<String> getUpstreamNames(String stageName) {
+    return upstreamNamesByStage.computeIfAbsent(stageName, name -> new HashSet<>());
+  }
+
+  private boolean mayRunCallbacks(String stageName) {
+    return !pausedStageNames.contains(stageName) && hasOutputCapacity(stageName);
   }
 
   /** Gives every stage a turn, which ends after a number of callbacks or a time. */
-  private boolean runCallbacks(Predicate<StageRunner> tryCallback) {
+  private boolean runCallbacks(BiPredicate<String, StageRunner> tryCallback) {
     invocation.sliceTimeMillis = environment.getCurrentTimeMillis();
     long deadlineNanos = environment.nowNanos() + MAX_NANOS_PER_RUN;
     boolean hasRun = false;
     for (Map.Entry<String, StageRunner> stage : runnersByStage.entrySet()) {
       for (int count = 1;
-          hasOutputCapacity(stage.getKey()) && tryCallback.test(stage.getValue());
+          mayRunCallbacks(stage.getKey()) && tryCallback.test(stage.getKey(), stage.getValue());
           count++) {
         hasRun = true;
         if (count == MAX_CALLBACKS_PER_RUN || environment.nowNanos() >= deadlineNanos) {
@@ -187,7 +244,7 @@ public final class OperatorChain {
     long earliest = Long.MAX_VALUE;
     for (Map.Entry<String, StageRunner> stage : runnersByStage.entrySet()) {
       long timeMillis = deadlineGetter.applyAsLong(stage.getValue().getTimers());
-      if (timeMillis < earliest && hasOutputCapacity(stage.getKey())) {
+      if (timeMillis < earliest && mayRunCallbacks(stage.getKey())) {
         earliest = timeMillis;
       }
     }

@@ -46,6 +46,14 @@ final class StageTimers {
     return getNextDeadline(idleTimers);
   }
 
+  /**
+   * Returns the earliest deadline of any timer. It is exact if it is not after {@code nowMillis}.
+   */
+  long findEarliestDeadline(long nowMillis) {
+    idleTimers.forEach(timer -> timer.queue().hasDueKey(nowMillis));
+    return Math.min(getNextTimerMillis(), getNextIdleTimerMillis());
+  }
+
   /** Fires the earliest timer if it is due. */
   boolean tryFireTimer(long nowMillis) {
     long limitMillis = Math.min(nowMillis, getNextTimerMillis());
@@ -57,18 +65,23 @@ final class StageTimers {
     return false;
   }
 
-  /** Fires an idle timer that is due and whose input is complete. Other timers go first. */
-  boolean tryFireIdleTimer(long nowMillis) {
-    long dueMillis = Math.min(nowMillis, Math.max(1, getNextTimerMillis()) - 1);
+  /**
+   * Fires the earliest idle timer if it is due and its input is complete. This stage's other timers
+   * and an upstream timer at {@code upstreamMillis} go first, unless they are later.
+   */
+  boolean tryFireIdleTimer(long nowMillis, long upstreamMillis) {
+    long otherMillis = Math.max(1, Math.min(upstreamMillis, getNextTimerMillis()));
+    long dueMillis = Math.min(nowMillis, otherMillis - 1);
+    Entry<IdleTimerColumn> earliest = null;
     for (Entry<IdleTimerColumn> timer : idleTimers) {
       if (timer.queue().hasDueKey(dueMillis)) {
-        long limitMillis = environment.requestIdleLimitMillis(timer.queue().getTimeoutMillis());
-        if (timer.tryFire(Math.min(dueMillis, limitMillis))) {
-          return true;
-        }
+        earliest = timer;
+        dueMillis = timer.queue().getNextDeadline() - 1;
       }
     }
-    return false;
+    return earliest != null
+        && earliest.tryFire(
+            environment.requestIdleLimitMillis(earliest.queue().getTimeoutMillis()));
   }
 
   private static long getNextDeadline(List<? extends Entry<?>> entries) {

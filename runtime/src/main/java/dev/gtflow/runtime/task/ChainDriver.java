@@ -158,6 +158,7 @@ final class ChainDriver implements TaskComponent {
 
   /** Gives each kind of work one turn, and returns whether any made progress. */
   private boolean runRound() {
+    List<Input> inputs = selector.selectInputs();
     boolean hasProgress = chain.runResumptions();
     if (deferredWorkDone != null && !hasDeferredWork()) {
       CompletableFuture<Void> done = deferredWorkDone;
@@ -173,7 +174,6 @@ final class ChainDriver implements TaskComponent {
     }
     roundsWithoutInput = 0;
     lastInputTurnNanos = loop.nowNanos();
-    List<Input> inputs = selector.selectInputs();
     for (int remaining = inputs.size(), index = 0; remaining > 0; remaining--) {
       if (processBatch(inputs.get(index))) {
         // Inputs that share a full output must take turns at the capacity that returns.

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -101,7 +100,14 @@ final class InputSelector {
       isSelectionCurrent = true;
       backlogsByChannelId.values().removeIf(BatchQueue::isEmpty);
       openInputs.clear();
-      findLastFusedBacklog().ifPresentOrElse(this::openBacklog, this::openEntryInputs);
+      List<Integer> fusedIds = listFusedBacklogs();
+      chain.pauseCallbacksInto(
+          fusedIds.stream().map(id -> graph.channels().get(id).fromStage()).toList());
+      if (fusedIds.isEmpty()) {
+        openEntryInputs();
+      } else {
+        openBacklog(fusedIds.get(fusedIds.size() - 1));
+      }
     }
     return openInputs;
   }
@@ -125,12 +131,17 @@ final class InputSelector {
     addBacklogBytes(-backlogBytes);
   }
 
-  /** A repartitioning may have fused a channel that has a backlog. Any other input may feed it. */
-  private Optional<Integer> findLastFusedBacklog() {
+  /**
+   * A repartitioning may have fused a channel that has a backlog. Other inputs and callbacks may
+   * feed it.
+   */
+  private List<Integer> listFusedBacklogs() {
     List<String> stageNames = plan.getStageNames();
     return backlogsByChannelId.keySet().stream()
         .filter(id -> stageNames.contains(graph.channels().get(id).fromStage()))
-        .max(Comparator.comparingInt(id -> stageNames.indexOf(graph.channels().get(id).toStage())));
+        .sorted(
+            Comparator.comparingInt(id -> stageNames.indexOf(graph.channels().get(id).toStage())))
+        .toList();
   }
 
   private void openEntryInputs() {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -141,7 +142,6 @@ final class InputWatermark implements TaskComponent {
   }
 
   private void finishPoll(long startNanos, List<WatermarkAges> answers) {
-
     checkDelay(startNanos);
     if (answers.size() < requests.size() || task.isInputDelayed()) {
       recordInterruption();
@@ -156,11 +156,22 @@ final class InputWatermark implements TaskComponent {
       watermark = watermark.merge(queue.getWatermarkNanos(), queue.getLastStallEndNanos());
     }
     confirmed = watermark;
-    if (task.findComponent(ChainDriver.class).filter(ChainDriver::hasDeferredWork).isEmpty()) {
+    Optional<ChainDriver> chain = task.findComponent(ChainDriver.class);
+    if (chain.isPresent() && !chain.get().hasDeferredWork()) {
       for (OutboundChannel channel : task.getChannels().getOutboundChannels()) {
-        awaitDelivery(channel, watermark);
+        awaitDelivery(channel, limitByTimers(watermark, chain.get(), channel));
       }
     }
+  }
+
+  /** What an overdue timer has yet to emit is waiting input for the channel's receivers. */
+  private Watermark limitByTimers(Watermark watermark, ChainDriver chain, OutboundChannel channel) {
+    String stageName =
+        handle.getSpec().plan().graph().channels().get(channel.getDescriptor().id()).fromStage();
+    long nowMillis = handle.getServices().clock().getTimeMillis();
+    long timerMillis = Math.max(0, chain.getOperators().getEarliestOutputMillis(stageName));
+    long overdueNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, nowMillis - timerMillis + 1));
+    return watermark.merge(nowNanos() - overdueNanos, watermark.interruptionNanos());
   }
 
   private void awaitDelivery(OutboundChannel channel, Watermark watermark) {

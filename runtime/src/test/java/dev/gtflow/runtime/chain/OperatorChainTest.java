@@ -191,6 +191,19 @@ class OperatorChainTest {
   }
 
   @Test
+  void aResumptionThatALateTimerRequestsKeepsItsState() {
+    counterFactory = new StateExpiry(Duration.ofMillis(10)).wrapTwoInput(counterFactory);
+    OperatorChain chain = createChain(false);
+    sendLines(chain.getSourceInput("first"), List.of("timer-yield"));
+
+    sink.timeMillis = TIMER_MILLIS;
+    chain.runTimers();
+    chain.runResumptions();
+
+    assertThat(sink.records).containsExactly("timer-yield=1", "fired=1", "timer-yield=2");
+  }
+
+  @Test
   void aShorterTimeToLiveAppliesFromTheNextRecord() {
     KeyedStore store = createStore();
     counterFactory = new StateExpiry(Duration.ofDays(30)).wrapTwoInput(WordCounter::new);
@@ -411,7 +424,7 @@ class OperatorChainTest {
       if (word.startsWith("repeat") || (word.equals("yield") && isFirst)) {
         context.resumeLater();
       }
-      if (word.equals("timer") && isFirst) {
+      if (word.startsWith("timer") && isFirst) {
         context.setTimer(TIMER_MILLIS);
       }
     }
@@ -419,6 +432,9 @@ class OperatorChainTest {
     @Override
     public void onTimer(long timeMillis) {
       output.emit("fired=" + count.get());
+      if (context.getKey().equals("timer-yield")) {
+        context.resumeLater();
+      }
     }
 
     @Override
