@@ -42,6 +42,21 @@ public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan>
         .orElseThrow();
   }
 
+  /**
+   * Returns whether a chain may send output before its checkpoint, because its input can produce
+   * that output again. An upgrade can lie between the two copies, so no stage may need them to be
+   * equal.
+   */
+  public boolean releasesEarly(int groupId) {
+    ChainPlan chain = getChain(groupId);
+    return chain.stages().stream()
+            .allMatch(
+                stage -> stage.kind() == StageKind.SOURCE || stage.kind() == StageKind.TRANSFORM)
+        && chain.outboundChannels().stream().noneMatch(ChannelPlan::exactlyOnce)
+        && graph.stages().stream()
+            .noneMatch(stage -> stage.kind() == StageKind.IDEMPOTENT_AGGREGATE);
+  }
+
   public int countTasks() {
     return chains.stream().mapToInt(ChainPlan::partitionCount).sum();
   }

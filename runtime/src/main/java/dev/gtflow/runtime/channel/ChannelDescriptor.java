@@ -5,6 +5,8 @@ package dev.gtflow.runtime.channel;
  *
  * @param id identifies the channel in frames
  * @param name identifies the channel in metrics and stall causes
+ * @param minEarlyReleaseBytes the output of one checkpoint from which it is sent before it is
+ *     logged
  */
 public record ChannelDescriptor(
     int id,
@@ -14,7 +16,8 @@ public record ChannelDescriptor(
     int receiverCount,
     boolean isOrdered,
     boolean isExactlyOnce,
-    int totalReservedCreditBytes) {
+    int totalReservedCreditBytes,
+    long minEarlyReleaseBytes) {
 
   /** The size at which records are split into frames. One larger record is a frame by itself. */
   static final int FRAME_BYTES = 256 << 10;

@@ -70,11 +70,12 @@ final class LinkOutput {
   }
 
   /**
-   * Writes the acknowledged position, the new chunks, and chunks from before the snapshot pass.
+   * Writes the acknowledged position, the new chunks before {@code end}, and chunks from before the
+   * snapshot pass.
    *
    * @return what remains of {@code snapshotBudget}, in bytes
    */
-  long writeCheckpoint(WireWriter writer, long snapshotBudget) {
+  long writeCheckpoint(WireWriter writer, long end, long snapshotBudget) {
     List<ReplayBuffer.Chunk> chunks = new ArrayList<>();
     long remainingBudget = snapshotBudget;
     for (ReplayBuffer.Chunk chunk : buffer.getChunksFrom(snapshotCursor)) {
@@ -85,8 +86,10 @@ final class LinkOutput {
       snapshotCursor = chunk.getEnd();
       remainingBudget -= chunk.records().length();
     }
-    chunks.addAll(buffer.getChunksFrom(checkpointedEnd));
-    markCheckpointed();
+    buffer.getChunksFrom(checkpointedEnd).stream()
+        .takeWhile(chunk -> chunk.sequence() < end)
+        .forEach(chunks::add);
+    markCheckpointed(end);
     writer.writeVarLong(checkpointedStart);
     writer.writeVarInt(chunks.size());
     for (ReplayBuffer.Chunk chunk : chunks) {
@@ -103,7 +106,7 @@ final class LinkOutput {
             (records, sequence) ->
                 buffer.insert(
                     new ReplayBuffer.Chunk(sequence, Bytes.wrap(records.toArray()), batch))));
-    markCheckpointed();
+    markCheckpointed(buffer.getEnd());
   }
 
   /** Passes each chunk and its sequence number on, and returns the acknowledged position. */
@@ -116,8 +119,8 @@ final class LinkOutput {
     return start;
   }
 
-  private void markCheckpointed() {
+  private void markCheckpointed(long end) {
     checkpointedStart = buffer.getStart();
-    checkpointedEnd = buffer.getEnd();
+    checkpointedEnd = end;
   }
 }
