@@ -9,6 +9,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Chooses a node's JVM options by role and cluster size; see journal/node-footprint.md. */
 final class JvmOptions {
@@ -21,9 +23,13 @@ final class JvmOptions {
   /** With fewer cores beyond one per node, early compilation takes its time from the tasks. */
   private static final int SPARE_CORE_COUNT = 2;
 
+  /** The serial collector is faster, but beyond this its pauses can exceed the failure timeout. */
+  private static final long MAX_SERIAL_HEAP_MIB = 4096;
+
+  private static final Pattern MAX_HEAP_OPTION = Pattern.compile("-Xmx([0-9]{1,9})([gGmM])");
+
   private static final List<String> COMMON =
       List.of(
-          "-XX:+UseSerialGC",
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED",
           "-Dsun.misc.unsafe.memory.access=allow");
@@ -70,8 +76,8 @@ final class JvmOptions {
       options.add("-Dgtflow.socketPollIntervalMillis=30");
     }
     // The JVM refuses to start with two collectors.
-    if (overrides.stream().anyMatch(JvmOptions::selectsCollector)) {
-      options.removeIf(JvmOptions::selectsCollector);
+    if (overrides.stream().noneMatch(JvmOptions::selectsCollector)) {
+      options.add(hasLargeHeap(overrides) ? "-XX:+UseG1GC" : "-XX:+UseSerialGC");
     }
     options.addAll(overrides);
     return options;
@@ -87,6 +93,18 @@ final class JvmOptions {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static boolean hasLargeHeap(List<String> options) {
+    long heapMib = 0;
+    for (String option : options) {
+      Matcher matcher = MAX_HEAP_OPTION.matcher(option);
+      if (matcher.matches()) {
+        heapMib =
+            Long.parseLong(matcher.group(1)) * (matcher.group(2).equalsIgnoreCase("g") ? 1024 : 1);
+      }
+    }
+    return heapMib > MAX_SERIAL_HEAP_MIB;
   }
 
   private static boolean selectsCollector(String option) {

@@ -31,4 +31,14 @@ class JvmOptionsTest {
       }
     }
   }
+
+  @Test
+  void theLastHeapLimitSelectsTheCollector() {
+    assertThat(JvmOptions.selectOptions(NodeRole.SERVER, 3, List.of("-Xmx1g", "-Xmx8g")))
+        .contains("-XX:+UseG1GC")
+        .doesNotContain("-XX:+UseSerialGC");
+    assertThat(JvmOptions.selectOptions(NodeRole.SERVER, 3, List.of("-Xmx8g", "-Xmx4096m")))
+        .contains("-XX:+UseSerialGC")
+        .doesNotContain("-XX:+UseG1GC");
+  }
 }
