@@ -39,7 +39,7 @@ final class DeadLetterSinks {
   }
 
   /** Ends a long name with its hash, which distinguishes names that share a prefix. */
-  private static String shortenName(String stageName) {
+  static String shortenName(String stageName) {
     if (stageName.length() <= MAX_STAGE_NAME_LENGTH) {
       return stageName;
     }

@@ -3,6 +3,8 @@ package dev.gtflow.api;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.format.RecordFormat;
+import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.graph.Channel;
 import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.graph.SourceKeyRule;
@@ -16,6 +18,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The job graph under construction. A job starts with its sources and continues on their flows. */
@@ -41,6 +44,45 @@ public final class Pipeline {
         .setKey(key)
         .setKeyRule(SourceKeyRule.ofField(delimiter, keyFieldIndex))
         .buildSource(Codecs.TEXT);
+  }
+
+  /**
+   * Adds a source of JSON lines keyed by a member, for a job that needs the original text. The job
+   * decodes the lines itself, with {@link RecordFormat#createDecoder}, and handles invalid ones.
+   */
+  public Flow<Text, KeyOrdered, ExactlyOnce> readLines(
+      String name, RecordFormat<?> format, Key<?> key, String keyFieldName) {
+    if (format.getSourceFormat().syntax() != SourceFormat.Syntax.JSON) {
+      throw new IllegalArgumentException(
+          "the rows of CSV source \"" + name + "\" depend on their header; use readRecords");
+    }
+    return addKeyedLineSource(name, format, key, keyFieldName);
+  }
+
+  /**
+   * Adds a source of JSON lines or CSV rows without a key, and the stage {@code NAME-decode}.
+   * Invalid lines go to the sink {@code NAME-dead-letters}.
+   */
+  public <T extends Record> Flow<T, Unordered, ExactlyOnce> readRecords(
+      String name, RecordFormat<T> format) {
+    Flow<Text, Unordered, ExactlyOnce> lines =
+        new StageBuilder(this, name, StageKind.SOURCE)
+            .setKeyRule(
+                new SourceKeyRule(
+                    SourceKeyRule.Kind.NONE, 0, 0, Optional.of(format.getSourceFormat())))
+            .buildSource(Codecs.TEXT);
+    return DecodeStage.decodeLines(name, lines, format);
+  }
+
+  /**
+   * Like {@link #readRecords(String, RecordFormat)}, keyed by a member or column. A key's source
+   * order is the order in which its one producer sends its lines.
+   */
+  public <K, T extends Record> KeyedFlow<K, T, KeyOrdered, ExactlyOnce> readRecords(
+      String name, RecordFormat<T> format, Key<K> key, String keyFieldName) {
+    return DecodeStage.decodeLines(
+            name, addKeyedLineSource(name, format, key, keyFieldName), format)
+        .keyBy(key, format.createKeySelector(keyFieldName, key.codec()));
   }
 
   /** Adds a source of encoded records without a key. */
@@ -93,6 +135,20 @@ public final class Pipeline {
 
   LoadedJob buildJob(ClassLoader classLoader) {
     return new LoadedJob(buildGraph(), Collections.unmodifiableMap(codeByStage), classLoader);
+  }
+
+  private Flow<Text, KeyOrdered, ExactlyOnce> addKeyedLineSource(
+      String name, RecordFormat<?> format, Key<?> key, String keyFieldName) {
+    int fieldIndex = format.getKeyFieldIndex(keyFieldName, key.codec());
+    return new StageBuilder(this, name, StageKind.SOURCE)
+        .setKey(key)
+        .setKeyRule(
+            new SourceKeyRule(
+                SourceKeyRule.Kind.DECODED_FIELD,
+                0,
+                fieldIndex,
+                Optional.of(format.getSourceFormat())))
+        .buildSource(Codecs.TEXT);
   }
 
   private static <T> List<T> appendElement(List<T> list, T element) {

@@ -1,5 +1,6 @@
 package dev.gtflow.client;
 
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Words;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
@@ -17,7 +18,6 @@ public final class LineSplitter {
   private static final int MAX_RAW_LINE_BYTES =
       RecordCursor.MAX_RECORD_BYTES + BYTE_ORDER_MARK.length + 1;
   private static final int READ_BYTES = 128 << 10;
-  private static final long LOW_BITS = 0x0101010101010101L;
 
   /** Receives a line as a slice that is valid only during the call. */
   @FunctionalInterface
@@ -25,11 +25,19 @@ public final class LineSplitter {
     void accept(byte[] array, int offset, int length);
   }
 
-  private final LineConsumer consumer;
+  /** Receives every line, also an empty one, as a view that is valid only during the call. */
+  @FunctionalInterface
+  interface LineVisitor {
+    void visitLine(Text line, boolean hasCarriageReturn, long lineNumber);
+
+    default void visitEnd() {}
+  }
+
+  private final LineVisitor visitor;
   private long lineNumber = 1;
 
-  private LineSplitter(LineConsumer consumer) {
-    this.consumer = consumer;
+  private LineSplitter(LineVisitor visitor) {
+    this.visitor = visitor;
   }
 
   /**
@@ -38,10 +46,15 @@ public final class LineSplitter {
    * @throws IllegalArgumentException at the first line above the record limit
    */
   public static void splitLines(Bytes input, LineConsumer consumer) {
-    LineSplitter splitter = new LineSplitter(consumer);
+    visitBytes(input, skipEmptyLines(consumer));
+  }
+
+  static void visitBytes(Bytes input, LineVisitor visitor) {
+    LineSplitter splitter = new LineSplitter(visitor);
     int tailStart =
         splitter.emitTerminatedLines(input.array(), input.offset(), input.offset(), input.end());
-    splitter.emitLine(input.array(), tailStart, input.end());
+    splitter.emitLine(input.array(), tailStart, input.end(), /* hasCarriageReturn= */ false);
+    visitor.visitEnd();
   }
 
   /**
@@ -50,7 +63,11 @@ public final class LineSplitter {
    * @throws IllegalArgumentException at the first line above the record limit
    */
   public static void splitLines(InputStream input, LineConsumer consumer) throws IOException {
-    LineSplitter splitter = new LineSplitter(consumer);
+    visitStream(input, skipEmptyLines(consumer));
+  }
+
+  static void visitStream(InputStream input, LineVisitor visitor) throws IOException {
+    LineSplitter splitter = new LineSplitter(visitor);
     byte[] buffer = new byte[MAX_RAW_LINE_BYTES + READ_BYTES];
     int length = 0;
     for (int readCount; (readCount = input.read(buffer, length, READ_BYTES)) >= 0; ) {
@@ -64,25 +81,32 @@ public final class LineSplitter {
         System.arraycopy(buffer, tailStart, buffer, 0, length);
       }
     }
-    splitter.emitLine(buffer, 0, length);
+    splitter.emitLine(buffer, 0, length, /* hasCarriageReturn= */ false);
+    visitor.visitEnd();
+  }
+
+  private static LineVisitor skipEmptyLines(LineConsumer consumer) {
+    return (line, hasCarriageReturn, lineNumber) -> {
+      if (line.getLength() > 0) {
+        consumer.accept(line.getArray(), line.getOffset(), line.getLength());
+      }
+    };
   }
 
   /** Returns the start of the unterminated rest. There is no LF before {@code searchStart}. */
   private int emitTerminatedLines(byte[] array, int start, int searchStart, int end) {
     int lineStart = start;
-    for (int lineFeed = findLineFeed(array, searchStart, end);
+    for (int lineFeed = Words.findByte(array, searchStart, end, '\n');
         lineFeed < end;
-        lineFeed = findLineFeed(array, lineStart, end)) {
-      emitLine(
-          array,
-          lineStart,
-          lineFeed > lineStart && array[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed);
+        lineFeed = Words.findByte(array, lineStart, end, '\n')) {
+      boolean hasCarriageReturn = lineFeed > lineStart && array[lineFeed - 1] == '\r';
+      emitLine(array, lineStart, hasCarriageReturn ? lineFeed - 1 : lineFeed, hasCarriageReturn);
       lineStart = lineFeed + 1;
     }
     return lineStart;
   }
 
-  private void emitLine(byte[] array, int lineStart, int end) {
+  private void emitLine(byte[] array, int lineStart, int end, boolean hasCarriageReturn) {
     checkFormat(array, lineStart, end);
     int markEnd = Math.min(lineStart + BYTE_ORDER_MARK.length, end);
     boolean hasMark =
@@ -92,10 +116,7 @@ public final class LineSplitter {
     if (end - start > RecordCursor.MAX_RECORD_BYTES) {
       throw createLengthError();
     }
-    if (end > start) {
-      consumer.accept(array, start, end - start);
-    }
-    lineNumber++;
+    visitor.visitLine(Text.wrap(array, start, end - start), hasCarriageReturn, lineNumber++);
   }
 
   private void checkFormat(byte[] array, int lineStart, int end) {
@@ -111,21 +132,5 @@ public final class LineSplitter {
             + " is longer than the limit of "
             + RecordCursor.MAX_RECORD_BYTES
             + " bytes");
-  }
-
-  /** Returns the index of the first LF, or {@code end}. It tests eight bytes at a time. */
-  private static int findLineFeed(byte[] array, int start, int end) {
-    int position = start;
-    for (; position <= end - Long.BYTES; position += Long.BYTES) {
-      long word = Words.getWord(array, position) ^ (LOW_BITS * '\n');
-      long zeroBytes = (word - LOW_BITS) & ~word & (LOW_BITS << 7);
-      if (zeroBytes != 0) {
-        return position + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
-      }
-    }
-    while (position < end && array[position] != '\n') {
-      position++;
-    }
-    return position;
   }
 }

@@ -6,12 +6,16 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.format.SourceFormat;
+import dev.gtflow.api.graph.KeyExtractor;
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +37,7 @@ public final class Producer implements AutoCloseable {
   private final AsyncProducer producer;
   private final JobEndpoints.Endpoint source;
   private final SourceTypeChecker typeChecker;
+  private final KeyExtractor keyExtractor;
   private final boolean isWide;
   private final int handoverBytes;
   private final long previouslyStoredCount;
@@ -46,6 +51,9 @@ public final class Producer implements AutoCloseable {
   private Cancellable lingerTimer = Cancellable.NONE;
   private @Nullable RequestException failure;
 
+  /** A race only repeats the check. */
+  private boolean hasCheckedFirstRecord;
+
   /** Used on the loop only. */
   private RecordBuffer spareBuffer = new RecordBuffer();
 
@@ -56,6 +64,7 @@ public final class Producer implements AutoCloseable {
     this.producer = producer;
     source = producer.getSource();
     typeChecker = new SourceTypeChecker(source);
+    keyExtractor = source.keyRule().createKeyExtractor();
     previouslyStoredCount = producer.getOverlapCount();
     isWide = producer.hasWideFanOut();
     int maxHandoverBytes = isWide ? MAX_WIDE_HANDOVER_BYTES : MAX_HANDOVER_BYTES;
@@ -81,6 +90,11 @@ public final class Producer implements AutoCloseable {
     return source.acceptsLines();
   }
 
+  /** Returns the format of a source of JSON or CSV. */
+  public Optional<SourceFormat> findFormat() {
+    return source.keyRule().format();
+  }
+
   /** Returns how many records after the resume point earlier instances had stored. */
   public long getPreviouslyStoredCount() {
     return previouslyStoredCount;
@@ -88,7 +102,7 @@ public final class Producer implements AutoCloseable {
 
   /** Returns the hash that selects the partition of an encoded record. */
   public int computeRoutingHash(byte[] record) {
-    return RecordBuffer.computeRoutingHash(source.keyRule(), record, 0, record.length);
+    return keyExtractor.computeRoutingHash(record, 0, record.length);
   }
 
   /**
@@ -112,6 +126,18 @@ public final class Producer implements AutoCloseable {
     send(record, 0, record.length);
   }
 
+  /**
+   * Sends the records of a whole file to a source of text, as the command {@code send} does. For
+   * CSV, this is the method that reads a header; single lines have the columns in declared order.
+   */
+  public void sendFile(InputStream content) throws IOException {
+    typeChecker.checkCodec(Codecs.TEXT);
+    RecordSplitter.splitRecords(
+        content,
+        findFormat(),
+        (record, lineNumber) -> send(record.getArray(), record.getOffset(), record.getLength()));
+  }
+
   /** Sends one value to a source without keys. */
   public <T> void send(Codec<T> codec, T value) {
     typeChecker.checkCodec(codec);
@@ -122,11 +148,11 @@ public final class Producer implements AutoCloseable {
   /** Sends one encoded record; for a source of text, a line without its terminator. */
   public void send(byte[] record, int offset, int length) {
     typeChecker.checkEncodedRecord(record, offset, length);
-    addRecord(
-        RecordBuffer.computeRoutingHash(source.keyRule(), record, offset, length),
-        record,
-        offset,
-        length);
+    if (!hasCheckedFirstRecord) {
+      typeChecker.checkFirstRecord(Text.wrap(record, offset, length));
+      hasCheckedFirstRecord = true;
+    }
+    addRecord(keyExtractor.computeRoutingHash(record, offset, length), record, offset, length);
   }
 
   /** Sends one value to a source whose producers supply the key. */

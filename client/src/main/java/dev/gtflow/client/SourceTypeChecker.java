@@ -4,6 +4,9 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.CodecException;
 import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.format.CsvColumns;
+import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.plan.JobEndpoints;
 
@@ -33,6 +36,15 @@ record SourceTypeChecker(JobEndpoints.Endpoint source) {
               .formatted(source.name(), schema.describeStructure(), e.getMessage()),
           e);
     }
+  }
+
+  /** Refuses a CSV header that is sent as a record, and shows that the rows would be misread. */
+  void checkFirstRecord(Text record) {
+    source
+        .keyRule()
+        .format()
+        .filter(format -> format.syntax() == SourceFormat.Syntax.CSV)
+        .ifPresent(format -> CsvColumns.requireDeclaredOrder(format, record));
   }
 
   private void requireSchema(String role, Schema expected, Codec<?> codec) {

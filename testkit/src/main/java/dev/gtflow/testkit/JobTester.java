@@ -5,18 +5,22 @@ import dev.gtflow.api.Jobs;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.format.CsvColumns;
+import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.graph.JobRejectedException;
+import dev.gtflow.api.graph.KeyExtractor;
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.graph.StageKind;
 import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.api.plan.PlanOptions;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,17 +65,21 @@ public final class JobTester {
   /** Queues lines, without terminators, for a text source. An empty one is a record too. */
   public void sendLines(String sourceName, String... lines) {
     SourceKeyRule rule = getEndpoint(sourceName, StageKind.SOURCE, Codecs.STRING).keyRule();
-    for (String line : lines) {
-      byte[] bytes = Codecs.STRING.encode(line);
-      if (rule.kind() == SourceKeyRule.Kind.DELIMITED_FIELD) {
-        int keyStart = rule.findKeyStart(bytes, 0, bytes.length);
-        byte[] key =
-            Arrays.copyOfRange(bytes, keyStart, rule.findKeyEnd(bytes, keyStart, bytes.length));
-        execution.addSourceRecord(sourceName, key, bytes);
-      } else {
-        sendRecord(sourceName, Codecs.STRING, line);
-      }
-    }
+    queueLines(sourceName, rule, Stream.of(lines).map(Text::of).toList());
+  }
+
+  /** Queues rows for a CSV source, whose columns are those of {@code header}. */
+  public void sendCsv(String sourceName, String header, String... rows) {
+    SourceKeyRule rule = getEndpoint(sourceName, StageKind.SOURCE, Codecs.STRING).keyRule();
+    SourceFormat format =
+        rule.format()
+            .filter(SourceFormat::hasHeader)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "source \"" + sourceName + "\" does not take CSV with a header"));
+    CsvColumns columns = CsvColumns.parseHeader(format, Text.of(header));
+    queueLines(sourceName, rule, Stream.of(rows).map(Text::of).map(columns::addPrefix).toList());
   }
 
   /** Queues a record for a source without a key. */
@@ -113,6 +121,18 @@ public final class JobTester {
     return execution.getSinkRecords(sinkName).stream()
         .map(record -> Codecs.normalize(codec).decode(record, 0, record.length))
         .toList();
+  }
+
+  private void queueLines(String sourceName, SourceKeyRule rule, List<Text> lines) {
+    KeyExtractor extractor = rule.createKeyExtractor();
+    for (Text line : lines) {
+      switch (rule.kind()) {
+        case NONE, PRODUCER_SUPPLIED -> sendRecord(sourceName, Codecs.TEXT, line);
+        case DELIMITED_FIELD, DECODED_FIELD ->
+            execution.addSourceRecord(
+                sourceName, extractor.extractKey(line).toByteArray(), line.toByteArray());
+      }
+    }
   }
 
   private Stage getEndpoint(String name, StageKind kind, Codec<?> codec) {

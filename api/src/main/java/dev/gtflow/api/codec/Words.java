@@ -9,6 +9,9 @@ public final class Words {
   /** The top bit of every byte. */
   public static final long HIGH_BITS = 0x8080808080808080L;
 
+  /** The bottom bit of every byte. */
+  public static final long LOW_BITS = 0x0101010101010101L;
+
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -32,6 +35,22 @@ public final class Words {
       word = (word << Byte.SIZE) | (array[offset + index] & 0xFF);
     }
     return word;
+  }
+
+  /** Returns the index of the first {@code character}, which is ASCII, or {@code end}. */
+  public static int findByte(byte[] array, int start, int end, int character) {
+    int position = start;
+    for (; position <= end - Long.BYTES; position += Long.BYTES) {
+      long word = getWord(array, position) ^ (LOW_BITS * character);
+      long zeroBytes = (word - LOW_BITS) & ~word & HIGH_BITS;
+      if (zeroBytes != 0) {
+        return position + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
+      }
+    }
+    while (position < end && array[position] != character) {
+      position++;
+    }
+    return position;
   }
 
   /** Returns the eight bytes before {@code end} in big-endian order. */

@@ -51,7 +51,10 @@ public final class UpgradeChecker {
       checkUnchanged("the kind of " + subject, oldStage.kind(), newStage.kind());
     }
     checkUnchanged("the key of " + subject, describeKey(oldStage), describeKey(newStage));
-    checkUnchanged("the key rule of " + subject, oldStage.keyRule(), newStage.keyRule());
+    checkUnchanged(
+        "the key rule of " + subject,
+        oldStage.keyRule().describeRouting(),
+        newStage.keyRule().describeRouting());
     if (isExternal && oldStage.kind() == newStage.kind()) {
       checkUnchanged(
           "the schema of " + subject,

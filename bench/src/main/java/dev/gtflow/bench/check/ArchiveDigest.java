@@ -1,5 +1,6 @@
 package dev.gtflow.bench.check;
 
+import dev.gtflow.bench.workload.LineSyntax;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -12,15 +13,17 @@ final class ArchiveDigest {
   private static final long MULTIPLIER = 0xD6E8FEB86659FD93L;
 
   private final Long2LongHashMap hashesByKey = new Long2LongHashMap(0);
+  private final LineSyntax syntax;
   private final CRC32C checksum = new CRC32C();
   private long value;
   private long lineCount;
 
+  ArchiveDigest(LineSyntax syntax) {
+    this.syntax = syntax;
+  }
+
   void addLine(byte[] bytes, int offset, int length) {
-    long key = 0;
-    for (int index = offset; index < offset + length && bytes[index] != ','; index++) {
-      key = (Long.rotateLeft(key, 23) + bytes[index]) * MULTIPLIER;
-    }
+    long key = syntax.hashKey(bytes, offset, length);
     checksum.reset();
     checksum.update(bytes, offset, length);
     long previous = hashesByKey.get(key);

@@ -3,6 +3,7 @@ package dev.gtflow.bench.check;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.gtflow.bench.check.OutputRecord.BillingLine;
 import dev.gtflow.bench.workload.LineConsumer;
+import dev.gtflow.bench.workload.LineSyntax;
 import dev.gtflow.bench.workload.Source;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -28,7 +29,8 @@ public final class OutputChecker {
   private final LedgerChecker ledger = new LedgerChecker(violations);
   private final Set<String> ownTruckIds = ConcurrentHashMap.newKeySet();
   private final List<Input> inputs = new CopyOnWriteArrayList<>();
-  private final ArchiveDigest archiveDigest = new ArchiveDigest();
+  private final ArchiveDigest archiveDigest;
+  private final LineSyntax syntax;
 
   /**
    * Creates a checker.
@@ -37,10 +39,18 @@ public final class OutputChecker {
    *     checked here only for the consistency of the ledgers
    */
   public OutputChecker(long windowMillis, boolean hasArchive, boolean hasAllInput) {
+    this(windowMillis, hasArchive, hasAllInput, LineSyntax.CSV);
+  }
+
+  /** Creates a checker for a job that gets the input lines converted to {@code syntax}. */
+  public OutputChecker(
+      long windowMillis, boolean hasArchive, boolean hasAllInput, LineSyntax syntax) {
     if (hasArchive && !hasAllInput) {
       throw new IllegalArgumentException("checking the archive requires all input in one process");
     }
     this.windowMillis = windowMillis;
+    this.syntax = syntax;
+    archiveDigest = new ArchiveDigest(syntax);
     this.hasArchive = hasArchive;
     this.hasAllInput = hasAllInput;
     for (Sink sink : Sink.values()) {
@@ -138,8 +148,13 @@ public final class OutputChecker {
 
   /** One gateway's reference model, and its output since the last flush. */
   private final class Input implements LineConsumer {
-    private final ReferenceModel model = new ReferenceModel(windowMillis, this::bufferRecord);
-    private final ArchiveDigest digest = new ArchiveDigest();
+    private final ReferenceModel model =
+        new ReferenceModel(windowMillis, syntax, this::bufferRecord);
+    private final ArchiveDigest digest = new ArchiveDigest(syntax);
+    private final LineConsumer archive =
+        syntax.convertLines(
+            (source, scheduledNanos, bytes, offset, length) ->
+                digest.addLine(bytes, offset, length));
     private final Map<Sink, List<ExpectedRecord>> buffers = new EnumMap<>(Sink.class);
     private long bufferedTriggerNanos;
     private volatile long flushedTriggerNanos;
@@ -149,7 +164,7 @@ public final class OutputChecker {
         Source source, long scheduledNanos, byte[] bytes, int offset, int length) {
       model.acceptLine(source, scheduledNanos, bytes, offset, length);
       if (hasArchive && source == Source.TELEMETRY) {
-        digest.addLine(bytes, offset, length);
+        archive.acceptLine(source, scheduledNanos, bytes, offset, length);
       }
     }
 

@@ -3,6 +3,7 @@ package dev.gtflow.bench.check;
 import dev.gtflow.bench.check.OutputRecord.Alert;
 import dev.gtflow.bench.check.OutputRecord.Reject;
 import dev.gtflow.bench.workload.LineConsumer;
+import dev.gtflow.bench.workload.LineSyntax;
 import dev.gtflow.bench.workload.Source;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -21,11 +22,13 @@ final class ReferenceModel implements LineConsumer {
   private final long windowMillis;
   private final BiConsumer<Sink, ExpectedRecord> output;
   private final Map<String, TruckModel> trucks = new HashMap<>();
+  private final LineConsumer rejects;
   private long triggerNanos;
 
-  ReferenceModel(long windowMillis, BiConsumer<Sink, ExpectedRecord> output) {
+  ReferenceModel(long windowMillis, LineSyntax syntax, BiConsumer<Sink, ExpectedRecord> output) {
     this.windowMillis = windowMillis;
     this.output = output;
+    rejects = syntax.convertLines(this::emitReject);
   }
 
   @Override
@@ -33,10 +36,16 @@ final class ReferenceModel implements LineConsumer {
     triggerNanos = scheduledNanos;
     FieldScanner fields = new FieldScanner(bytes, offset, length);
     if (!(source == Source.TELEMETRY ? tryAcceptEvent(fields) : tryAcceptPlan(fields))) {
-      int prefixLength = Math.min(length, MAX_REJECT_BYTES);
-      String line = new String(bytes, offset, prefixLength, StandardCharsets.UTF_8);
-      emitRecord(Sink.REJECTS, new Reject(source.getName(), line));
+      rejects.acceptLine(source, scheduledNanos, bytes, offset, length);
     }
+  }
+
+  private void emitReject(
+      Source source, long scheduledNanos, byte[] bytes, int offset, int length) {
+    int prefixLength = Math.min(length, MAX_REJECT_BYTES);
+    String line = new String(bytes, offset, prefixLength, StandardCharsets.UTF_8);
+    output.accept(
+        Sink.REJECTS, new ExpectedRecord(new Reject(source.getName(), line), scheduledNanos));
   }
 
   private boolean tryAcceptEvent(FieldScanner fields) {

@@ -2,6 +2,7 @@ package dev.gtflow.bench.load;
 
 import dev.gtflow.bench.workload.LineConsumer;
 import dev.gtflow.bench.workload.LineStream;
+import dev.gtflow.bench.workload.LineSyntax;
 import dev.gtflow.bench.workload.Source;
 import java.io.IOException;
 import java.util.List;
@@ -19,6 +20,7 @@ final class Gateway {
   private static final long MIN_SLEEP_NANOS = 2_000_000;
 
   private final LineStream stream;
+  private final LineSyntax syntax;
   private final LineConsumer reference;
   private final TrackedProducer plans;
   private final List<TrackedProducer> telemetry;
@@ -29,10 +31,12 @@ final class Gateway {
 
   Gateway(
       LineStream stream,
+      LineSyntax syntax,
       LineConsumer reference,
       TrackedProducer plans,
       List<TrackedProducer> telemetry) {
     this.stream = stream;
+    this.syntax = syntax;
     this.reference = reference;
     this.plans = plans;
     this.telemetry = telemetry;
@@ -45,14 +49,17 @@ final class Gateway {
    * Reads the stream into batches and computes their expected output. An empty batch is the end.
    */
   void generateBatches() throws IOException, InterruptedException {
+    LineBatch generated = new LineBatch();
     try (stream) {
       for (boolean isEnd = false; !isEnd; ) {
         LineBatch batch = emptyBatches.take();
         boolean hasMoreLines = true;
-        while (hasMoreLines && !batch.isFull()) {
-          hasMoreLines = stream.readLine(batch);
+        while (hasMoreLines && !generated.isFull()) {
+          hasMoreLines = stream.readLine(generated);
         }
-        batch.replayLines(reference);
+        generated.replayLines(syntax.convertLines(batch));
+        generated.replayLines(reference);
+        generated.clear();
         reference.flush();
         isEnd = batch.isEmpty();
         filledBatches.add(batch);
@@ -114,10 +121,7 @@ final class Gateway {
     if (telemetry.size() == 1) {
       return telemetry.get(0);
     }
-    int keyHash = 0;
-    for (int index = offset; index < offset + length && bytes[index] != ','; index++) {
-      keyHash = Integer.rotateLeft((keyHash + bytes[index]) * 0x9E3779B1, 15);
-    }
+    int keyHash = (int) (syntax.hashKey(bytes, offset, length) >>> 32);
     return telemetry.get(Math.floorMod(keyHash, telemetry.size()));
   }
 }

@@ -1,7 +1,9 @@
 package dev.gtflow.bench.load;
 
+import dev.gtflow.bench.workload.LineSyntax;
 import dev.gtflow.bench.workload.WorkloadOptions;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -14,6 +16,9 @@ public final class LoadOptions {
 
   @Option(names = "--archive", description = "Set the job's archive=true, and check that sink too.")
   public boolean hasArchive;
+
+  @Option(names = "--format", description = "csv, or json with a random member order in each line.")
+  public LineSyntax syntax = LineSyntax.CSV;
 
   @Option(names = "--producers", description = "Telemetry producers of each gateway.")
   public int producersPerGateway = 1;
@@ -32,11 +37,13 @@ public final class LoadOptions {
 
   /** Returns the parameters with which the fleet job must be deployed for this load. */
   public Map<String, String> getJobParameters() {
-    return Map.of(
-        "windowMs",
-        Integer.toString(workload.windowMillis),
-        "archive",
-        Boolean.toString(hasArchive));
+    Map<String, String> parameters = new HashMap<>();
+    parameters.put("windowMs", Integer.toString(workload.windowMillis));
+    parameters.put("archive", Boolean.toString(hasArchive));
+    if (syntax == LineSyntax.JSON) {
+      parameters.put("format", "json");
+    }
+    return parameters;
   }
 
   /** Validates the options, and returns the indexes of the gateways that this process runs. */
@@ -46,6 +53,9 @@ public final class LoadOptions {
       throw new IllegalArgumentException(
           "expected 0 <= --process-index (%d) < --processes (%d) <= gateways (%d)"
               .formatted(processIndex, processCount, gatewayCount));
+    }
+    if (syntax == LineSyntax.JSON && workload.inputDirectory != null) {
+      throw new IllegalArgumentException("--format json cannot be combined with --input");
     }
     if (producersPerGateway < 1) {
       throw new IllegalArgumentException(

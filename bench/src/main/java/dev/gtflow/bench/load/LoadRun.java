@@ -51,7 +51,9 @@ public final class LoadRun implements AutoCloseable {
     this.job = job;
     this.latencies = latencies;
     hasAllInput = options.processCount == 1;
-    checker = new OutputChecker(options.workload.windowMillis, options.hasArchive, hasAllInput);
+    checker =
+        new OutputChecker(
+            options.workload.windowMillis, options.hasArchive, hasAllInput, options.syntax);
     violations = checker.getViolations();
     generatorThreads = new LoadThreads(violations);
     senderThreads = new LoadThreads(violations);
@@ -149,6 +151,7 @@ public final class LoadRun implements AutoCloseable {
     gateways.add(
         new Gateway(
             options.workload.openStream(gatewayIndex, duration),
+            options.syntax,
             checker.createInput(),
             trackProducer(client, Source.PLANS, /* hasOwnConnections= */ false),
             openTelemetryProducers(client, options)));

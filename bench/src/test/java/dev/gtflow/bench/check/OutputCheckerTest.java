@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.gtflow.bench.workload.LineConsumer;
+import dev.gtflow.bench.workload.LineSyntax;
 import dev.gtflow.bench.workload.Source;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -107,6 +108,7 @@ class OutputCheckerTest {
     writeInput(
         new ReferenceModel(
             1000,
+            LineSyntax.CSV,
             (target, expected) -> {
               if (target == sink) {
                 records.add(mapper.valueToTree(expected.record()));

@@ -8,6 +8,7 @@ import dev.gtflow.bench.check.OutputRecord.BillingLine;
 import dev.gtflow.bench.check.OutputRecord.FuelTax;
 import dev.gtflow.bench.check.OutputRecord.Reject;
 import dev.gtflow.bench.check.OutputRecord.Segment;
+import dev.gtflow.bench.workload.LineSyntax;
 import dev.gtflow.bench.workload.Source;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReferenceModelTest {
   private final List<ExpectedRecord> output = new ArrayList<>();
   private final ReferenceModel model =
-      new ReferenceModel(1000, (sink, record) -> output.add(record));
+      new ReferenceModel(1000, LineSyntax.CSV, (sink, record) -> output.add(record));
   private long lineNumber;
 
   @Test

@@ -3,9 +3,9 @@ package dev.gtflow.cli.records;
 import dev.gtflow.cli.ClientOptions;
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
-import dev.gtflow.client.LineSplitter;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.RecordSplitter;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.RequestException;
 import java.io.FileDescriptor;
@@ -161,14 +161,19 @@ public final class SendCommand implements Callable<Integer> {
       }
       // Lines that an earlier run stored are only compared, so they need no pacing.
       RateLimiter limiter = new RateLimiter(linesPerSecond, producer.getPreviouslyStoredCount());
-      LineSplitter.splitLines(
+      InvalidLineReport report =
+          new InvalidLineReport(command.commandLine().getErr(), producer.findFormat());
+      RecordSplitter.splitRecords(
           input,
-          (array, offset, length) -> {
+          producer.findFormat(),
+          (record, lineNumber) -> {
+            report.checkRecord(record, lineNumber);
             limiter.acquirePermit();
-            producer.send(array, offset, length);
+            producer.send(record.getArray(), record.getOffset(), record.getLength());
             progress.countLine();
           });
       producer.flush();
+      report.printSummary(sourceName);
       completion.finishSend(producer);
     }
   }

@@ -3,6 +3,7 @@ package dev.gtflow.client.producer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.api.graph.KeyExtractor;
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.ClusterConnection;
@@ -132,8 +133,9 @@ public final class AsyncProducer {
   /** Appends encoded records to a source whose keys, if any, are part of the records. */
   public void append(List<Bytes> records) {
     RecordBuffer buffer = new RecordBuffer();
+    KeyExtractor extractor = getSource().keyRule().createKeyExtractor();
     for (Bytes record : records) {
-      buffer.addRecord(getSource().keyRule(), record.array(), record.offset(), record.length());
+      buffer.addRecord(extractor, record.array(), record.offset(), record.length());
     }
     append(buffer);
   }

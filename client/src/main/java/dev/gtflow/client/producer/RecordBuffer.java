@@ -1,6 +1,7 @@
 package dev.gtflow.client.producer;
 
 import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.graph.KeyExtractor;
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
@@ -16,34 +17,17 @@ public final class RecordBuffer {
   private int recordCount;
   private int byteCount;
 
-  /**
-   * Returns the routing hash of a record that carries its key. The producer assigns the hashes of
-   * unkeyed records.
-   */
-  public static int computeRoutingHash(SourceKeyRule rule, byte[] record, int offset, int length) {
-    return switch (rule.kind()) {
-      case NONE -> 0;
-      case DELIMITED_FIELD -> {
-        int keyStart = rule.findKeyStart(record, offset, offset + length);
-        int keyEnd = rule.findKeyEnd(record, keyStart, offset + length);
-        yield Partitioner.computeRoutingHash(record, keyStart, keyEnd - keyStart);
-      }
-      case PRODUCER_SUPPLIED ->
-          throw new IllegalArgumentException(
-              "this source needs a key with every record; use Producer.sendKeyed");
-    };
-  }
-
   /** Copies one record that carries its key, if it has one. */
-  public void addRecord(SourceKeyRule rule, byte[] record, int offset, int length) {
-    addRecord(computeRoutingHash(rule, record, offset, length), record, offset, length);
+  public void addRecord(KeyExtractor extractor, byte[] record, int offset, int length) {
+    addRecord(extractor.computeRoutingHash(record, offset, length), record, offset, length);
   }
 
   /** Copies length-prefixed records that carry their keys, if they have any. */
   public void addRecords(SourceKeyRule rule, Bytes records) {
+    KeyExtractor extractor = rule.createKeyExtractor();
     ensureCapacity(records.length() + MAX_PREFIX_BYTES);
     for (RecordCursor cursor = new RecordCursor(records); cursor.advance(); ) {
-      addRecord(rule, cursor.getArray(), cursor.getOffset(), cursor.getLength());
+      addRecord(extractor, cursor.getArray(), cursor.getOffset(), cursor.getLength());
     }
   }
 

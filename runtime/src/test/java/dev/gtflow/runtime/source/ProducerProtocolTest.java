@@ -9,7 +9,6 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.StoredRecords;
 import dev.gtflow.client.producer.AsyncProducer;
-import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.LogId;
@@ -81,8 +80,11 @@ class ProducerProtocolTest {
             .map(line -> Bytes.encodeUtf8(line).toArray())
             .mapToInt(
                 record ->
-                    RecordBuffer.computeRoutingHash(
-                        killed.getSource().keyRule(), record, 0, record.length))
+                    killed
+                        .getSource()
+                        .keyRule()
+                        .createKeyExtractor()
+                        .computeRoutingHash(record, 0, record.length))
             .toArray();
     AsyncProducer successor = cluster.openProducer(GATEWAY);
     assertThat(successor.findStoredRecords(new int[0])).isEmpty();

@@ -2,10 +2,12 @@ package dev.gtflow.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.api.format.InvalidRecordException;
+import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.client.Cursor;
-import dev.gtflow.client.LineSplitter;
+import dev.gtflow.client.RecordSplitter;
 import dev.gtflow.client.UnsupportedInputException;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.ingest.ProducerRequest;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 public final class RecordEndpoints {
 
   private static final long MAX_WAIT_MILLIS = 20_000;
+  private static final long MAX_BODY_EXPANSION = 4;
 
   /** The body of a successful send. */
   record Saved(long nextSequence) {}
@@ -73,11 +76,12 @@ public final class RecordEndpoints {
     if (!isReplay && !replay.equalsIgnoreCase("false")) {
       throw createBadRequest("replay must be true or false, got \"" + replay + "\"");
     }
-    NumberedRecords records = splitBody(call.body(), sequence);
+    NumberedRecords lines = splitBody(call.body(), Optional.empty(), sequence);
+    String jobName = call.getPathParameter("job");
     String sourceName = call.getPathParameter("source");
     return calls
         .callWithRoutes(
-            call.getPathParameter("job"),
+            jobName,
             sourceName,
             call.disconnection(),
             routes -> {
@@ -88,7 +92,22 @@ public final class RecordEndpoints {
                         + source.name()
                         + "\" does not take plain lines; use the Java client");
               }
-              return RelayClient.submitRecords(routes, source, producerId, records, isReplay);
+              Optional<SourceFormat> format = source.keyRule().format();
+              if (format.isEmpty() || format.get().syntax() != SourceFormat.Syntax.CSV) {
+                return RelayClient.submitRecords(routes, source, producerId, lines, isReplay);
+              }
+              // Only the main loop knows that rows are not lines here, but it must not split them.
+              return CompletableFuture.supplyAsync(
+                      () -> splitBody(call.body(), format, sequence), call.executor())
+                  .thenCompose(
+                      rows ->
+                          calls.callWithRoutes(
+                              jobName,
+                              sourceName,
+                              call.disconnection(),
+                              current ->
+                                  RelayClient.submitRecords(
+                                      current, source, producerId, rows, isReplay)));
             })
         .thenApply(
             nextSequence ->
@@ -120,12 +139,24 @@ public final class RecordEndpoints {
         .thenApply(json -> new HttpReply(200, HttpReply.JSON, json));
   }
 
-  private static NumberedRecords splitBody(Bytes body, long sequence) {
+  private static NumberedRecords splitBody(
+      Bytes body, Optional<SourceFormat> format, long sequence) {
     // A length prefix is longer than the LF that it replaces only for a line of 128 bytes or more.
     WireWriter lines = new WireWriter(body.length() + body.length() / 128 + 16);
     try {
-      LineSplitter.splitLines(
-          body, (array, offset, length) -> lines.writeBytes(new Bytes(array, offset, length)));
+      RecordSplitter.splitRecords(
+          body,
+          format,
+          (record, lineNumber) -> {
+            lines.writeBytes(new Bytes(record.getArray(), record.getOffset(), record.getLength()));
+            // Each CSV row carries a byte for each column of the header, which a valid row has too.
+            if (lines.getSize() > MAX_BODY_EXPANSION * body.length()) {
+              throw createBadRequest(
+                  "the rows up to line " + lineNumber + " have far fewer columns than the header");
+            }
+          });
+    } catch (InvalidRecordException e) {
+      throw new HttpException(400, "invalid_header", e.getMessage() + "; nothing was saved");
     } catch (UnsupportedInputException e) {
       throw BodyEncoding.createError(e.getFormatName());
     } catch (IllegalArgumentException e) {

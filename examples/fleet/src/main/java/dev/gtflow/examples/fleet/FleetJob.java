@@ -3,12 +3,16 @@ package dev.gtflow.examples.fleet;
 import static dev.gtflow.api.Guarantee.orderedBy;
 import static dev.gtflow.api.Guarantee.unordered;
 
+import dev.gtflow.api.ExactlyOnce;
+import dev.gtflow.api.Flow;
 import dev.gtflow.api.Job;
 import dev.gtflow.api.JobParameters;
 import dev.gtflow.api.Key;
+import dev.gtflow.api.KeyOrdered;
 import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.format.RecordFormat;
 import java.util.Optional;
 
 /**
@@ -16,7 +20,8 @@ import java.util.Optional;
  *
  * <p>Parameters: {@code windowMs} (10000) is the longest segment; {@code archive} (false) also
  * stores every telemetry line; {@code shuffle} (false) repartitions every event after parsing,
- * which tests an all-to-all channel at the full rate and gives the same output.
+ * which tests an all-to-all channel at the full rate and gives the same output; {@code format}
+ * (csv) may be json.
  */
 public final class FleetJob implements Job {
   private static final Key<Text> TRUCK = Key.ofText("truckId");
@@ -36,12 +41,22 @@ public final class FleetJob implements Job {
     var byTruck = orderedBy(truck).exactlyOnce();
     var byCustomer = orderedBy(CUSTOMER).exactlyOnce();
 
-    var telemetryLines = pipeline.readLines("telemetry", TRUCK, ',', 0);
-    var planLines = pipeline.readLines("plans", TRUCK, ',', 0);
+    boolean isJson = isJsonFormat(parameters);
+    var telemetryLines = addSource(pipeline, "telemetry", isJson, JsonTelemetryParser.FORMAT);
+    var planLines = addSource(pipeline, "plans", isJson, JsonPlanParser.FORMAT);
     var parse =
         telemetryLines.process(
-            "parse", TelemetryParser::new, Event.OUTPUT, Alert.OUTPUT, Reject.OUTPUT);
-    var parsePlans = planLines.process("parse-plans", PlanParser::new, Plan.OUTPUT, Reject.OUTPUT);
+            "parse",
+            isJson ? JsonTelemetryParser::new : TelemetryParser::new,
+            Event.OUTPUT,
+            Alert.OUTPUT,
+            Reject.OUTPUT);
+    var parsePlans =
+        planLines.process(
+            "parse-plans",
+            isJson ? JsonPlanParser::new : PlanParser::new,
+            Plan.OUTPUT,
+            Reject.OUTPUT);
 
     var events = parse.get(Event.OUTPUT).keyBy(truck, Event::truckId);
     var plans = parsePlans.get(Plan.OUTPUT).keyBy(truck, Plan::truckId);
@@ -77,5 +92,24 @@ public final class FleetJob implements Job {
     if (parameters.getBoolean("archive", false)) {
       telemetryLines.writeTo("archive", orderedBy(TRUCK).exactlyOnce());
     }
+  }
+
+  private static boolean isJsonFormat(JobParameters parameters) {
+    String format = parameters.getString("format", "csv");
+    if (!format.equalsIgnoreCase("json") && !format.equalsIgnoreCase("csv")) {
+      throw new IllegalArgumentException(
+          "parameter \"format\" must be csv or json, got \"" + format + "\"");
+    }
+    return format.equalsIgnoreCase("json");
+  }
+
+  /**
+   * The sources yield lines, because {@code rejects} and {@code archive} hold the original text.
+   */
+  private static Flow<Text, KeyOrdered, ExactlyOnce> addSource(
+      Pipeline pipeline, String name, boolean isJson, RecordFormat<?> jsonFormat) {
+    return isJson
+        ? pipeline.readLines(name, jsonFormat, TRUCK, "truckId")
+        : pipeline.readLines(name, TRUCK, ',', 0);
   }
 }

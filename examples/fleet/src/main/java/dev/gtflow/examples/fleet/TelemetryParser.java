@@ -25,8 +25,8 @@ final class TelemetryParser implements OneInputOperator<Text> {
   private static final OptionalField TEMPERATURE_TENTHS = FORMAT.addOptionalDecimal(4, 1);
   private static final NumberField PLAN_ID = FORMAT.addUnsigned(18);
 
-  private static final long MAX_SPEED_TENTHS = 1200;
-  private static final long MAX_TEMPERATURE_TENTHS = 80;
+  static final long MAX_SPEED_TENTHS = 1200;
+  static final long MAX_TEMPERATURE_TENTHS = 80;
 
   private final FieldReader fields = FORMAT.createReader();
   private final Emitter<Event> events;

@@ -1,0 +1,140 @@
+package dev.gtflow.api.format;
+
+import dev.gtflow.api.codec.Text;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Parses a JSON object into a record's fields. Unknown members are validated and skipped. */
+final class JsonParser extends RecordParser {
+  private interface ValueReader {
+    Object readValue(JsonScanner scanner);
+  }
+
+  private final List<FieldSpec> fields;
+  private final MemberTable members;
+  private final ValueReader[] readers;
+
+  JsonParser(List<FieldSpec> fields) {
+    this.fields = fields;
+    members = new MemberTable(fields);
+    readers = fields.stream().map(JsonParser::createReader).toArray(ValueReader[]::new);
+  }
+
+  @Override
+  Object[] parseFields(Text line) {
+    JsonScanner scanner = new JsonScanner(line);
+    Object[] values = readRecord(scanner);
+    scanner.requireEnd();
+    return values;
+  }
+
+  /** The first member of that name decides, since a second one makes the line invalid. */
+  @Override
+  Object parseField(Text line, int fieldIndex) {
+    JsonScanner scanner = new JsonScanner(line);
+    for (boolean hasNext = scanner.beginObject(); hasNext; hasNext = scanner.advanceMember()) {
+      if (scanner.readName().equals(members.getName(fieldIndex))) {
+        return readers[fieldIndex].readValue(scanner);
+      }
+      scanner.skipValue();
+    }
+    throw createFieldError(fieldIndex, "is missing");
+  }
+
+  private Object[] readRecord(JsonScanner scanner) {
+    Object[] values = new Object[readers.length];
+    Text[] similarNames = null;
+    for (boolean hasNext = scanner.beginObject(); hasNext; hasNext = scanner.advanceMember()) {
+      Text name = scanner.readName();
+      int index = members.findField(name);
+      if (index < 0) {
+        int similarIndex = members.findFieldIgnoringCase(name);
+        if (similarIndex >= 0) {
+          similarNames = similarNames == null ? new Text[values.length] : similarNames;
+          similarNames[similarIndex] = name;
+        }
+        scanner.skipValue();
+      } else if (values[index] == null) {
+        values[index] = readField(scanner, index);
+      } else {
+        throw createFieldError(index, "occurs twice");
+      }
+    }
+    fillAbsentFields(values, similarNames);
+    return values;
+  }
+
+  private Object readField(JsonScanner scanner, int index) {
+    try {
+      return readers[index].readValue(scanner);
+    } catch (InvalidRecordException e) {
+      throw e.addFieldName(fields.get(index).name());
+    }
+  }
+
+  /** An optional field is not absent if a member may have been meant for it. */
+  private void fillAbsentFields(Object[] values, Text @Nullable [] similarNames) {
+    for (int index = 0; index < values.length; index++) {
+      if (values[index] != null) {
+        continue;
+      }
+      if (similarNames != null && similarNames[index] != null) {
+        throw createFieldError(
+            index, "is missing; member \"" + similarNames[index] + "\" has another letter case");
+      }
+      if (!fields.get(index).isOptional()) {
+        throw createFieldError(index, "is missing");
+      }
+      values[index] = Optional.empty();
+    }
+  }
+
+  private InvalidRecordException createFieldError(int index, String problem) {
+    return new InvalidRecordException("field \"" + fields.get(index).name() + "\" " + problem);
+  }
+
+  private static ValueReader createReader(FieldSpec field) {
+    return switch (field.kind()) {
+      case BOOLEAN -> JsonScanner::readBoolean;
+      case INT, LONG, DOUBLE -> scanner -> ScalarParser.parseScalar(scanner.readNumber(), field);
+      case STRING, BYTES, ENUM -> scanner -> ScalarParser.parseScalar(scanner.readString(), field);
+      case RECORD -> new JsonParser(field.children())::readRecord;
+      case OPTIONAL -> {
+        ValueReader element = createReader(field.getElement());
+        yield scanner ->
+            scanner.tryConsumeNull() ? Optional.empty() : Optional.of(element.readValue(scanner));
+      }
+      case LIST -> {
+        ValueReader element = createReader(field.getElement());
+        yield scanner -> readList(scanner, element);
+      }
+      case MAP -> {
+        ValueReader element = createReader(field.getElement());
+        yield scanner -> readMap(scanner, element);
+      }
+    };
+  }
+
+  private static List<Object> readList(JsonScanner scanner, ValueReader element) {
+    List<Object> list = new ArrayList<>();
+    for (boolean hasNext = scanner.beginArray(); hasNext; hasNext = scanner.advanceElement()) {
+      list.add(element.readValue(scanner));
+    }
+    return list;
+  }
+
+  private static Map<Text, Object> readMap(JsonScanner scanner, ValueReader element) {
+    Map<Text, Object> map = new LinkedHashMap<>();
+    for (boolean hasNext = scanner.beginObject(); hasNext; hasNext = scanner.advanceMember()) {
+      Text name = scanner.readName();
+      if (map.put(name, element.readValue(scanner)) != null) {
+        throw InvalidRecordException.ofValue(name, "occurs twice");
+      }
+    }
+    return map;
+  }
+}

@@ -1,0 +1,38 @@
+package dev.gtflow.api.format;
+
+import java.util.List;
+
+/**
+ * A {@link RecordFormat} without the job's classes, as it is stored and sent to producers.
+ *
+ * @param delimiter for CSV, the ASCII character between fields
+ * @param hasHeader for CSV, whether each file or HTTP body begins with a header row
+ */
+public record SourceFormat(
+    Syntax syntax, int delimiter, boolean hasHeader, List<FieldSpec> fields) {
+  /** How a record is written. */
+  public enum Syntax {
+    JSON,
+    CSV
+  }
+
+  public SourceFormat {
+    fields = List.copyOf(fields);
+  }
+
+  public RecordParser createParser() {
+    return syntax == Syntax.JSON ? new JsonParser(fields) : new CsvParser(this);
+  }
+
+  /** Returns what running producers and queued lines depend on, so an upgrade must not change. */
+  public String describeLayout() {
+    return syntax == Syntax.JSON
+        ? "JSON"
+        : "CSV %s a header, with delimiter '%c' and columns %s"
+            .formatted(hasHeader ? "with" : "without", delimiter, listFieldNames());
+  }
+
+  List<String> listFieldNames() {
+    return fields.stream().map(FieldSpec::name).toList();
+  }
+}
