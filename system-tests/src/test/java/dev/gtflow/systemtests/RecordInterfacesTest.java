@@ -245,6 +245,20 @@ class RecordInterfacesTest {
   }
 
   @Test
+  void httpStoresALargeBodyOnceAndVerifiesAllOfItsRepeat() throws Exception {
+    List<String> lines =
+        IntStream.range(0, 40).mapToObj(index -> "large," + index + "x".repeat(70_000)).toList();
+    String body = String.join("\n", lines);
+    String path = SOURCE + "?producer=large&sequence=";
+
+    assertThat(callApi(path + 1, body).describe()).isEqualTo("409 sequence_gap");
+    assertThat(callApi(path + 0, body).describe()).isEqualTo("200 40");
+    assertThat(callApi(path + 0, body).describe()).isEqualTo("200 40");
+    assertThat(callApi(path + 0, body + "y\nlarge,new").describe()).isEqualTo("409 input_mismatch");
+    assertThat(readOverHttp("large,")).isEqualTo(lines);
+  }
+
+  @Test
   void httpRefusesInvalidRequestsWithStableCodes() throws Exception {
     assertThat(callApi(SOURCE + "?sequence=0", "a").describe()).isEqualTo("400 bad_request");
     assertThat(callApi(SOURCE + "?producer=p&sequence=-1", "a").describe())

@@ -31,7 +31,7 @@ final class BatchProxy {
   private static final long NODE_DELAY_NANOS = MILLISECONDS.toNanos(2);
 
   /** Tasks checkpoint at the same times, so this gathers most of a producer's statuses. */
-  private static final long CLIENT_DELAY_NANOS = MILLISECONDS.toNanos(50);
+  private static final long CLIENT_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
   private static final int MAX_FRAME_ITEMS = 128;
 

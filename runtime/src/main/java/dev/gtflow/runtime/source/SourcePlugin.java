@@ -1,8 +1,11 @@
 package dev.gtflow.runtime.source;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProduceBatch;
@@ -26,10 +29,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Connects producers to the sources of this node's tasks. */
 public final class SourcePlugin implements TaskPlugin {
-  private record Sources(Map<String, SourceReceiver> receivers) implements TaskComponent {
+  private record Sources(TaskContext context, Map<String, SourceReceiver> receivers)
+      implements TaskComponent {
     @Override
     public void close() {
       receivers.values().forEach(SourceReceiver::close);
@@ -41,17 +46,21 @@ public final class SourcePlugin implements TaskPlugin {
   private final SourceSettings settings;
   private final MemoryBudget memory;
   private final BatchProxy proxy;
+  private final EventLoop mainLoop;
+  private @Nullable TaskRouter router;
 
   public SourcePlugin(NodeServices services, SourceSettings settings) {
     messenger = services.messenger();
     metrics = services.metrics();
     memory = services.environment().getMemoryBudget().createShare();
     proxy = new BatchProxy(services);
+    mainLoop = services.environment().getMainLoop();
     this.settings = settings;
   }
 
   @Override
   public void start(TaskRouter router) {
+    this.router = router;
     proxy.start((sender, message) -> routeBatch(router, sender, message));
     messenger.serve(
         ProducerRequest.class,
@@ -95,13 +104,29 @@ public final class SourcePlugin implements TaskPlugin {
         receivers.put(
             source.name(),
             new SourceReceiver(
-                context, source.name(), settings, metrics, memory.createShare(), proxy));
+                context,
+                source.name(),
+                settings,
+                metrics,
+                memory.createShare(),
+                proxy,
+                new RelayCheckpoints(
+                    context, delayNanos -> scheduleCheckpoint(context, delayNanos))));
       }
     }
-    context.addComponent(new Sources(receivers));
+    context.addComponent(new Sources(context, receivers));
     Map<String, ProducerRegistrar> registrars = new LinkedHashMap<>();
     receivers.forEach((name, receiver) -> registrars.put(name, receiver.getRegistrar()));
     context.addComponent(new ProducerRegistrars(registrars));
+  }
+
+  private void scheduleCheckpoint(TaskContext context, long delayNanos) {
+    TaskId task = context.getTaskId();
+    mainLoop.schedule(
+        delayNanos,
+        () ->
+            requireNonNull(router)
+                .execute(task, Sources.class, sources -> sources.context().requestCheckpoint()));
   }
 
   private void routeBatch(TaskRouter router, ReplyRoute sender, ProduceBatch message) {

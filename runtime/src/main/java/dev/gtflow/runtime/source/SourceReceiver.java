@@ -32,6 +32,7 @@ final class SourceReceiver {
   private final MemoryBudget memory;
   private final SourceWindows windows;
   private final BatchProxy proxy;
+  private final RelayCheckpoints relayCheckpoints;
   private final ProducerTable table;
   private final ProducerRegistrar registrar;
 
@@ -45,7 +46,9 @@ final class SourceReceiver {
       SourceSettings settings,
       Metrics metrics,
       MemoryBudget memory,
-      BatchProxy proxy) {
+      BatchProxy proxy,
+      RelayCheckpoints relayCheckpoints) {
+    this.relayCheckpoints = relayCheckpoints;
     this.context = context;
     this.sourceName = sourceName;
     this.memory = memory;
@@ -100,6 +103,7 @@ final class SourceReceiver {
     queue.reportBacklog(message.backlogNanos());
     table.recordContact(entry);
     windows.recordDemand(entry, message.demandBytes(), context.getLoop().nowNanos());
+    relayCheckpoints.recordBatch(entry.id, context.getLoop().nowNanos());
     if (message.isFlush()) {
       context.requestCheckpoint();
     }

@@ -190,7 +190,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     context.channel().config().setAutoRead(false);
-    lease.resetTo(reply.body().length());
+    lease.holdReply(reply.body().array());
     lease.beginTransfer(() -> closeStalledConnection(context));
     Runnable onWritten =
         () -> {

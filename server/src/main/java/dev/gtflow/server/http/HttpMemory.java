@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.env.MemoryBudget;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -29,6 +30,9 @@ final class HttpMemory {
   /** Other components free memory, and transfers stall, without notice. */
   private static final long POLL_MILLIS = 100;
 
+  /** The sockets are read between polls, so a pause of this process is not taken for a stall. */
+  private static final int MIN_STALLED_POLL_COUNT = 3;
+
   private record Waiter(Lease lease, long byteCount, long arrivalNumber, Runnable onGranted) {}
 
   private static final class Pool {
@@ -50,7 +54,12 @@ final class HttpMemory {
   private final ScheduledExecutorService executor;
   private final Pool smallPool;
   private final Pool largePool;
+
+  /** How many leases hold each reply body, which counts once however many clients receive it. */
+  private final IdentityHashMap<byte[], Integer> holderCounts = new IdentityHashMap<>();
+
   private long waiterCount;
+  private long pollCount;
 
   HttpMemory(MemoryBudget budget, ScheduledExecutorService executor) {
     this.executor = executor;
@@ -81,7 +90,9 @@ final class HttpMemory {
 
   private boolean abortStalledTransfer(Pool pool) {
     Lease lease = pool.transfers.isEmpty() ? null : pool.transfers.iterator().next();
-    if (lease == null || System.nanoTime() - lease.progressNanos < STALL_TIMEOUT_NANOS) {
+    if (lease == null
+        || System.nanoTime() - lease.progressNanos < STALL_TIMEOUT_NANOS
+        || pollCount - lease.progressPollCount < MIN_STALLED_POLL_COUNT) {
       return false;
     }
     executor.execute(requireNonNull(lease.abortAction));
@@ -97,6 +108,7 @@ final class HttpMemory {
       executor.schedule(
           () -> {
             pool.isPollScheduled = false;
+            pollCount++;
             serveWaiters(pool);
           },
           POLL_MILLIS,
@@ -107,9 +119,11 @@ final class HttpMemory {
   /** The memory of one body or reply at a time. */
   final class Lease {
     private long heldBytes;
+    private byte @Nullable [] replyBody;
     private @Nullable Waiter waiter;
     private @Nullable Runnable abortAction;
     private long progressNanos;
+    private long progressPollCount;
     private long progressBytes;
 
     /** Grows to {@code byteCount} and returns true, or returns false and calls back later. */
@@ -134,6 +148,16 @@ final class HttpMemory {
       serveWaiters(previousPool);
     }
 
+    /** Like {@link #resetTo}, for a body that other replies may share. */
+    void holdReply(byte[] body) {
+      resetTo(0);
+      heldBytes = body.length;
+      replyBody = body;
+      if (holderCounts.merge(body, 1, Integer::sum) == 1) {
+        selectPool(heldBytes).budget.acquireBytes(heldBytes);
+      }
+    }
+
     /** From now on the client sets the pace. {@code onStalled} runs if the memory is taken back. */
     void beginTransfer(Runnable onStalled) {
       abortAction = onStalled;
@@ -146,6 +170,7 @@ final class HttpMemory {
       if (progressBytes >= MIN_PROGRESS_BYTES && abortAction != null) {
         progressBytes = 0;
         progressNanos = System.nanoTime();
+        progressPollCount = pollCount;
         selectPool(heldBytes).transfers.remove(this);
         selectPool(heldBytes).transfers.add(this);
       }
@@ -178,7 +203,13 @@ final class HttpMemory {
 
     private void moveBytes(long byteCount) {
       Pool previousPool = selectPool(heldBytes);
-      previousPool.budget.releaseBytes(heldBytes);
+      if (replyBody == null
+          || holderCounts.computeIfPresent(
+                  replyBody, (body, count) -> count == 1 ? null : count - 1)
+              == null) {
+        previousPool.budget.releaseBytes(heldBytes);
+      }
+      replyBody = null;
       heldBytes = byteCount;
       selectPool(byteCount).budget.acquireBytes(byteCount);
       if (!previousPool.equals(selectPool(byteCount)) && previousPool.transfers.remove(this)) {

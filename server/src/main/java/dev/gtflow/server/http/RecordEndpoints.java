@@ -36,10 +36,12 @@ public final class RecordEndpoints {
 
   private final JobCalls calls;
   private final SinkPages pages;
+  private final BulkSubmissions submissions;
 
   /** Creates the endpoints on the node's own connection to its cluster. */
   public RecordEndpoints(Environment environment, ClusterConnection connection) {
     calls = new JobCalls(connection);
+    submissions = new BulkSubmissions(connection.getLoop());
     pages = new SinkPages(environment, calls);
   }
 
@@ -94,7 +96,10 @@ public final class RecordEndpoints {
               }
               Optional<SourceFormat> format = source.keyRule().format();
               if (format.isEmpty() || format.get().syntax() != SourceFormat.Syntax.CSV) {
-                return RelayClient.submitRecords(routes, source, producerId, lines, isReplay);
+                return submissions.submitBody(
+                    lines,
+                    slice ->
+                        RelayClient.submitRecords(routes, source, producerId, slice, isReplay));
               }
               // Only the main loop knows that rows are not lines here, but it must not split them.
               return CompletableFuture.supplyAsync(
@@ -106,8 +111,11 @@ public final class RecordEndpoints {
                               sourceName,
                               call.disconnection(),
                               current ->
-                                  RelayClient.submitRecords(
-                                      current, source, producerId, rows, isReplay)));
+                                  submissions.submitBody(
+                                      rows,
+                                      slice ->
+                                          RelayClient.submitRecords(
+                                              current, source, producerId, slice, isReplay))));
             })
         .thenApply(
             nextSequence ->

@@ -12,8 +12,8 @@ import java.util.List;
 
 /** The batches that a relay has for one source partition, until that has acknowledged them. */
 final class PartitionQueue {
-  /** The part of a checkpoint: batches that follow those of earlier parts, or repeat them. */
-  record Part(StreamPosition acknowledged, List<StreamBatch> batches) {}
+  /** The part of a checkpoint: the new batches, or all of them if {@code isComplete}. */
+  record Part(StreamPosition acknowledged, boolean isComplete, List<StreamBatch> batches) {}
 
   private record Waiter(long recordCount, Runnable action) {}
 
@@ -21,6 +21,7 @@ final class PartitionQueue {
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private StreamPosition acknowledged = StreamPosition.START;
   private long checkpointedCount;
+  private long snapshotCount;
   private long byteCount;
 
   /** Records that are accepted for this partition, but not yet in a batch. */
@@ -71,6 +72,15 @@ final class PartitionQueue {
     return acknowledged;
   }
 
+  void beginSnapshot() {
+    snapshotCount = checkpointedCount;
+  }
+
+  /** Returns whether a batch is still needed that only checkpoints before the snapshot have. */
+  boolean hasBatchBeforeSnapshot() {
+    return acknowledged.recordCount() < snapshotCount;
+  }
+
   /** Returns the batches that no checkpoint has yet. */
   List<StreamBatch> takeNewBatches() {
     Deque<StreamBatch> added = new ArrayDeque<>();
@@ -87,12 +97,10 @@ final class PartitionQueue {
   }
 
   void restorePart(Part part) {
-    acknowledgeRecords(part.acknowledged().recordCount());
+    acknowledgeRecords(part.isComplete() ? Long.MAX_VALUE : part.acknowledged().recordCount());
     acknowledged = part.acknowledged();
     for (StreamBatch batch : part.batches()) {
-      if (batch.end().recordCount() > getEnd().recordCount()) {
-        addBatch(new StreamBatch(batch.start(), batch.end(), batch.records().compact()));
-      }
+      addBatch(new StreamBatch(batch.start(), batch.end(), batch.records().compact()));
     }
     checkpointedCount = getEnd().recordCount();
   }

@@ -25,13 +25,12 @@ import java.util.concurrent.CompletableFuture;
  * records to the outbox, and answers when the partitions of those records have acknowledged them.
  */
 final class RelayBuffer {
-  /**
-   * A client that sends this much at a time has a backlog. Its requests wait while the outbox holds
-   * more than {@link #BULK_QUEUE_BYTES}, so that those of live producers meet a short queue.
-   */
+  /** A client that sends this much at a time has a backlog. */
   private static final int MIN_BULK_BYTES = 256 << 10;
 
-  private static final long BULK_QUEUE_BYTES = 4 << 20;
+  /** Backlogs wait beyond this, so that the records of live producers meet a short queue. */
+  private static final long BULK_QUEUE_BYTES = 8 << 20;
+
   private static final long MAX_QUEUE_BYTES = 32 << 20;
 
   private record Call(
@@ -84,7 +83,7 @@ final class RelayBuffer {
         context
             .getLoop()
             .schedule(
-                MILLISECONDS.toNanos(request.computeWaitMillis()),
+                MILLISECONDS.toNanos(RelayRequest.MAX_WAIT_MILLIS),
                 () ->
                     call.response()
                         .completeExceptionally(
@@ -198,7 +197,14 @@ final class RelayBuffer {
       Bytes added = RecordCursor.skipRecords(body.records(), overlapCount);
       producers.setPosition(
           producerId,
-          history.addRequest(producerId, stored, added, (int) (body.recordCount() - overlapCount)));
+          history.addRequest(
+              producerId,
+              stored,
+              new NumberedRecords(
+                  stored.recordCount(),
+                  (int) (body.recordCount() - overlapCount),
+                  added,
+                  body.isContinuation())));
       outbox.addRecords(records, (int) overlapCount);
       if (call.isBulk()) {
         // Such a client sends one request at a time, so latency limits its rate.

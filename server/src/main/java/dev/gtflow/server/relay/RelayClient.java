@@ -66,7 +66,7 @@ public final class RelayClient {
         request.partition().task(),
         request,
         RelayRequest.Response.class,
-        request.computeWaitMillis());
+        RelayRequest.MAX_WAIT_MILLIS);
   }
 
   private static <T> CompletableFuture<T> cancelAfter(

@@ -1,5 +1,7 @@
 package dev.gtflow.server.relay;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.ClusterConnection;
@@ -34,6 +36,12 @@ import org.jspecify.annotations.Nullable;
  * then forwards them. Each partition has a queue of its own, so a stalled one delays no other.
  */
 final class RelayOutbox implements CheckpointParticipant {
+  /** A snapshot waits this long for earlier batches to be acknowledged, before it copies them. */
+  private static final long SNAPSHOT_COPY_DELAY_NANOS = SECONDS.toNanos(1);
+
+  /** The source's tasks have a tick of their own, so records wait only for this part of one. */
+  private static final int CHECKPOINTS_PER_TICK = 6;
+
   /**
    * The changes, or in a snapshot all queues.
    *
@@ -59,6 +67,7 @@ final class RelayOutbox implements CheckpointParticipant {
   private boolean isChanged;
   private boolean isFlushDue;
   private boolean isSnapshotDue;
+  private long snapshotCopyNanos;
 
   /** The queues by partition; empty until the records of an earlier generation have been moved. */
   private List<PartitionQueue> openQueues = List.of();
@@ -163,6 +172,13 @@ final class RelayOutbox implements CheckpointParticipant {
   /** Accepts the records from index {@code firstIndex} on. */
   void addRecords(RecordBuffer records, int firstIndex) {
     int previousBytes = staged.getByteCount();
+    if (previousBytes == 0) {
+      context
+          .getLoop()
+          .schedule(
+              context.getCheckpointIntervalNanos() / CHECKPOINTS_PER_TICK,
+              context::requestCheckpoint);
+    }
     for (int index = firstIndex; index < records.getRecordCount(); index++) {
       staged.copyRecord(records, index);
       openQueues.get(records.selectPartition(index, openQueues.size())).countStagedRecord();
@@ -225,8 +241,11 @@ final class RelayOutbox implements CheckpointParticipant {
 
   @Override
   public CheckpointSection writeSection() {
-    boolean isSnapshot = isSnapshotDue;
-    isSnapshotDue = false;
+    boolean endsSnapshot =
+        isSnapshotDue
+            && (context.getLoop().nowNanos() >= snapshotCopyNanos
+                || queues.values().stream().noneMatch(PartitionQueue::hasBatchBeforeSnapshot));
+    isSnapshotDue &= !endsSnapshot;
     isChanged = false;
     boolean isFlush = isFlushDue;
     isFlushDue = false;
@@ -239,10 +258,13 @@ final class RelayOutbox implements CheckpointParticipant {
     Map<Integer, PartitionQueue.Part> parts = new TreeMap<>();
     queues.forEach(
         (partition, queue) -> {
+          boolean isComplete = endsSnapshot && queue.hasBatchBeforeSnapshot();
           List<StreamBatch> batches =
-              isSnapshot ? queue.getBatches() : added.get(getTask(partition));
-          if (batches != null) {
-            parts.put(partition, new PartitionQueue.Part(queue.getAcknowledgedPosition(), batches));
+              isComplete ? queue.getBatches() : added.getOrDefault(getTask(partition), List.of());
+          if (endsSnapshot || !batches.isEmpty()) {
+            parts.put(
+                partition,
+                new PartitionQueue.Part(queue.getAcknowledgedPosition(), isComplete, batches));
           }
         });
     return new CheckpointSection(
@@ -271,6 +293,8 @@ final class RelayOutbox implements CheckpointParticipant {
   @Override
   public void beginSnapshot() {
     isSnapshotDue = true;
+    snapshotCopyNanos = context.getLoop().nowNanos() + SNAPSHOT_COPY_DELAY_NANOS;
+    queues.values().forEach(PartitionQueue::beginSnapshot);
   }
 
   @Override

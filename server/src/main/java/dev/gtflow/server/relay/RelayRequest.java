@@ -22,13 +22,9 @@ record RelayRequest(
   /** Error code: the relay does not know the id, and {@code isReserved} is false. */
   static final String NOT_RESERVED = "producer_not_reserved";
 
-  private static final int WAIT_MILLIS_PER_MIB = 2_000;
+  /** How long the relay holds a request before its sender must repeat it. */
+  static final int MAX_WAIT_MILLIS = 2_000;
 
   /** The producer's record count. If it is below the request's sequence, nothing was saved. */
   record Response(long taskEpoch, long nextSequence) implements TaskResponse {}
-
-  /** Returns how long the relay holds the request. A repeat transfers the whole body again. */
-  int computeWaitMillis() {
-    return WAIT_MILLIS_PER_MIB * (1 + (body.records().length() >> 20));
-  }
 }

@@ -45,9 +45,15 @@ final class RequestHistory implements CheckpointParticipant {
   /**
    * The new records of one request.
    *
+   * @param isContinuation whether it is a later slice of its request
    * @param hashes the running checksum after each of its last records, four bytes each
    */
-  record Row(String producerId, StreamPosition start, StreamPosition end, Bytes hashes) {
+  record Row(
+      String producerId,
+      StreamPosition start,
+      StreamPosition end,
+      boolean isContinuation,
+      Bytes hashes) {
     /** Returns the lowest record count from which every position up to the end is known. */
     long getFirstHashedCount() {
       return end.recordCount() - Math.max(0, hashes.length() / Integer.BYTES - 1);
@@ -60,6 +66,10 @@ final class RequestHistory implements CheckpointParticipant {
       }
       int offset = (int) (count - getFirstHashedCount()) * Integer.BYTES;
       return new StreamPosition(count, hashes.asByteBuffer().getInt(hashes.offset() + offset));
+    }
+
+    Row withHashes(Bytes newHashes) {
+      return new Row(producerId, start, end, isContinuation, newHashes);
     }
 
     int computeCost() {
@@ -75,6 +85,7 @@ final class RequestHistory implements CheckpointParticipant {
 
     final Deque<Row> hashedRows = new ArrayDeque<>(1);
     int hashCost;
+    int unhashedRequestCount;
 
     Stream<Row> streamRows() {
       return Stream.concat(unhashedRows.stream(), hashedRows.stream());
@@ -98,8 +109,9 @@ final class RequestHistory implements CheckpointParticipant {
   private boolean isSnapshotDue;
 
   /** Records the new records of a request, and returns the position after them. */
-  StreamPosition addRequest(
-      String producerId, StreamPosition start, Bytes records, int recordCount) {
+  StreamPosition addRequest(String producerId, StreamPosition start, NumberedRecords request) {
+    Bytes records = request.records();
+    int recordCount = request.recordCount();
     int hashCount = Math.min(recordCount, MAX_HASHES_PER_PRODUCER - REQUEST_OVERHEAD);
     ByteBuffer hashes = ByteBuffer.allocate(hashCount * Integer.BYTES);
     RunningPosition position = new RunningPosition(start);
@@ -112,7 +124,13 @@ final class RequestHistory implements CheckpointParticipant {
         hashes.putInt(position.toPosition().hash());
       }
     }
-    Row row = new Row(producerId, start, position.toPosition(), Bytes.wrap(hashes.array()));
+    Row row =
+        new Row(
+            producerId,
+            start,
+            position.toPosition(),
+            request.isContinuation(),
+            Bytes.wrap(hashes.array()));
     addedRows.add(row);
     addRow(row);
     return row.end();
@@ -167,7 +185,13 @@ final class RequestHistory implements CheckpointParticipant {
   void restoreBoundaries(String producerId, List<StreamPosition> boundaries) {
     removeRows(producerId);
     for (int index = 1; index < boundaries.size(); index++) {
-      addRow(new Row(producerId, boundaries.get(index - 1), boundaries.get(index), Bytes.EMPTY));
+      addRow(
+          new Row(
+              producerId,
+              boundaries.get(index - 1),
+              boundaries.get(index),
+              /* isContinuation= */ false,
+              Bytes.EMPTY));
     }
   }
 
@@ -197,7 +221,7 @@ final class RequestHistory implements CheckpointParticipant {
     (section.isSnapshot() ? List.copyOf(producers.keySet()) : section.removedIds())
         .forEach(this::removeRows);
     for (Row row : section.rows()) {
-      addRow(new Row(row.producerId(), row.start(), row.end(), row.hashes().compact()));
+      addRow(row.withHashes(row.hashes().compact()));
     }
   }
 
@@ -232,9 +256,11 @@ final class RequestHistory implements CheckpointParticipant {
     history.hashCost -= row.computeCost();
     hashCost -= row.computeCost();
     hashedRowOwners.remove(new RowKey(row));
-    history.unhashedRows.add(new Row(row.producerId(), row.start(), row.end(), Bytes.EMPTY));
-    if (history.unhashedRows.size() > MIN_REQUESTS_PER_PRODUCER) {
-      history.unhashedRows.remove();
+    history.unhashedRows.add(row.withHashes(Bytes.EMPTY));
+    history.unhashedRequestCount += row.isContinuation() ? 0 : 1;
+    while (history.unhashedRequestCount > MIN_REQUESTS_PER_PRODUCER
+        || history.unhashedRows.size() > MAX_REQUESTS_PER_PRODUCER) {
+      history.unhashedRequestCount -= history.unhashedRows.remove().isContinuation() ? 0 : 1;
     }
   }
 

@@ -71,7 +71,10 @@ class RequestHistoryTest {
     StreamPosition start = positions.getOrDefault(producerId, StreamPosition.START);
     Bytes records =
         encodeRecords((int) start.recordCount(), (int) start.recordCount() + recordCount, -1);
-    positions.put(producerId, history.addRequest(producerId, start, records, recordCount));
+    positions.put(
+        producerId,
+        history.addRequest(
+            producerId, start, new NumberedRecords(start.recordCount(), recordCount, records)));
   }
 
   private Comparison compareRecords(String producerId, int start, int end, int changedIndex) {

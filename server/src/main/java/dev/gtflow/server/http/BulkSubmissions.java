@@ -1,0 +1,93 @@
+package dev.gtflow.server.http;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.server.relay.NumberedRecords;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Passes large bodies to their relays in slices, a few bodies at a time and the smallest first.
+ * Otherwise the requests of live producers would wait behind them on the links between nodes, and
+ * in every checkpoint. Main loop only.
+ */
+final class BulkSubmissions {
+  private static final int SLICE_BYTES = 1 << 20;
+  private static final int MAX_ACTIVE_COUNT = 3;
+
+  /** A body that takes longer may be waiting for a stalled partition, and gives up its turn. */
+  private static final long MAX_TURN_NANOS = SECONDS.toNanos(4);
+
+  /** Saves one slice, and returns the producer's record count. Cancelling ends its retries. */
+  interface Relay {
+    CompletableFuture<Long> submitRecords(NumberedRecords slice);
+  }
+
+  private record Waiter(
+      NumberedRecords body, Relay relay, long arrivalNumber, CompletableFuture<Long> result) {
+    int getSizeClass() {
+      return Integer.highestOneBit(body.records().length());
+    }
+  }
+
+  private final EventLoop loop;
+  private final NavigableSet<Waiter> waiters =
+      new TreeSet<>(
+          Comparator.comparingInt(Waiter::getSizeClass).thenComparingLong(Waiter::arrivalNumber));
+  private long waiterCount;
+  private int activeCount;
+
+  BulkSubmissions(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Saves {@code body} now or in its turn. Completing the result from outside ends the retries. */
+  CompletableFuture<Long> submitBody(NumberedRecords body, Relay relay) {
+    if (body.records().length() <= HttpMemory.MAX_SMALL_BYTES) {
+      return relay.submitRecords(body);
+    }
+    Waiter waiter = new Waiter(body, relay, waiterCount++, new CompletableFuture<>());
+    waiters.add(waiter);
+    waiter.result().whenComplete((count, cause) -> waiters.remove(waiter));
+    startTurns();
+    return waiter.result();
+  }
+
+  private void startTurns() {
+    while (!waiters.isEmpty() && activeCount < MAX_ACTIVE_COUNT) {
+      Waiter waiter = requireNonNull(waiters.pollFirst());
+      activeCount++;
+      CompletableFuture<Void> turn = new CompletableFuture<>();
+      turn.thenRunAsync(
+          () -> {
+            activeCount--;
+            startTurns();
+          },
+          loop);
+      loop.schedule(MAX_TURN_NANOS, () -> turn.complete(null));
+      waiter.result().whenComplete((count, cause) -> turn.complete(null));
+      submitSlices(waiter, waiter.body().splitRecords(SLICE_BYTES).iterator());
+    }
+  }
+
+  private static void submitSlices(Waiter waiter, Iterator<NumberedRecords> slices) {
+    NumberedRecords slice = slices.next();
+    CompletableFuture<Long> call = waiter.relay().submitRecords(slice);
+    waiter.result().whenComplete((count, cause) -> call.cancel(false));
+    call.whenComplete(
+        (recordCount, cause) -> {
+          if (cause != null) {
+            waiter.result().completeExceptionally(cause);
+          } else if (recordCount < slice.sequence() || !slices.hasNext()) {
+            waiter.result().complete(recordCount);
+          } else {
+            submitSlices(waiter, slices);
+          }
+        });
+  }
+}
