@@ -41,3 +41,9 @@ No redesign was built. Only the first hop has a stateless sender, so logging jus
 line, and the target needs the whole cost halved. An exactly-once sender would also have to replay producers in the same interleaving, including one that
 never returns. The remaining candidates are cheaper codecs, writing short-lived entries to a write quorum only, and partitioning at the producer so that
 the first hop is fused.
+
+## Early output and exactly-once sinks
+
+Sending before the checkpoint was first allowed in front of `deduplicate` and `reorder` too, on the guess that the producer always repeats
+what was lost. When a source and its producer crashed together, an exactly-once sink kept debits without their credits: its sum was 1,409
+instead of 0 (`PartialRecordTest`). Jobs with a stage that removes repeats therefore log first.

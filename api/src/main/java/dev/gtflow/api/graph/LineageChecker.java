@@ -62,7 +62,7 @@ final class LineageChecker {
     if (stage.kind() == StageKind.DEDUPLICATE) {
       checkSourceOrder(stage, merged);
     }
-    if (removesRepeats(stage)) {
+    if (stage.kind().removesRepeats()) {
       checkEqualRepeats(stage, merged);
     }
     List<String> orderedStages = new ArrayList<>(merged.orderedStages());
@@ -136,13 +136,7 @@ final class LineageChecker {
         && inputTypes.stream().anyMatch(type -> type.delivery() == Delivery.AT_LEAST_ONCE)) {
       return input.unequalRepeatsStage().or(() -> Optional.of(stage.name()));
     }
-    return removesRepeats(stage) ? Optional.empty() : input.unequalRepeatsStage();
-  }
-
-  private static boolean removesRepeats(Stage stage) {
-    return stage.kind() == StageKind.DEDUPLICATE
-        || stage.kind() == StageKind.REORDER
-        || stage.kind() == StageKind.IDEMPOTENT_AGGREGATE;
+    return stage.kind().removesRepeats() ? Optional.empty() : input.unequalRepeatsStage();
   }
 
   private static boolean interleavesInputs(Stage stage) {

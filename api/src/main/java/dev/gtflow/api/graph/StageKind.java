@@ -27,4 +27,9 @@ public enum StageKind {
   public boolean isProcess() {
     return this == PROCESS || this == COMMUTATIVE_PROCESS;
   }
+
+  /** Returns whether such a stage makes at-least-once input exactly-once. */
+  public boolean removesRepeats() {
+    return this == DEDUPLICATE || this == REORDER || this == IDEMPOTENT_AGGREGATE;
+  }
 }

@@ -44,8 +44,8 @@ public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan>
 
   /**
    * Returns whether a chain may send output before its checkpoint, because its input can produce
-   * that output again. An upgrade can lie between the two copies, so no stage may need them to be
-   * equal.
+   * that output again. Its producer may have crashed too, or an upgrade may lie between the two
+   * copies, so no stage may make such output exactly-once.
    */
   public boolean releasesEarly(int groupId) {
     ChainPlan chain = getChain(groupId);
@@ -54,7 +54,7 @@ public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan>
                 stage -> stage.kind() == StageKind.SOURCE || stage.kind() == StageKind.TRANSFORM)
         && chain.outboundChannels().stream().noneMatch(ChannelPlan::exactlyOnce)
         && graph.stages().stream()
-            .noneMatch(stage -> stage.kind() == StageKind.IDEMPOTENT_AGGREGATE);
+            .noneMatch(stage -> stage.kind().removesRepeats());
   }
 
   public int countTasks() {
