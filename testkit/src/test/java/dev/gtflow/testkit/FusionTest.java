@@ -83,6 +83,27 @@ class FusionTest {
   }
 
   @Test
+  void aRecordThatCannotBeEncodedIsADeadLetter() {
+    Job job =
+        createJob(
+            items ->
+                items
+                    .map(
+                        "cut",
+                        Codecs.STRING,
+                        item -> Character.toString(0x1F69A).substring(0, (int) item.value()))
+                    .map("measure", ITEMS.codec(), text -> new Item("a", text.length())));
+    JobTester.forEachSeed(
+        job,
+        Map.of(DeadLetter.PARAMETER_PREFIX + "cut", "true"),
+        tester -> {
+          sendValues(tester, 0, 1, 2);
+          assertThat(readValues(tester)).containsExactly(0, 2);
+          assertThat(tester.readSink("cut-dead-letters", DeadLetter.class)).hasSize(1);
+        });
+  }
+
+  @Test
   void aKeyFromAnotherFieldThanTheSourcesFails() {
     Job job =
         (pipeline, parameters) ->

@@ -53,8 +53,7 @@ public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan>
             .allMatch(
                 stage -> stage.kind() == StageKind.SOURCE || stage.kind() == StageKind.TRANSFORM)
         && chain.outboundChannels().stream().noneMatch(ChannelPlan::exactlyOnce)
-        && graph.stages().stream()
-            .noneMatch(stage -> stage.kind().removesRepeats());
+        && graph.stages().stream().noneMatch(stage -> stage.kind().removesRepeats());
   }
 
   public int countTasks() {

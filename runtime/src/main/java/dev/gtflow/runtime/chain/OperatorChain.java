@@ -330,6 +330,15 @@ public final class OperatorChain {
         getReachableOutputs(stageName).add(output);
       }
     }
+    Stage stage = plan.graph().getStage(stageName);
+    // Fusion must not decide which records become dead letters.
+    if (stage.findDeadLetterIndex() >= 0
+        && stage.kind() != StageKind.SOURCE
+        && !consumers.isEmpty()
+        && consumers.stream().noneMatch(CheckedEmitter.class::isInstance)) {
+      consumers.add(
+          RecordWriter.createCheck(job.getCode(stageName).outputCodecs().get(outputIndex)));
+    }
     return consumers.stream().reduce(CheckedEmitter.Pair::new).orElse(record -> {});
   }
 

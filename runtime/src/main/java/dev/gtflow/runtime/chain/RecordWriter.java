@@ -32,6 +32,25 @@ final class RecordWriter implements CheckedEmitter {
   }
 
   private int encodeAndRoute(Object record) {
+    encodeRecord(codec, record, encoder);
+    return router.applyAsInt(record);
+  }
+
+  /** Returns a consumer that writes nothing, but refuses the records that a writer would. */
+  static CheckedEmitter createCheck(Codec<Object> codec) {
+    Encoder encoder = new Encoder();
+    return new CheckedEmitter() {
+      @Override
+      public void emit(Object record) {}
+
+      @Override
+      public void checkRecord(Object record) {
+        encodeRecord(codec, record, encoder);
+      }
+    };
+  }
+
+  private static void encodeRecord(Codec<Object> codec, Object record, Encoder encoder) {
     encoder.reset();
     codec.writeRecord(encoder, record);
     if (encoder.getLength() > MAX_RECORD_BYTES) {
@@ -41,6 +60,5 @@ final class RecordWriter implements CheckedEmitter {
               + " bytes; the limit is "
               + MAX_RECORD_BYTES);
     }
-    return router.applyAsInt(record);
   }
 }
