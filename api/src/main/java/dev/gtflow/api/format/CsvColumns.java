@@ -172,7 +172,8 @@ public final class CsvColumns {
       Text unmarked = Text.of(header.toString().replace("\uFEFF", ""));
       for (CsvScanner scanner = new CsvScanner(unmarked, format.delimiter());
           scanner.hasField(); ) {
-        names.add(scanner.readField().toString());
+        scanner.advanceField();
+        names.add(scanner.getField().toString());
       }
     } catch (InvalidRecordException e) {
       throw new InvalidRecordException(

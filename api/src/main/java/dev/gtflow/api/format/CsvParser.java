@@ -2,7 +2,9 @@ package dev.gtflow.api.format;
 
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a CSV row, with or without the prefix of {@link CsvColumns}, into a record's fields. */
@@ -17,29 +19,14 @@ final class CsvParser extends RecordParser {
 
   @Override
   Object[] parseFields(Text line) {
-    Text row = CsvColumns.removePrefix(line);
-    ScalarParser.requireUtf8(row);
-    int prefixCount = CsvColumns.countPrefixColumns(line, row);
-    Object[] values = new Object[fields.length];
-    int column = 0;
-    for (CsvScanner scanner = new CsvScanner(row, delimiter); scanner.hasField(); column++) {
-      Text text = scanner.readField();
-      int index = column < prefixCount ? CsvColumns.getFieldIndex(line, column) : column;
-      // As in parseField, a field's first column decides.
-      if (index >= 0 && index < fields.length && values[index] == null) {
-        values[index] = text;
-      }
-    }
-    int expectedCount = prefixCount > 0 ? prefixCount : fields.length;
-    if (column != expectedCount) {
-      throw new InvalidRecordException(
-          "expected %s columns with delimiter '%c', got %s"
-              .formatted(expectedCount, delimiter, column));
-    }
-    for (int index = 0; index < fields.length; index++) {
-      values[index] = convertField((Text) values[index], fields[index]);
-    }
-    return values;
+    FieldIndex row = createFieldIndex();
+    row.locateFields(line);
+    return IntStream.range(0, fields.length).mapToObj(row::readValue).toArray();
+  }
+
+  @Override
+  FieldIndex createFieldIndex() {
+    return new CsvFieldIndex(List.of(fields), delimiter);
   }
 
   @Override
@@ -48,16 +35,16 @@ final class CsvParser extends RecordParser {
     int prefixCount = CsvColumns.countPrefixColumns(line, row);
     CsvScanner scanner = new CsvScanner(row, delimiter);
     for (int column = 0; scanner.hasField(); column++) {
-      Text text = scanner.readField();
+      scanner.advanceField();
       if (fieldIndex == (column < prefixCount ? CsvColumns.getFieldIndex(line, column) : column)) {
-        return convertField(text, fields[fieldIndex]);
+        return convertField(scanner.getField(), fields[fieldIndex]);
       }
     }
     return convertField(null, fields[fieldIndex]);
   }
 
   /** Spaces are part of a text, as RFC 4180 says, and are ignored around other values. */
-  private static Object convertField(@Nullable Text text, FieldSpec field) {
+  static Object convertField(@Nullable Text text, FieldSpec field) {
     if (text == null) {
       if (field.isOptional()) {
         return Optional.empty();

@@ -1,8 +1,9 @@
 package dev.gtflow.api.format;
 
-import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.codec.Encoder;
+import static dev.gtflow.api.codec.Words.LOW_BITS;
+
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Words;
 
 /** A cursor over the fields of one RFC 4180 row, which may end with a line terminator. */
 final class CsvScanner {
@@ -11,6 +12,9 @@ final class CsvScanner {
   private final int delimiter;
   private int position;
   private int fieldCount;
+  private int fieldStart;
+  private int fieldEnd;
+  private boolean hasEscapes;
 
   CsvScanner(Text row, int delimiter) {
     this.delimiter = delimiter;
@@ -27,58 +31,89 @@ final class CsvScanner {
     return position <= end;
   }
 
-  /** Returns the next field without its quotes. */
-  Text readField() {
+  void advanceField() {
     fieldCount++;
-    return position < end && array[position] == '"' ? readQuotedField() : readUnquotedField();
+    hasEscapes = false;
+    if (position < end && array[position] == '"') {
+      fieldStart = position + 1;
+      fieldEnd = findClosingQuote();
+      position = fieldEnd + 2;
+    } else {
+      fieldStart = position;
+      fieldEnd = findDelimiter();
+      position = fieldEnd + 1;
+    }
   }
 
-  private Text readUnquotedField() {
-    int start = position;
-    int index = start;
-    for (; index < end && array[index] != delimiter; index++) {
+  /** Returns the array index of the current field, after its opening quote. */
+  int getFieldStart() {
+    return fieldStart;
+  }
+
+  int getFieldEnd() {
+    return fieldEnd;
+  }
+
+  boolean hasEscapes() {
+    return hasEscapes;
+  }
+
+  /** Returns the current field without its quotes and escapes. */
+  Text getField() {
+    if (!hasEscapes) {
+      return Text.wrap(array, fieldStart, fieldEnd - fieldStart);
+    }
+    byte[] content = new byte[fieldEnd - fieldStart];
+    int length = 0;
+    for (int index = fieldStart; index < fieldEnd; index += array[index] == '"' ? 2 : 1) {
+      content[length++] = array[index];
+    }
+    return Text.wrap(content, 0, length);
+  }
+
+  private int findDelimiter() {
+    int index = skipOrdinaryBytes(fieldStart);
+    for (; index < end && array[index] != delimiter; index = skipOrdinaryBytes(index + 1)) {
       byte next = array[index];
-      if (next <= '"' && (next == '"' || next == '\r' || next == '\n')) {
+      if (next == '"' || next == '\r' || next == '\n') {
         throw createSyntaxError(
             "contains "
                 + (next == '"' ? "a quote" : "CR or LF")
                 + ", but does not begin with a quote");
       }
     }
-    position = index + 1;
-    return Text.wrap(array, start, index - start);
+    return Math.min(index, end);
   }
 
-  private Text readQuotedField() {
-    Text field = readQuotedRun();
-    if (position < end && array[position] == '"') {
-      Encoder content = new Encoder();
-      Codecs.TEXT.writeRecord(content, field);
-      while (position < end && array[position] == '"') {
-        content.writeRaw(array, position, 1);
-        Codecs.TEXT.writeRecord(content, readQuotedRun());
-      }
-      field = Text.wrap(content.getArray(), 0, content.getLength());
-    }
-    if (position < end && array[position] != delimiter) {
-      throw createSyntaxError("continues after its closing quote");
-    }
-    position++;
-    return field;
-  }
-
-  /** Consumes the current quote and the next one, and returns what is between them. */
-  private Text readQuotedRun() {
-    int start = position + 1;
+  /** Stops at or before the next delimiter, or byte up to a quote, unless that is past the end. */
+  private int skipOrdinaryBytes(int start) {
     int index = start;
-    while (index < end && array[index] != '"') {
-      index++;
+    for (; index < end && index <= array.length - Long.BYTES; index += Long.BYTES) {
+      long word = Words.getWord(array, index);
+      long marks =
+          (((word ^ (delimiter * LOW_BITS)) - LOW_BITS) | (word - ('"' + 1) * LOW_BITS))
+              & ~word
+              & Words.HIGH_BITS;
+      if (marks != 0) {
+        return index + (Long.numberOfTrailingZeros(marks) >>> 3);
+      }
+    }
+    return index;
+  }
+
+  private int findClosingQuote() {
+    int index = Words.findByte(array, fieldStart, end, '"');
+    while (index + 1 < end && array[index + 1] == '"') {
+      hasEscapes = true;
+      index = Words.findByte(array, index + 2, end, '"');
     }
     if (index == end) {
       throw createSyntaxError("has no closing quote");
     }
-    position = index + 1;
-    return Text.wrap(array, start, index - start);
+    if (index + 1 < end && array[index + 1] != delimiter) {
+      throw createSyntaxError("continues after its closing quote");
+    }
+    return index;
   }
 
   private InvalidRecordException createSyntaxError(String problem) {

@@ -18,9 +18,16 @@ final class JsonParser extends RecordParser {
   private final MemberTable members;
   private final ValueReader[] readers;
 
+  /** Each field's name, closing quote and colon. */
+  private final String[] searchPatterns;
+
   JsonParser(List<FieldSpec> fields) {
     this.fields = fields;
     members = new MemberTable(fields);
+    searchPatterns =
+        fields.stream()
+            .map(field -> JsonFieldIndex.copyAsLatin1(Text.of(field.name() + "\":")))
+            .toArray(String[]::new);
     readers = fields.stream().map(JsonParser::createReader).toArray(ValueReader[]::new);
   }
 
@@ -35,6 +42,11 @@ final class JsonParser extends RecordParser {
   /** The first member of that name decides, since a second one makes the line invalid. */
   @Override
   Object parseField(Text line, int fieldIndex) {
+    int valueIndex = searchValue(line, fieldIndex);
+    if (valueIndex >= 0) {
+      return readers[fieldIndex].readValue(
+          new JsonScanner(line.slice(valueIndex, line.getLength())));
+    }
     JsonScanner scanner = new JsonScanner(line);
     for (boolean hasNext = scanner.beginObject(); hasNext; hasNext = scanner.advanceMember()) {
       if (scanner.readName().equals(members.getName(fieldIndex))) {
@@ -43,6 +55,34 @@ final class JsonParser extends RecordParser {
       scanner.skipValue();
     }
     throw createFieldError(fieldIndex, "is missing");
+  }
+
+  @Override
+  FieldIndex createFieldIndex() {
+    return new JsonFieldIndex(this, fields);
+  }
+
+  MemberTable getMembers() {
+    return members;
+  }
+
+  /**
+   * Returns the index of a field's value without scanning the members before it, or -1. In a valid
+   * line, a match that follows no escape and no nested object can only be a top-level name.
+   */
+  private int searchValue(Text line, int fieldIndex) {
+    String pattern = searchPatterns[fieldIndex];
+    String characters = JsonFieldIndex.copyAsLatin1(line);
+    int index = characters.indexOf(pattern);
+    // A closing quote cannot precede a letter. As unsigned, "not found" is above every index.
+    return index > 0
+            && characters.charAt(index - 1) == '"'
+            && Character.isLetter(pattern.charAt(0))
+            && Integer.compareUnsigned(characters.indexOf('\\'), index + pattern.length()) >= 0
+            && Integer.compareUnsigned(characters.indexOf('{', 1), index) > 0
+            && pattern.indexOf('"') == pattern.length() - 2
+        ? index + pattern.length()
+        : -1;
   }
 
   private Object[] readRecord(JsonScanner scanner) {
@@ -68,7 +108,7 @@ final class JsonParser extends RecordParser {
     return values;
   }
 
-  private Object readField(JsonScanner scanner, int index) {
+  Object readField(JsonScanner scanner, int index) {
     try {
       return readers[index].readValue(scanner);
     } catch (InvalidRecordException e) {

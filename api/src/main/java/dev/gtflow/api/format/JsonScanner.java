@@ -27,6 +27,10 @@ final class JsonScanner {
     position = start;
   }
 
+  int getPosition() {
+    return position;
+  }
+
   /** Consumes the start of an object, and returns whether it has a member. */
   boolean beginObject() {
     requireToken('{', "an object");
@@ -142,7 +146,7 @@ final class JsonScanner {
   /** Returns a view of the line, unless the string has escapes. */
   private Text readStringContent() {
     int contentStart = position;
-    skipPlainAscii();
+    position = skipPlainAscii(array, position, end);
     if (peekByte() != '"') {
       return readGeneralString(contentStart);
     }
@@ -177,8 +181,8 @@ final class JsonScanner {
   }
 
   /** Stops at or before the next quote, backslash, control character or non-ASCII byte. */
-  private void skipPlainAscii() {
-    int index = position;
+  static int skipPlainAscii(byte[] array, int start, int end) {
+    int index = start;
     for (; index < end && index <= array.length - Long.BYTES; index += Long.BYTES) {
       long marks = markSpecialBytes(Words.getWord(array, index));
       if (marks != 0) {
@@ -186,11 +190,11 @@ final class JsonScanner {
         break;
       }
     }
-    position = Math.min(index, end);
+    return Math.min(index, end);
   }
 
   /** Sets the high bit of the first byte that is not plain ASCII, and of no earlier one. */
-  static long markSpecialBytes(long word) {
+  private static long markSpecialBytes(long word) {
     long quotes = (word ^ ('"' * LOW_BITS)) - LOW_BITS;
     long backslashes = (word ^ ('\\' * LOW_BITS)) - LOW_BITS;
     return (quotes | backslashes | (word - ' ' * LOW_BITS) | word) & Words.HIGH_BITS;

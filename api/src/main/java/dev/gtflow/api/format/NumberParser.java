@@ -20,7 +20,7 @@ final class NumberParser {
   /** BigDecimal needs quadratic time. */
   private static final int MAX_LENGTH = 1000;
 
-  private static final long MAX_EXACT_DOUBLE = 1L << 53;
+  static final long MAX_EXACT_DOUBLE = 1L << 53;
 
   private final Text text;
   private final boolean isNegative;

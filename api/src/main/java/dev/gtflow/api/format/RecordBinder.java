@@ -3,6 +3,8 @@ package dev.gtflow.api.format;
 import static java.lang.invoke.MethodType.methodType;
 
 import dev.gtflow.api.codec.CodecException;
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.codec.Text;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.ParameterizedType;
@@ -38,7 +40,7 @@ final class RecordBinder {
             .asType(methodType(Object.class, Object[].class));
   }
 
-  static MethodHandle findConstructor(Class<?> type) {
+  private static MethodHandle findConstructor(Class<?> type) {
     Class<?>[] componentTypes =
         Stream.of(type.getRecordComponents())
             .map(RecordComponent::getType)
@@ -73,6 +75,62 @@ final class RecordBinder {
     };
   }
 
+  /** Returns a handle of type {@code (FieldIndex)Object}, which the JIT compiles as one method. */
+  MethodHandle createIndexReader(List<FieldSpec> fields) {
+    RecordComponent[] components = type.getRecordComponents();
+    MethodHandle reader =
+        MethodHandles.dropArguments(findConstructor(type), components.length, FieldIndex.class);
+    try {
+      for (int index = components.length - 1; index >= 0; index--) {
+        reader =
+            MethodHandles.foldArguments(
+                reader,
+                index,
+                findFieldReader(index, fields.get(index))
+                    .asType(methodType(components[index].getType(), FieldIndex.class)));
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot access the methods of FieldIndex", e);
+    }
+    return reader.asType(methodType(Object.class, FieldIndex.class));
+  }
+
+  private MethodHandle findFieldReader(int index, FieldSpec field)
+      throws ReflectiveOperationException {
+    MethodHandles.Lookup lookup = MethodHandles.lookup();
+    if (field.kind() == Schema.Kind.LONG || field.kind() == Schema.Kind.INT) {
+      boolean isLong = field.kind() == Schema.Kind.LONG;
+      return MethodHandles.insertArguments(
+          lookup.findVirtual(
+              FieldIndex.class,
+              isLong ? "readLong" : "readInt",
+              methodType(isLong ? long.class : int.class, int.class, int.class)),
+          1,
+          index,
+          field.scale());
+    }
+    MethodHandle reader =
+        field.kind() == Schema.Kind.STRING
+            ? MethodHandles.insertArguments(
+                lookup.findVirtual(FieldIndex.class, "readText", methodType(Text.class, int.class)),
+                1,
+                index)
+            : MethodHandles.insertArguments(
+                lookup.findVirtual(
+                    FieldIndex.class,
+                    "readObject",
+                    methodType(Object.class, int.class, FieldSpec.class, boolean.class)),
+                1,
+                index,
+                field.unwrapOptional(),
+                field.isOptional());
+    return MethodHandles.filterReturnValue(
+        reader.asType(methodType(Object.class, FieldIndex.class)),
+        lookup
+            .findVirtual(Function.class, "apply", methodType(Object.class, Object.class))
+            .bindTo(converters.get(index)));
+  }
+
   /** Overwrites {@code values}. An exception of the record's constructor makes the line invalid. */
   Object createRecord(Object[] values) {
     for (int index = 0; index < values.length; index++) {
@@ -83,16 +141,12 @@ final class RecordBinder {
     } catch (Error e) {
       throw e;
     } catch (Throwable e) {
-      throw createConstructorError(e);
+      throw new InvalidRecordException(
+          "the constructor of " + type.getSimpleName() + " threw " + e);
     }
   }
 
-  InvalidRecordException createConstructorError(Throwable cause) {
-    return new InvalidRecordException(
-        "the constructor of " + type.getSimpleName() + " threw " + cause);
-  }
-
-  static UnaryOperator<Object> createConverter(Type type) {
+  private static UnaryOperator<Object> createConverter(Type type) {
     if (type instanceof ParameterizedType container) {
       return createContainerConverter(container);
     }

@@ -1,6 +1,7 @@
 package dev.gtflow.api.format;
 
 import dev.gtflow.api.codec.Text;
+import java.lang.invoke.MethodHandle;
 
 /**
  * Decodes the lines of one {@link RecordFormat}. Give each operator its own; it is not thread-safe.
@@ -9,11 +10,15 @@ public final class RecordDecoder<T> {
   private final Class<T> type;
   private final RecordParser parser;
   private final RecordBinder binder;
+  private final FieldIndex fieldIndex;
+  private final MethodHandle indexReader;
 
-  RecordDecoder(Class<T> type, SourceFormat format, RecordBinder binder) {
+  RecordDecoder(Class<T> type, SourceFormat format, RecordBinder binder, MethodHandle indexReader) {
+    this.indexReader = indexReader;
     this.type = type;
     this.binder = binder;
     parser = format.createParser();
+    fieldIndex = parser.createFieldIndex();
   }
 
   /**
@@ -23,7 +28,15 @@ public final class RecordDecoder<T> {
    *     the record's constructor throws
    */
   public T decodeLine(Text line) {
-    return type.cast(binder.createRecord(parser.parseFields(line)));
+    try {
+      fieldIndex.locateFields(line);
+      return type.cast((Object) indexReader.invokeExact(fieldIndex));
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      // The parser accepts the forms that the index does not, and names the reason for the rest.
+      return type.cast(binder.createRecord(parser.parseFields(line)));
+    }
   }
 
   /** Returns a line as its producer was given it, without what that added for the decoder. */

@@ -3,6 +3,7 @@ package dev.gtflow.api.format;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import java.lang.invoke.MethodHandle;
 import java.lang.reflect.RecordComponent;
 import java.util.Map;
 import java.util.function.Function;
@@ -25,6 +26,7 @@ public final class RecordFormat<T extends Record> {
   private final Codec<T> codec;
   private final RecordBinder binder;
   private final SourceFormat sourceFormat;
+  private final MethodHandle indexReader;
 
   private RecordFormat(
       Class<T> type, SourceFormat.Syntax syntax, int delimiter, boolean hasHeader) {
@@ -37,6 +39,7 @@ public final class RecordFormat<T extends Record> {
             delimiter,
             hasHeader,
             FieldSpec.describeType("", type, codec.getSchema(), null).children());
+    indexReader = binder.createIndexReader(sourceFormat.fields());
   }
 
   /** Returns the format of one JSON object for each line, with members in any order. */
@@ -74,7 +77,7 @@ public final class RecordFormat<T extends Record> {
   }
 
   public RecordDecoder<T> createDecoder() {
-    return new RecordDecoder<>(type, sourceFormat, binder);
+    return new RecordDecoder<>(type, sourceFormat, binder, indexReader);
   }
 
   public Codec<T> getCodec() {

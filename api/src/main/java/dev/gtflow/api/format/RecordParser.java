@@ -14,7 +14,7 @@ public abstract sealed class RecordParser permits JsonParser, CsvParser {
   RecordParser() {}
 
   /** Returns the reason why {@code line} does not have the format's syntax and types, if any. */
-  public final Optional<String> findError(Text line) {
+  final Optional<String> findError(Text line) {
     try {
       parseFields(line);
       return Optional.empty();
@@ -46,6 +46,8 @@ public abstract sealed class RecordParser permits JsonParser, CsvParser {
    * ordinal, and a record as an array like this one.
    */
   abstract Object[] parseFields(Text line);
+
+  abstract FieldIndex createFieldIndex();
 
   /** Returns one element of {@link #parseFields}, and need not validate the others. */
   abstract Object parseField(Text line, int fieldIndex);

@@ -2,6 +2,7 @@ package dev.gtflow.api.format;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Utf8;
+import dev.gtflow.api.codec.Words;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -25,11 +26,14 @@ final class ScalarParser {
   }
 
   static void requireUtf8(Text text) {
-    int bits = 0;
-    for (int index = 0; index < text.getLength(); index++) {
-      bits |= text.getByte(index);
+    int end = text.getOffset() + text.getLength();
+    int position = text.getOffset();
+    long bits = 0;
+    for (; position <= end - Long.BYTES; position += Long.BYTES) {
+      bits |= Words.getWord(text.getArray(), position);
     }
-    if (bits >= 0) {
+    if (((bits | Words.getPartialWord(text.getArray(), position, end - position)) & Words.HIGH_BITS)
+        == 0) {
       return;
     }
     String decoded = text.toString();

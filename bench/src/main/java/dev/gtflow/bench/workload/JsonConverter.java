@@ -54,11 +54,16 @@ final class JsonConverter implements LineConsumer {
     for (; fieldCount < names.length && fieldStarts[fieldCount] <= end; fieldCount++) {
       fieldStarts[fieldCount + 1] = Words.findByte(bytes, fieldStarts[fieldCount], end, ',') + 1;
     }
+    // A syntax error before the key would hide it, and the line's order would be unspecified.
+    boolean isMalformed = false;
+    for (int field = 1; field < fieldCount; field++) {
+      isMalformed |= isMalformedValue(bytes, field, isIdentifier(source, field));
+    }
     checksum.reset();
     checksum.update(bytes, offset, length);
     SplittableRandom random = new SplittableRandom(checksum.getValue());
     for (int index = 0; index < fieldCount; index++) {
-      int other = (int) (((random.nextLong() >>> 32) * (index + 1)) >>> 32);
+      int other = isMalformed ? index : (int) (((random.nextLong() >>> 32) * (index + 1)) >>> 32);
       memberOrder[index] = memberOrder[other];
       memberOrder[other] = index;
     }
@@ -71,8 +76,7 @@ final class JsonConverter implements LineConsumer {
       int fieldLength = fieldStarts[field + 1] - 1 - fieldStarts[field];
       if (fieldLength > 0 || random.nextBoolean()) {
         json.put((byte) (json.position() == 0 ? '{' : ',')).put(names[field]);
-        boolean isIdentifier = field == 0 || (source == Source.PLANS && field == CUSTOMER_INDEX);
-        appendValue(bytes, fieldStarts[field], fieldLength, isIdentifier);
+        appendValue(bytes, fieldStarts[field], fieldLength, isIdentifier(source, field));
       }
     }
     // Surplus fields follow the object.
@@ -85,6 +89,17 @@ final class JsonConverter implements LineConsumer {
     return Stream.of(names.split(",", -1))
         .map(name -> ("\"" + name + "\":").getBytes(UTF_8))
         .toArray(byte[][]::new);
+  }
+
+  private static boolean isIdentifier(Source source, int field) {
+    return field == 0 || (source == Source.PLANS && field == CUSTOMER_INDEX);
+  }
+
+  private boolean isMalformedValue(byte[] bytes, int field, boolean isIdentifier) {
+    int start = fieldStarts[field];
+    int last = fieldStarts[field + 1] - 2;
+    return start <= last
+        && (bytes[start] < '-' || bytes[last] == '.' || (!isIdentifier && bytes[start] > '9'));
   }
 
   private void appendValue(byte[] bytes, int start, int length, boolean isIdentifier) {

@@ -1,7 +1,7 @@
 package dev.gtflow.cli.records;
 
 import dev.gtflow.api.codec.Text;
-import dev.gtflow.api.format.RecordParser;
+import dev.gtflow.api.format.LineValidator;
 import dev.gtflow.api.format.SourceFormat;
 import java.io.PrintWriter;
 import java.util.Optional;
@@ -14,18 +14,18 @@ final class InvalidLineReport {
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
   private final PrintWriter errorOutput;
-  private final @Nullable RecordParser parser;
+  private final @Nullable LineValidator validator;
   private long recordCount;
   private long invalidCount;
 
   InvalidLineReport(PrintWriter errorOutput, Optional<SourceFormat> format) {
     this.errorOutput = errorOutput;
-    parser = format.map(SourceFormat::createParser).orElse(null);
+    validator = format.map(LineValidator::new).orElse(null);
   }
 
   void checkRecord(Text record, long lineNumber) {
     recordCount++;
-    Optional<String> error = parser == null ? Optional.empty() : parser.findError(record);
+    Optional<String> error = validator == null ? Optional.empty() : validator.findError(record);
     if (error.isPresent() && ++invalidCount <= MAX_PRINTED_COUNT) {
       String reason = CONTROL_CHARACTER.matcher(error.get()).replaceAll("?");
       errorOutput.printf("gtflow: line %d: %s%n", lineNumber, reason).flush();

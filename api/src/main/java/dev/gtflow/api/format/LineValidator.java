@@ -1,0 +1,26 @@
+package dev.gtflow.api.format;
+
+import dev.gtflow.api.codec.Text;
+import java.util.Optional;
+
+/** Checks lines as a job's decoder does, except for the record's constructor. Not thread-safe. */
+public final class LineValidator {
+  private final RecordParser parser;
+  private final FieldIndex fieldIndex;
+
+  public LineValidator(SourceFormat format) {
+    parser = format.createParser();
+    fieldIndex = parser.createFieldIndex();
+  }
+
+  /** Returns the reason why {@code line} does not have the format's syntax and types, if any. */
+  public Optional<String> findError(Text line) {
+    try {
+      fieldIndex.locateFields(line);
+      fieldIndex.validateFields();
+      return Optional.empty();
+    } catch (InvalidRecordException e) {
+      return parser.findError(line);
+    }
+  }
+}
