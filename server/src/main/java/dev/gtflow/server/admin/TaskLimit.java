@@ -35,7 +35,7 @@ final class TaskLimit {
     if (writer.getSize() > MAX_DEFINITION_BYTES) {
       throw new RequestException(
           errorCode,
-          "the job's plans and parameters would have %d bytes; the limit is %d, so shorten the job's parameters"
+          "the job's plans and parameters would take %d bytes of metadata; the limit is %d, so shorten the job's parameters"
               .formatted(writer.getSize(), MAX_DEFINITION_BYTES));
     }
   }
