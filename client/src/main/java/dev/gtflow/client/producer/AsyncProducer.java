@@ -145,7 +145,7 @@ public final class AsyncProducer {
     if (!hasCapacity()) {
       throw new IllegalStateException("append requires hasCapacity()");
     }
-    session.bundler.recordAppend(getSource().getCurrentGeneration(), records.getByteCount());
+    session.bundler.recordAppend(records.getByteCount());
     session.lingerPolicy.recordAppend(loop.nowNanos(), records.getByteCount());
     if (getSource().keyRule().kind() == SourceKeyRule.Kind.NONE) {
       records.assignRoutingHashes(sequence.getAppendedCount(), session.producerId.hashCode());

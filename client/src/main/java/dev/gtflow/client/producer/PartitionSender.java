@@ -25,7 +25,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +52,10 @@ final class PartitionSender {
   /** Exceeds the longest extended checkpoint interval, during which silence is normal. */
   private static final long MAX_PROBE_INTERVAL_NANOS = SECONDS.toNanos(4);
 
-  /** After a loss or a silence, which a proxy may have caused, batches go to the owner itself. */
-  private static final long DIRECT_PERIOD_NANOS = SECONDS.toNanos(10);
+  /** After this many probes that a responsive proxy has not delivered, batches bypass it. */
+  private static final int MAX_LOST_PROBE_COUNT = 3;
+
+  private static final long DIRECT_PERIOD_NANOS = SECONDS.toNanos(60);
 
   private static final Duration MIN_BACKOFF = Duration.ofMillis(5);
 
@@ -77,6 +78,7 @@ final class PartitionSender {
   private @Nullable Peer proxy;
 
   private long directEndNanos;
+  private int lostProbeCount;
   private long taskEpoch;
   private long grantId;
   private StreamPosition acknowledged;
@@ -204,35 +206,40 @@ final class PartitionSender {
         && (hasGrant() || unsent.isEmpty())) {
       return;
     }
-    if (isProbeUnanswered && address != null) {
+    if (proxy != null && !proxy.equals(session.routes.findProxy())) {
+      proxy = session.routes.findProxy();
+      lostProbeCount = 0;
+      sendProbe();
+    } else if (isProbeUnanswered && proxy != null) {
+      session.routes.refreshRoutes();
+    } else if (isProbeUnanswered && address != null) {
       session.routes.suspectOwner(address);
     }
 
     long minIntervalNanos =
         Math.max(session.fanIn.getMinProbeIntervalNanos(), session.routes.getRetryNanos());
     if (loop.nowNanos() - lastContactNanos >= Math.max(probeIntervalNanos, minIntervalNanos)) {
+      countLostProbe();
       lastContactNanos = loop.nowNanos();
       isProbeUnanswered = true;
-      avoidProxy();
       sendProbe();
     }
   }
 
-  /** Finds out at once what was lost with a connection or a proxy. */
-  void probeIfSentThrough(Predicate<Peer> isLost) {
-    Peer node = proxy == null ? address : proxy;
-    if (node != null
+  /** Finds out at once what was lost with the connection to {@code node}. */
+  void probeAfterDisconnect(Peer node) {
+    if (proxy == null
+        && node.equals(address)
         && !isProbeUnanswered
-        && !(processed.isEmpty() && inFlight.isEmpty())
-        && isLost.test(node)) {
+        && !(processed.isEmpty() && inFlight.isEmpty())) {
       isProbeUnanswered = true;
-      avoidProxy();
       sendProbe();
     }
   }
 
   /** Applies a status, or throws the {@link RequestException} that ends the producer. */
   void handleStatus(ProduceStatus status) {
+    lostProbeCount = 0;
     if (status.code() == ProduceStatus.Code.UNAVAILABLE) {
       session.routes.refreshRoutes();
       handleRefusal(status);
@@ -321,8 +328,11 @@ final class PartitionSender {
     unprocessedBytes -= batch.records().length();
   }
 
-  private void avoidProxy() {
-    if (proxy != null) {
+  private void countLostProbe() {
+    if (proxy != null
+        && isProbeUnanswered
+        && messenger.getLastReceiveNanos(proxy) > lastContactNanos
+        && ++lostProbeCount >= MAX_LOST_PROBE_COUNT) {
       proxy = null;
       directEndNanos = loop.nowNanos() + DIRECT_PERIOD_NANOS;
     }
@@ -363,7 +373,6 @@ final class PartitionSender {
 
   private void rewindTo(long recordCount) {
     attempt++;
-    avoidProxy();
     while (!inFlight.isEmpty() && !endsBy(inFlight.getLast(), recordCount)) {
       inFlightBytes -= inFlight.getLast().records().length();
       unsent.addFirst(inFlight.removeLast());

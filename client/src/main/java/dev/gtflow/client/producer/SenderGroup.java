@@ -54,7 +54,7 @@ final class SenderGroup {
             .getMessenger()
             .addDisconnectListener(
                 (peer, cause, detail) ->
-                    senders.values().forEach(sender -> sender.probeIfSentThrough(peer::equals))));
+                    senders.values().forEach(sender -> sender.probeAfterDisconnect(peer))));
     scheduleKeepAlive();
   }
 
@@ -79,9 +79,7 @@ final class SenderGroup {
   /** Moves to the tasks' new owners. The source must still have the same generation. */
   void followRoutes() {
     senders.values().forEach(PartitionSender::followRoutes);
-    senders
-        .values()
-        .forEach(sender -> sender.probeIfSentThrough(node -> !session.routes.isNeededOwner(node)));
+
     if (isSending) {
       sendBatches();
     }

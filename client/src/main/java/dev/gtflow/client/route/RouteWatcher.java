@@ -11,6 +11,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the routes of one job current. It has a request waiting at two nodes, so a reassignment
- * arrives at once even if one of them is the node that was paused.
+ * arrives at once even if one of them is the node that was paused. With a proxy, it asks only that.
  */
 public final class RouteWatcher {
   private static final int POLL_COUNT = 2;
@@ -52,11 +53,12 @@ public final class RouteWatcher {
   private final OwnerMonitor ownerMonitor;
 
   private final Set<Runnable> listeners = new LinkedHashSet<>();
-  private final Set<Peer> polledServers = new HashSet<>();
+  private final Set<Peer> polledServers = new LinkedHashSet<>();
   private final Set<Peer> refusingServers = new HashSet<>();
   private final Map<String, EndpointSearch> searchesByName = new HashMap<>();
   private int nextServerIndex;
   private long retryNanos = RETRY_NANOS;
+  private long minRetryNanos = RETRY_NANOS;
   private long nextRefreshNanos;
   private long firstRefusalNanos;
   private long monitorEndNanos = Long.MIN_VALUE;
@@ -67,6 +69,7 @@ public final class RouteWatcher {
   private RouteVersion version = RouteVersion.NONE;
   private Map<TaskId, JobRoutes.Owner> owners = Map.of();
   private Map<Integer, Integer> taskCounts = Map.of();
+  private @Nullable ProxySelector proxySelector;
   private @Nullable JobEndpoints endpoints;
   private @Nullable RequestException failure;
 
@@ -181,12 +184,32 @@ public final class RouteWatcher {
     return owners.get(task);
   }
 
+  /** Limits this client's requests to one server, because it is one of {@code producerCount}. */
+  public void useProxy(int producerCount) {
+    // The servers' own counts start at 0 after a restart, when retries do the most harm.
+    minRetryNanos =
+        Math.max(
+            RETRY_NANOS,
+            Math.min(
+                producerCount * RETRY_NANOS_PER_CLIENT / directory.getServers().size(),
+                MAX_RETRY_NANOS));
+    if (proxySelector == null) {
+      proxySelector =
+          new ProxySelector(
+              polledServers.stream().findAny().orElseGet(this::selectServer), this::selectServer);
+    }
+  }
+
+  public @Nullable Peer findProxy() {
+    return proxySelector == null ? null : proxySelector.getProxy();
+  }
+
   /** Asks further nodes, at a limited rate, until one answers. For when an owner is silent. */
   public void refreshRoutes() {
     if (!isStopped && loop.nowNanos() >= nextRefreshNanos && !directory.getServers().isEmpty()) {
       nextRefreshNanos = loop.nowNanos() + retryNanos;
       isRefreshPending = true;
-      requestRoutes(selectServer(), 0).thenRun(() -> isRefreshPending = false);
+      requestRoutes(selectContact(), 0).thenRun(() -> isRefreshPending = false);
       loop.schedule(
           retryNanos,
           () -> {
@@ -220,7 +243,7 @@ public final class RouteWatcher {
     return isStopped;
   }
 
-  public boolean isNeededOwner(Peer node) {
+  boolean isNeededOwner(Peer node) {
     return !isStopped && !listeners.isEmpty() && ownerNodes.contains(node);
   }
 
@@ -295,16 +318,27 @@ public final class RouteWatcher {
   }
 
   private void startPolls() {
+    if (proxySelector != null) {
+      startPoll(proxySelector.getProxy());
+      return;
+    }
     while (!isStopped
         && polledServers.size() < Math.min(POLL_COUNT, directory.getServers().size())) {
-      Peer server = selectServer();
-      if (polledServers.add(server)) {
-        requestRoutes(server, POLL_MILLIS)
-            .whenComplete(
-                (response, cause) ->
-                    loop.schedule(cause == null ? 0 : retryNanos, () -> renewPoll(server)));
-      }
+      startPoll(selectServer());
     }
+  }
+
+  private void startPoll(Peer server) {
+    if (!isStopped && polledServers.add(server)) {
+      requestRoutes(server, POLL_MILLIS)
+          .whenComplete(
+              (response, cause) ->
+                  loop.schedule(cause == null ? 0 : retryNanos, () -> renewPoll(server)));
+    }
+  }
+
+  private Peer selectContact() {
+    return proxySelector == null ? selectServer() : proxySelector.getProxy();
   }
 
   private void renewPoll(Peer previousServer) {
@@ -337,6 +371,9 @@ public final class RouteWatcher {
                 () -> {
                   if (cause == null) {
                     refusingServers.remove(server);
+                    if (proxySelector != null) {
+                      proxySelector.recordResponse(server);
+                    }
                     recordClientCount(response.clientCount());
                     response.routes().ifPresent(this::adoptRoutes);
                   } else {
@@ -348,7 +385,7 @@ public final class RouteWatcher {
   /** One low count proves little, because a change of the routes empties the node's list. */
   private void recordClientCount(int clientCount) {
     long scaledNanos = Math.max(clientCount * RETRY_NANOS_PER_CLIENT, retryNanos * 3 / 4);
-    retryNanos = Math.max(RETRY_NANOS, Math.min(scaledNanos, MAX_RETRY_NANOS));
+    retryNanos = Math.max(minRetryNanos, Math.min(scaledNanos, MAX_RETRY_NANOS));
   }
 
   private void adoptRoutes(JobRoutes routes) {
@@ -376,6 +413,14 @@ public final class RouteWatcher {
   private void handleFailure(Peer server, RequestException cause) {
     if (!isStopped) {
       directory.findPermanentFailure().ifPresent(this::fail);
+    }
+    // A connection that is still being opened has a timeout of its own.
+    boolean isConnecting =
+        cause.getCode().equals(RequestException.TIMEOUT)
+            && connection.getMessenger().getLastReceiveNanos(server) == Network.NEVER
+            && connection.getMessenger().getQueuedBytes(server) > 0;
+    if (proxySelector != null && !isConnecting) {
+      proxySelector.recordFailure(server, cause, loop.nowNanos());
     }
     if (isStopped || cause.isTransient()) {
       return;

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.runtime.route.CopyJobCluster;
 import dev.gtflow.simulator.NetworkFaults;
+import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,30 +32,33 @@ class ManyProducersTest {
   @ValueSource(longs = {1, 2})
   void forwardedRecordsArriveOnceAndInOrderThroughFaults(long seed) {
     openProducers(seed, PRODUCER_COUNT);
-    for (int partition = 1; partition < 3; partition++) {
-      cluster
-          .simulator
-          .getNetwork()
-          .blockLink(client.process().getAddress(), cluster.getOwner(partition).getAddress());
-    }
-    long previousCount = producers.get(0).getAcknowledgedCount();
+    Peer proxy = client.connection().watchRoutes("job").findProxy();
+    Map<Boolean, List<SimulatedProcess>> nodes =
+        IntStream.range(0, 3)
+            .mapToObj(cluster::getOwner)
+            .collect(Collectors.partitioningBy(node -> node.getAddress().equals(proxy)));
+    nodes
+        .get(false)
+        .forEach(
+            node ->
+                cluster
+                    .simulator
+                    .getNetwork()
+                    .blockLink(client.process().getAddress(), node.getAddress()));
     sendRounds(1);
-    assertThat(producers)
-        .as("those whose proxy is the one reachable node")
-        .filteredOn(producer -> producer.getAcknowledgedCount() > previousCount)
-        .hasSizeGreaterThan(PRODUCER_COUNT / 5);
+    assertThat(producers).allMatch(producer -> producer.getAcknowledgedCount() == 4 * 12);
 
     cluster.simulator.getNetwork().heal();
-    cluster
-        .simulator
-        .getNetwork()
-        .blockLink(cluster.getOwner(0).getAddress(), cluster.getOwner(1).getAddress());
+    cluster.simulator.getNetwork().blockLink(proxy, nodes.get(false).get(0).getAddress());
     sendRounds(2);
+    cluster.simulator.runFor(Duration.ofSeconds(8));
+    assertThat(producers).allMatch(producer -> producer.getAcknowledgedCount() == 6 * 12);
+
     cluster
         .simulator
         .getNetwork()
         .setFaults(new NetworkFaults(0.02, 0.05, 0.1, Duration.ofMillis(300)));
-    cluster.restartNode(cluster.getOwner(2));
+    cluster.restartNode(nodes.get(true).get(0));
     sendRounds(2);
 
     producers.stream().map(AsyncProducer::flush).toList().forEach(cluster::await);
