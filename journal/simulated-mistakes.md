@@ -58,7 +58,7 @@ storage, reconfiguration or any later protocol.
 
 ## Errors of the model
 
-About half of the first failures were the checker's. Each correction states a precondition of a promise.
+Many of the first failures were the checker's. Each correction states a precondition of a promise.
 
 - A flush does not wait for a timer that is not due, nor for unacknowledged records that a restored relay still holds.
 - Corruption counts as a failure until a scrub can have found it. The first 64 bytes of a write are a header only if it is the
@@ -66,7 +66,11 @@ About half of the first failures were the checker's. Each correction states a pr
 - A new server or a client needs one running server in its list.
 - In a cluster of two, one server stores no shards, so a copy of its disk can be current, and the original is then rightly old.
 - The simulated handshake cached its result by peer, so a connection to a wrong address was admitted. That lost data, only there.
+- A slowdown of job code that should have lasted seconds was charged for a whole batch, 38 s, because no event can run within an
+  action. That was the only failure among 20,400 seeds.
 - Tolerating the refusal of an upgrade during faults would hide one that can never drain. The run now repeats it afterwards.
+
+With all faults drawn, the first 60 seeds detect each of the 24 bugs in `simulation/check-mutations.sh`.
 
 A fixed limit on disk or heap use was not attempted: with tiny files, any limit that normal runs pass is far above a slow leak. The
 check instead requires one window of 10 s without input, in which use grows by at most 16 KiB.

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Shows that the cluster simulation detects deliberate bugs in checkpoints, channels, producers and
-# sinks. Usage: check-mutations.sh [NAME_PATTERN [SEED_COUNT [THREAD_COUNT]]]
+# Shows that the cluster simulation detects deliberate bugs in checkpoints, channels, producers,
+# sinks and identity. Usage: check-mutations.sh [NAME_PATTERN [SEED_COUNT [THREAD_COUNT]]]
 set -euo pipefail
 
 seed_count=${2:-2000}
 thread_count=${3:-$(nproc)}
-source_directories=(client/src/main runtime/src/main server/src/main)
+source_directories=(client/src/main runtime/src/main server/src/main protocol/src/main)
 run_seeds() {
   mvn -B -q -Dquick -Dmaven.test.skip -pl simulation -am package || return
   for ((first_seed = 0, count = 20; first_seed < seed_count; first_seed += count, count *= 2)); do
@@ -54,6 +54,12 @@ check_mutation sink_trusts_unwritten_block SinkPartition \
   'long rolledOffset = writer.getDurableOffset();' 'long rolledOffset = sealedOffset;'
 check_mutation snapshot_omits_sink_tail SinkPartition \
   'isSnapshotDue ? rolledOffset :' ''
+check_mutation cursor_history_is_ignored SinkReadService \
+  'historyId.orElse(expectedId) != expectedId' 'false'
+check_mutation rollback_is_ignored DiskClaim \
+  'long seenStartCount =' 'if (true) return Optional.empty(); long seenStartCount ='
+check_mutation foreign_cluster_is_accepted ProcessIdentity \
+  'boolean isForeign =' 'boolean isForeign = false &&'
 
 # A cluster's seeds seldom fail a task while its input is queued; the channel simulation's do.
 run_seeds() {

@@ -129,10 +129,13 @@ final class FaultInjector {
         simulator.schedule(schedule.drawDuration().toNanos() / 16, () -> trigger.complete(null));
         administrator.startAndAbortChange(trigger);
       }
-      case SLOW_STAGES ->
-          schedule.applyTemporarily(
-              () -> workload.setRecordCost(Duration.ofMillis(random.nextInt(1, 100))),
-              () -> workload.setRecordCost(Duration.ZERO));
+      case SLOW_STAGES -> {
+        Duration duration = schedule.drawDuration();
+        schedule.applyFor(
+            duration,
+            () -> workload.slowDownStages(Duration.ofMillis(random.nextInt(1, 100)), duration),
+            () -> workload.slowDownStages(Duration.ZERO, Duration.ZERO));
+      }
       case DEPLOY_AND_DELETE -> administrator.deployAndDeleteJob();
       case DRAIN_AND_RESTART ->
           administrator.drainNode(node, () -> simulator.schedule(0, () -> restartNode(node)));

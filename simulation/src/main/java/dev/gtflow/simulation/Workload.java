@@ -50,6 +50,7 @@ final class Workload {
   private @Nullable ReaderClient reader;
   private @Nullable HttpProducerClient httpProducer;
   private Duration recordCost = Duration.ZERO;
+  private long slowdownEndNanos;
   private long checkCount;
 
   /** Starts the cluster and the deployment. The clients attach once that has finished. */
@@ -63,8 +64,7 @@ final class Workload {
         new SimulatedCluster(
             simulator,
             shape,
-            ChannelTypesJob.createLoader(
-                simulator, options.isTimed(), () -> simulator.chargeTime(recordCost.toNanos())),
+            ChannelTypesJob.createLoader(simulator, options.isTimed(), this::chargeRecordCost),
             options.hostPrefix());
     history = new History(options.isTimed() ? Optional.of(simulator::nowNanos) : Optional.empty());
     administrator =
@@ -189,7 +189,8 @@ final class Workload {
   }
 
   /** Sets the time that each stage behind a channel takes for a record, to build up backlogs. */
-  void setRecordCost(Duration cost) {
+  void slowDownStages(Duration cost, Duration duration) {
+    slowdownEndNanos = simulator.nowNanos() + duration.toNanos();
     recordCost = cost;
   }
 
@@ -240,6 +241,13 @@ final class Workload {
       }
     }
     return history.getRecordCount(Sink.STAMPED);
+  }
+
+  /** No event can end the slowdown within one long action, so each record checks the time. */
+  private void chargeRecordCost() {
+    if (simulator.nowNanos() < slowdownEndNanos) {
+      simulator.chargeTime(recordCost.toNanos());
+    }
   }
 
   private void attachClients() {
