@@ -21,6 +21,11 @@ watermark on once its receivers have acknowledged the output before it. Records 
 no time at all, so a watermark also carries the last interruption, and producers get one timeout after it to send again. Data that
 is replayed at least as fast as it arose brings an active key's next record within that time.
 
+A stall of one source partition also delays the others' input once it fills a producer's buffer. They saw nothing of it, and split
+windows of 65,000 records into 45,000 and 20,000. Polling the other partitions would cost a quadratic number of requests, and would hold
+timers while producers still have capacity. Instead a blocked producer probes all partitions, and reports for how long it has been blocked.
+A relay reports the same for HTTP requests that time out.
+
 The price is that one suspended task delays all idle timers behind it and behind its senders' channels. Any key could be waiting there.
 
 ## Timers that are due together

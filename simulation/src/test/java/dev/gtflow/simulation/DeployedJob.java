@@ -6,6 +6,7 @@ import dev.gtflow.api.Job;
 import dev.gtflow.api.Jobs;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.admin.AdminClient;
@@ -20,6 +21,8 @@ import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.task.JobDefinitions;
+import dev.gtflow.server.relay.NumberedRecords;
+import dev.gtflow.server.relay.RelayClient;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -94,13 +97,29 @@ final class DeployedJob {
 
   /** Kills the source's previous producer, if any, whose records the new one must repeat. */
   AsyncProducer openProducer(String sourceName) {
+    return openProducer(sourceName, ProducerOptions.DEFAULT);
+  }
+
+  AsyncProducer openProducer(String sourceName, ProducerOptions baseOptions) {
     SimulatedProcess client = cluster.startClient(Permission.PRODUCE);
     Optional.ofNullable(producerProcesses.put(sourceName, client))
         .ifPresent(SimulatedProcess::kill);
-    ProducerOptions options = ProducerOptions.DEFAULT.withProducerId("producer");
+    ProducerOptions options = baseOptions.withProducerId("producer");
     AsyncProducer producer = new AsyncProducer(cluster.connect(client), NAME, sourceName, options);
     simulator.await(producer.whenOpen(), TIMEOUT);
     return producer;
+  }
+
+  /** Submits records as a node does for an HTTP request. */
+  CompletableFuture<Long> postRecords(String sourceName, NumberedRecords records) {
+    ClusterConnection connection = cluster.getNodes().get(0).getNode().getConnection();
+    return CompletableFuture.supplyAsync(
+            () -> connection.watchRoutes(NAME), connection.getLoop()::execute)
+        .thenCompose(routes -> routes.whenResolved())
+        .thenCompose(
+            routes ->
+                RelayClient.submitRecords(
+                    routes, routes.getSource(sourceName), "http", records, /* isReplay= */ false));
   }
 
   <T> List<T> readSink(String sinkName, Codec<T> codec) {

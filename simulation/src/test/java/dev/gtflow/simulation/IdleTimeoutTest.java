@@ -11,17 +11,21 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.api.library.Windows;
+import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.server.relay.NumberedRecords;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +71,58 @@ class IdleTimeoutTest {
   }
 
   @Test
+  void aWindowStaysOpenWhileAnotherPartitionBlocksItsProducer() {
+    DeployedJob job = deployJobThatFailsOnOneKey();
+    AsyncProducer producer =
+        job.openProducer("in", ProducerOptions.DEFAULT.withBufferBytes(1 << 20));
+    List<Bytes> lines =
+        IntStream.range(0, 40_000)
+            .mapToObj(index -> Bytes.encodeUtf8(Character.toString('a' + index % 8)))
+            .toList();
+    long countPerKey = 0;
+    int blockedSeconds = 0;
+    for (int second = 0; second < 45; second++) {
+      isFailing = second >= 3 && second < 40;
+      if (second == 40) {
+        simulator.await(job.startChange(ChangeJob.Action.RESUME), DeployedJob.TIMEOUT);
+      }
+      if (producer.hasCapacity()) {
+        producer.append(lines);
+        countPerKey += lines.size() / 8;
+      } else {
+        blockedSeconds++;
+      }
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+    simulator.runFor(IDLE_TIMEOUT.multipliedBy(3));
+
+    assertThat(Duration.ofSeconds(blockedSeconds)).isGreaterThan(IDLE_TIMEOUT.multipliedBy(2));
+    assertThat(job.readSink("out", Codecs.LONG)).hasSize(8).containsOnly(countPerKey);
+  }
+
+  @Test
+  void aWindowStaysOpenWhileAnotherPartitionBlocksItsHttpProducer() {
+    DeployedJob job = deployJobThatFailsOnOneKey();
+    WireWriter body = new WireWriter();
+    "abcdefgh".chars().forEach(key -> body.writeBytes(Bytes.encodeUtf8(Character.toString(key))));
+    for (long round = 0; round < 6; round++) {
+      isFailing = round == 3;
+      CompletableFuture<Long> response =
+          job.postRecords("in", new NumberedRecords(8 * round, 8, body.toBytes()));
+      if (isFailing) {
+        simulator.runFor(IDLE_TIMEOUT.multipliedBy(4));
+        isFailing = false;
+        simulator.await(job.startChange(ChangeJob.Action.RESUME), DeployedJob.TIMEOUT);
+      }
+      simulator.await(response, DeployedJob.TIMEOUT);
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+    simulator.runFor(IDLE_TIMEOUT.multipliedBy(3));
+
+    assertThat(job.readSink("out", Codecs.LONG)).hasSize(8).containsOnly(6L);
+  }
+
+  @Test
   void droppedAndHeldRecordsAreCountedAcrossARepartitioning() {
     DeployedJob job =
         deployJob(
@@ -97,6 +153,21 @@ class IdleTimeoutTest {
             Windows.ofTumbling(line -> 0, Duration.ofDays(1), IDLE_TIMEOUT),
             WindowAggregate.ofCount(Codecs.LONG, (key, window, count) -> count))
         .writeTo("out", unordered().exactlyOnce());
+  }
+
+  private DeployedJob deployJobThatFailsOnOneKey() {
+    return deployJob(
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("in", KEY, ',', 0)
+                .filter("check", line -> !line.equals(Text.of("a")) || passOrFail())
+                .keyBy(KEY, line -> line)
+                .aggregateWindows(
+                    "count",
+                    Windows.ofTumbling(line -> 0, Duration.ofDays(1), IDLE_TIMEOUT),
+                    WindowAggregate.ofCount(Codecs.LONG, (key, window, count) -> count))
+                .writeTo("out", unordered().exactlyOnce()),
+        /* isFused= */ true);
   }
 
   private boolean passOrFail() {

@@ -199,8 +199,10 @@ final class PartitionSender {
     }
   }
 
+  /** A blocked producer also probes idle partitions, whose keys would otherwise look silent. */
   void probeIfSilent() {
     if (processed.isEmpty()
+        && session.getBlockedNanos() == 0
         && inFlight.isEmpty()
         && backoffTimer == null
         && (hasGrant() || unsent.isEmpty())) {
@@ -428,6 +430,7 @@ final class PartitionSender {
               unprocessedBytes,
               appendTimes.getAgeNanos(loop.nowNanos()),
               session.backlog.getBacklogNanos(loop.nowNanos()),
+              session.getBlockedNanos(),
               session.isCompressed ? batch.compress() : batch);
       if (proxy == null) {
         messenger.send(address, message);

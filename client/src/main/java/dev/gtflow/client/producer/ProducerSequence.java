@@ -48,6 +48,7 @@ final class ProducerSequence {
   }
 
   private final ProducerSession session;
+  private final long bufferLimitBytes;
   private final List<StreamGroup> generations = new ArrayList<>();
   private final Deque<Span> spans = new ArrayDeque<>();
   private final Map<TaskId, StreamPosition> acknowledgedPositions = new HashMap<>();
@@ -64,6 +65,7 @@ final class ProducerSequence {
 
   ProducerSequence(ProducerSession session, ProducerOptions options) {
     this.session = session;
+    bufferLimitBytes = options.bufferBytes();
     maxPinnedBytes =
         Math.max(options.bufferBytes(), ProducerOptions.DEFAULT.bufferBytes())
             + ProducerOptions.DEFAULT.bufferBytes() / 2;
@@ -186,6 +188,7 @@ final class ProducerSequence {
       span.endPositions.forEach((stream, end) -> acknowledgedPositions.put(stream.task, end));
       acknowledgedCount = span.endSequence;
     }
+    session.recordCapacity(getBufferedBytes() < bufferLimitBytes);
     return acknowledgedCount > previousCount;
   }
 

@@ -15,6 +15,7 @@ import dev.gtflow.protocol.route.JobRoutes;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The identity of one producer instance, and the handshake by which it takes an epoch. */
@@ -40,6 +41,9 @@ final class ProducerSession {
 
   private CompletableFuture<?> pendingCalls = CompletableFuture.completedFuture(null);
 
+  /** When the buffer became full, unless it has capacity. */
+  private OptionalLong blockStartNanos = OptionalLong.empty();
+
   ProducerSession(RouteWatcher routes, String sourceName, ProducerOptions options, long epoch) {
     this.routes = routes;
     this.sourceName = sourceName;
@@ -48,6 +52,20 @@ final class ProducerSession {
     instanceId = connection.getRandom().nextLong();
     isCompressed = options.isCompressed();
     producerId = options.producerId().orElse(ProducerRequest.formatAnonymousId(instanceId));
+  }
+
+  void recordCapacity(boolean hasCapacity) {
+    if (hasCapacity) {
+      blockStartNanos = OptionalLong.empty();
+    } else if (blockStartNanos.isEmpty()) {
+      blockStartNanos = OptionalLong.of(connection.getLoop().nowNanos());
+    }
+  }
+
+  /** Returns how long the buffer has been full without a break, or 0. */
+  long getBlockedNanos() {
+    long nowNanos = connection.getLoop().nowNanos();
+    return nowNanos - blockStartNanos.orElse(nowNanos);
   }
 
   /**

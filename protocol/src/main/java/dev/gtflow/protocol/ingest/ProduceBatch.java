@@ -13,6 +13,7 @@ import dev.gtflow.protocol.net.MessageType;
  * @param lagNanos the age of the producer's oldest unacknowledged record for this partition, or 0
  * @param backlogNanos how long the producer's records wait for its slowest partition, if that has
  *     been behind for seconds; otherwise 0
+ * @param blockedNanos how long the producer's buffer has been full without a break, or 0
  */
 @MessageType(id = 412)
 public record ProduceBatch(
@@ -26,6 +27,7 @@ public record ProduceBatch(
     long demandBytes,
     long lagNanos,
     long backlogNanos,
+    long blockedNanos,
     StreamBatch batch)
     implements Message {
   public ProduceBatch {

@@ -100,6 +100,7 @@ final class SourceReceiver {
       return;
     }
     entry.address = sender;
+    queue.reportBlockedProducer(message.blockedNanos());
     queue.reportBacklog(message.backlogNanos());
     table.recordContact(entry);
     windows.recordDemand(entry, message.demandBytes(), context.getLoop().nowNanos());

@@ -33,6 +33,9 @@ public interface InputQueue {
   /** Notes that a producer has records that have already waited for {@code backlogNanos}. */
   default void reportBacklog(long backlogNanos) {}
 
+  /** Notes that a producer has been unable to accept records for {@code blockedNanos}. */
+  default void reportBlockedProducer(long blockedNanos) {}
+
   /** Returns the number of submitted bytes that are not yet processed. */
   long getQueuedBytes();
 }

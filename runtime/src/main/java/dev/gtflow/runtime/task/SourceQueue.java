@@ -78,6 +78,15 @@ final class SourceQueue implements InputQueue {
     }
   }
 
+  /** Another partition may block the producer, which delays this one's input like a local stall. */
+  @Override
+  public void reportBlockedProducer(long blockedNanos) {
+    reportBacklog(blockedNanos);
+    if (blockedNanos > stallThresholdNanos.getAsLong()) {
+      lastStallEndNanos = clock.getAsLong();
+    }
+  }
+
   @Override
   public long getQueuedBytes() {
     return batches.getQueuedBytes();

@@ -49,6 +49,7 @@ final class RelayBuffer {
   private final RequestHistory history;
   private final RelayOutbox outbox;
   private final MemoryBudget waitingMemory;
+  private final BlockedProducers blockedProducers = new BlockedProducers();
 
   /** Calls that wait for capacity in the outbox, by their number in order of arrival. */
   private final Map<Long, Call> waitingCalls = new LinkedHashMap<>();
@@ -79,21 +80,20 @@ final class RelayBuffer {
     } else {
       enqueueCall(call);
     }
+    long startNanos = context.getLoop().nowNanos();
     Cancellable timeout =
         context
             .getLoop()
             .schedule(
                 MILLISECONDS.toNanos(RelayRequest.MAX_WAIT_MILLIS),
-                () ->
-                    call.response()
-                        .completeExceptionally(
-                            Retries.createUnavailable(
-                                "the source has not acknowledged the records yet")));
-    long startNanos = context.getLoop().nowNanos();
+                () -> handleTimeout(call, startNanos));
     return call.response()
         .whenComplete(
             (unused, cause) -> {
               timeout.cancel();
+              if (cause == null) {
+                blockedProducers.recordResponse(request.producerId());
+              }
               // An HTTP client reports no backlog, so only this request's wait is known.
               long waitMillis = NANOSECONDS.toMillis(context.getLoop().nowNanos() - startNanos);
               if (waitMillis >= LaggingProducer.MIN_LAG_MILLIS) {
@@ -113,6 +113,18 @@ final class RelayBuffer {
   void close() {
     outbox.close();
     waitingMemory.close();
+  }
+
+  /** A waiting client sends nothing more, so idle timers must not take its keys for silent. */
+  private void handleTimeout(Call call, long startNanos) {
+    RelayRequest request = call.request();
+    long blockedNanos =
+        blockedProducers.recordTimeout(
+            request.producerId(), startNanos, context.getLoop().nowNanos());
+    context.getSourceQueue(request.partition().sourceName()).reportBlockedProducer(blockedNanos);
+    call.response()
+        .completeExceptionally(
+            Retries.createUnavailable("the source has not acknowledged the records yet"));
   }
 
   private void enqueueCall(Call call) {
