@@ -7,7 +7,9 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.TextBatch;
 import dev.gtflow.api.format.Decimal;
 import dev.gtflow.api.format.FieldName;
 import dev.gtflow.api.format.InvalidRecordException;
@@ -73,10 +75,7 @@ class JsonDifferentialTest {
     int validCount = 0;
     for (int index = 0; index < LINE_COUNT; index++) {
       String json = createLine();
-      // A line lies between other bytes, or at the end of its array.
-      Text line =
-          Text.of("7" + json + "1\",\"n\":1234567}".substring(random.nextInt(16)))
-              .slice(1, 1 + Text.of(json).getLength());
+      Text line = embedLine(Text.of(json));
       Optional<Line> expected = parseWithJackson(json);
       Optional<Line> actual;
       try {
@@ -98,6 +97,19 @@ class JsonDifferentialTest {
       }
     }
     assertThat(validCount).isBetween(LINE_COUNT / 10, LINE_COUNT * 9 / 10);
+  }
+
+  /** Returns the line between other bytes or at the end of its array, alone or in a batch. */
+  private Text embedLine(Text line) {
+    Encoder records = new Encoder();
+    Codecs.STRING.write(records, ",:7".repeat(random.nextInt(20) == 0 ? random.nextInt(3000) : 0));
+    Codecs.TEXT.write(records, line);
+    if (random.nextBoolean()) {
+      Codecs.STRING.write(records, "1\",\"n\":1}".repeat(7).substring(random.nextInt(30)));
+    }
+    int length = records.getLength();
+    Text element = new TextBatch(records.toByteArray(), 0, length, length).getRecord(1);
+    return random.nextBoolean() ? element : element.slice(0, element.getLength());
   }
 
   private String createLine() {

@@ -9,11 +9,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits a JSON object at its colons and commas. That is speculative, but if each part then proves
  * to be a name or a valid value, the parts are the object's members. The scanner reads any member
- * that is unknown, nested, or has a comma in its string.
+ * that is unknown, nested, or has a separator in its string.
  */
 final class JsonFieldIndex extends FieldIndex {
   private final JsonParser parser;
   private final QuotedNameTable names;
+  private final SeparatorBitmap separators = new SeparatorBitmap();
 
   /** The values that the scanner has read. */
   private final @Nullable Object[] scannedValues;
@@ -27,12 +28,6 @@ final class JsonFieldIndex extends FieldIndex {
     scannedValues = new Object[fields.size()];
   }
 
-  /** Returns one character for each byte. In JDK 17, only a String has a vectorized search. */
-  @SuppressWarnings("deprecation") // The constructor with a Charset is too large to be inlined.
-  static String copyAsLatin1(Text line) {
-    return new String(line.getArray(), 0, line.getOffset(), line.getLength());
-  }
-
   @Override
   void locateFields(Text line) {
     byte[] bytes = line.getArray();
@@ -43,16 +38,9 @@ final class JsonFieldIndex extends FieldIndex {
     }
     setArray(bytes);
     clearFields();
-    String characters = copyAsLatin1(line);
-    for (int separator = offset; separator < last; ) {
-      int start = bytes[separator + 1] == ' ' ? separator + 2 : separator + 1;
-      int comma = characters.indexOf(',', start - offset);
-      int colon = offset + characters.indexOf(':', start - offset);
-      separator = comma < 0 ? last : offset + comma;
-      int index = names.findField(bytes, start, colon);
-      if (index < 0 || !tryLocateValue(bytes, index, colon + 1, separator)) {
-        separator = scanMember(start, last);
-      }
+    separators.markLine(line);
+    for (int separator = locateMembers(bytes, offset, last); separator < last; ) {
+      separator = locateMembers(bytes, scanMember(separator + 1, last), last);
     }
   }
 
@@ -95,17 +83,36 @@ final class JsonFieldIndex extends FieldIndex {
     }
   }
 
-  private boolean tryLocateValue(byte[] bytes, int index, int afterColon, int end) {
-    int start = bytes[afterColon] == ' ' ? afterColon + 1 : afterColon;
-    int first = bytes[start] & 0xFF;
-    // Arithmetic, because a branch on the value's type would be mispredicted.
-    int unclosedQuote = (((first ^ '"') - 1) >> 31) & (bytes[end - 1] ^ '"');
-    if ((unclosedQuote | ends[index]) != 0 || (first | 0x20) == '{' || end <= start) {
-      return false;
+  /** Returns the separator before the first member that needs the scanner, or {@code last}. */
+  private int locateMembers(byte[] bytes, int firstSeparator, int last) {
+    int separator = firstSeparator;
+    while (separator < last) {
+      int start = bytes[separator + 1] == ' ' ? separator + 2 : separator + 1;
+      long bits = separators.getBits(start);
+      int nameLength = Long.numberOfTrailingZeros(bits) + 1;
+      int end = Math.min(start + Long.numberOfTrailingZeros(bits & (bits - 1)), last);
+      int valueStart = start + nameLength;
+      if (valueStart >= end) {
+        break;
+      }
+      int index = names.findField(bytes, start, nameLength);
+      if (index < 0 || ends[index] != 0) {
+        break;
+      }
+      valueStart += bytes[valueStart] == ' ' ? 1 : 0;
+      // A member that follows begins with a quote. Anything else shows that this one is cut short.
+      if (end < last && (bytes[end] != ',' || (bytes[end + 1] != '"' && !isSpacedName(bytes, end + 1, last)))) {
+        break;
+      }
+      starts[index] = valueStart;
+      ends[index] = end;
+      separator = end;
     }
-    starts[index] = start;
-    ends[index] = end;
-    return true;
+    return separator;
+  }
+
+  private static boolean isSpacedName(byte[] bytes, int start, int last) {
+    return start < last && bytes[start] == ' ' && bytes[start + 1] == '"';
   }
 
   /** Returns the index of the comma after the member, or {@code last}. */

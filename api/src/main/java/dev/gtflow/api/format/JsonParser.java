@@ -1,5 +1,7 @@
 package dev.gtflow.api.format;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.gtflow.api.codec.Text;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,7 +20,7 @@ final class JsonParser extends RecordParser {
   private final MemberTable members;
   private final ValueReader[] readers;
 
-  /** Each field's name, closing quote and colon. */
+  /** Each field's name, closing quote and colon; empty if a search for that could mislead. */
   private final String[] searchPatterns;
 
   JsonParser(List<FieldSpec> fields) {
@@ -26,7 +28,7 @@ final class JsonParser extends RecordParser {
     members = new MemberTable(fields);
     searchPatterns =
         fields.stream()
-            .map(field -> JsonFieldIndex.copyAsLatin1(Text.of(field.name() + "\":")))
+            .map(field -> createSearchPattern(field.name()))
             .toArray(String[]::new);
     readers = fields.stream().map(JsonParser::createReader).toArray(ValueReader[]::new);
   }
@@ -72,15 +74,13 @@ final class JsonParser extends RecordParser {
    */
   private int searchValue(Text line, int fieldIndex) {
     String pattern = searchPatterns[fieldIndex];
-    String characters = JsonFieldIndex.copyAsLatin1(line);
+    String characters = copyAsLatin1(line);
     int index = characters.indexOf(pattern);
-    // A closing quote cannot precede a letter. As unsigned, "not found" is above every index.
+    // As unsigned, "not found" is above every index.
     return index > 0
             && characters.charAt(index - 1) == '"'
-            && Character.isLetter(pattern.charAt(0))
             && Integer.compareUnsigned(characters.indexOf('\\'), index + pattern.length()) >= 0
             && Integer.compareUnsigned(characters.indexOf('{', 1), index) > 0
-            && pattern.indexOf('"') == pattern.length() - 2
         ? index + pattern.length()
         : -1;
   }
@@ -135,6 +135,18 @@ final class JsonParser extends RecordParser {
 
   private InvalidRecordException createFieldError(int index, String problem) {
     return new InvalidRecordException("field \"" + fields.get(index).name() + "\" " + problem);
+  }
+
+  /** The quote before a letter cannot be a closing one. */
+  private static String createSearchPattern(String name) {
+    return !name.isEmpty() && Character.isLetter(name.charAt(0)) && !JsonScanner.needsEscapes(name)
+        ? copyAsLatin1(Text.of(name + "\":"))
+        : "";
+  }
+
+  /** Returns one character for each byte. In JDK 17, only a String has a vectorized search. */
+  private static String copyAsLatin1(Text text) {
+    return new String(text.getArray(), text.getOffset(), text.getLength(), ISO_8859_1);
   }
 
   private static ValueReader createReader(FieldSpec field) {

@@ -27,6 +27,10 @@ final class JsonScanner {
     position = start;
   }
 
+  static boolean needsEscapes(String text) {
+    return text.chars().anyMatch(character -> character < ' ' || character == '"' || character == '\\');
+  }
+
   int getPosition() {
     return position;
   }

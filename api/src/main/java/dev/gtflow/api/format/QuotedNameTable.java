@@ -1,93 +1,80 @@
 package dev.gtflow.api.format;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Words;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a field by its name in quotes, without a branch that depends on which field it is. It may
- * miss names, which {@link MemberTable} then finds.
+ * Finds a scalar field by its name with quotes and colon, without a branch that depends on which
+ * field it is. It may miss names, which {@link MemberTable} then finds.
  */
 final class QuotedNameTable {
   private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int MAX_ATTEMPT_COUNT = 64;
-  private static final int SLOT_BITS = 9;
-  private static final int ENTRY_WORDS = 3;
+  private static final int SLOT_BITS = 8;
+  private static final int PREFIX_BYTES = 2 * Long.BYTES;
 
-  private final byte[][] names;
+  /** For each length, the masks of the prefix's two words. */
+  private static final long[] MASKS = new long[2 * Long.SIZE];
 
-  /** For each field: the name's length, first word and last word. All are 0 if it needs escapes. */
-  private final long[] entries;
+  static {
+    for (int index = 0; index < MASKS.length; index++) {
+      int byteCount = Math.max(0, index / 2 - (index % 2) * Long.BYTES);
+      MASKS[index] = byteCount >= Long.BYTES ? -1 : (1L << (byteCount * Byte.SIZE)) - 1;
+    }
+  }
 
-  private final byte[] fieldsBySlot = new byte[1 << SLOT_BITS];
+  private record Entry(int fieldIndex, long firstWord, long secondWord, int length, Text name) {}
+
+  private final @Nullable Entry[] slots = new Entry[1 << SLOT_BITS];
   private long multiplier = FIRST_MULTIPLIER;
 
   QuotedNameTable(List<FieldSpec> fields) {
-    names = new byte[fields.size()][];
-    entries = new long[ENTRY_WORDS * fields.size()];
-    for (int index = 0; index < names.length; index++) {
-      String name = fields.get(index).name();
-      names[index] = ('"' + name + '"').getBytes(UTF_8);
-      if (name.chars().allMatch(character -> character >= ' ' && "\"\\,".indexOf(character) < 0)) {
-        int length = names[index].length;
-        byte[] padded = Arrays.copyOf(names[index], length + Long.BYTES);
-        entries[ENTRY_WORDS * index] = length;
-        entries[ENTRY_WORDS * index + 1] = getFirstWord(padded, 0, length);
-        entries[ENTRY_WORDS * index + 2] = getLastWord(padded, 0, length);
+    List<Entry> entries = new ArrayList<>();
+    for (int index = 0; index < fields.size(); index++) {
+      FieldSpec field = fields.get(index);
+      Text name = Text.of("\"" + field.name() + "\":");
+      int length = name.getLength();
+      if (length < Long.SIZE && field.unwrapOptional().children().isEmpty() && !JsonScanner.needsEscapes(field.name())) {
+        byte[] prefix = Arrays.copyOf(name.getArray(), PREFIX_BYTES);
+        entries.add(new Entry(index, Words.getWord(prefix, 0), Words.getWord(prefix, Long.BYTES), length, name));
       }
     }
-    for (int attempt = 1; !assignSlots() && attempt < MAX_ATTEMPT_COUNT; attempt++) {
+    for (int attempt = 1; !assignSlots(entries) && attempt < MAX_ATTEMPT_COUNT; attempt++) {
       multiplier *= FIRST_MULTIPLIER;
     }
   }
 
-  /** Returns the index of the field whose quoted name is the range, or -1. */
-  int findField(byte[] array, int start, int end) {
-    int length = end - start;
-    if (length <= 0 || start > array.length - Long.BYTES) {
+  /** Returns the index of the field that the range names, or -1. */
+  int findField(byte[] array, int start, int length) {
+    if (start > array.length - PREFIX_BYTES) {
       return -1;
     }
-    long first = getFirstWord(array, start, length);
-    long last = getLastWord(array, start, length);
-    int index = Byte.toUnsignedInt(fieldsBySlot[computeSlot(first, last)]);
-    int entry = ENTRY_WORDS * index;
-    return ((entries[entry] ^ length) | (entries[entry + 1] ^ first) | (entries[entry + 2] ^ last))
-                == 0
-            && (length <= 2 * Long.BYTES
-                || Arrays.equals(array, start, end, names[index], 0, length))
-        ? index
+    int maskIndex = 2 * (length & (Long.SIZE - 1));
+    long first = Words.getWord(array, start) & MASKS[maskIndex];
+    long second = Words.getWord(array, start + Long.BYTES) & MASKS[maskIndex + 1];
+    Entry entry = slots[computeSlot(first, second)];
+    return entry != null
+            && entry.firstWord() == first
+            && entry.secondWord() == second
+            && entry.length() == length
+            && (length <= PREFIX_BYTES || entry.name().equals(Text.wrap(array, start, length)))
+        ? entry.fieldIndex()
         : -1;
   }
 
-  /** Returns whether no two fields share a slot. */
-  private boolean assignSlots() {
-    Set<Integer> slots = new HashSet<>();
-    for (int index = 0; index < names.length; index++) {
-      int slot = computeSlot(entries[ENTRY_WORDS * index + 1], entries[ENTRY_WORDS * index + 2]);
-      fieldsBySlot[slot] = (byte) index;
-      slots.add(slot);
-    }
-    return slots.size() == names.length;
+  /** Returns whether no two entries share a slot. */
+  private boolean assignSlots(List<Entry> entries) {
+    Arrays.fill(slots, null);
+    entries.forEach(entry -> slots[computeSlot(entry.firstWord(), entry.secondWord())] = entry);
+    return Arrays.stream(slots).filter(Objects::nonNull).count() == entries.size();
   }
 
-  private int computeSlot(long first, long last) {
-    return (int) (((first + (last >>> 7)) * multiplier) >>> (Long.SIZE - SLOT_BITS));
-  }
-
-  private static long getFirstWord(byte[] array, int start, int length) {
-    return Words.getWord(array, start) << (countMissingBytes(length) * Byte.SIZE);
-  }
-
-  private static long getLastWord(byte[] array, int start, int length) {
-    return getFirstWord(array, start + length + countMissingBytes(length) - Long.BYTES, length);
-  }
-
-  /** Returns by how much {@code length} is below a word's. */
-  private static int countMissingBytes(int length) {
-    return (Long.BYTES - length) & ((length - Long.BYTES) >> 31);
+  private int computeSlot(long first, long second) {
+    return (int) (((first + second) * multiplier) >>> (Long.SIZE - SLOT_BITS));
   }
 }

@@ -30,10 +30,8 @@ public final class RecordDecoder<T> {
   public T decodeLine(Text line) {
     try {
       fieldIndex.locateFields(line);
-      return type.cast((Object) indexReader.invokeExact(fieldIndex));
-    } catch (Error e) {
-      throw e;
-    } catch (Throwable e) {
+      return readIndexedRecord();
+    } catch (InvalidRecordException e) {
       // The parser accepts the forms that the index does not, and names the reason for the rest.
       return type.cast(binder.createRecord(parser.parseFields(line)));
     }
@@ -42,5 +40,15 @@ public final class RecordDecoder<T> {
   /** Returns a line as its producer was given it, without what that added for the decoder. */
   public Text getOriginalLine(Text line) {
     return parser instanceof CsvParser ? CsvColumns.removePrefix(line) : line;
+  }
+
+  private T readIndexedRecord() {
+    try {
+      return type.cast((Object) indexReader.invokeExact(fieldIndex));
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw FieldIndex.createFallback();
+    }
   }
 }
