@@ -27,7 +27,7 @@ paths:
         required: true
         content:
           text/plain:
-            schema: { type: string, description: UTF-8 lines of at most 1 MiB. Empty lines are not records. }
+            schema: { type: string, description: UTF-8 lines of at most 1 MiB. Empty lines and a CSV header are not records. A quoted CSV field may span lines. }
       responses:
         "200":
           description: All lines are saved.
@@ -100,7 +100,7 @@ components:
   responses:
     Error:
       description: |
-        - 400: a malformed request, parameter or cursor, or an unknown parameter
+        - 400: a malformed request, parameter or cursor, an unknown parameter, or a CSV header that does not match the source (`invalid_header`)
         - 401, 403: an unknown token, or one without the permission
         - 404: an unknown path, job, source or sink
         - 409: a sequence gap, a repeat that is too old to compare, or a producer id that was used with other input or through the Java client

@@ -14,6 +14,7 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkReader;
 import dev.gtflow.systemtests.InstalledProduct.Result;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
@@ -274,6 +275,59 @@ class RecordInterfacesTest {
     assertThat(callApi(SINK + "?cursor=abc", "").describe()).isEqualTo("400 invalid_cursor");
     assertThat(callApi("fleet/sinks/other/records", "").describe()).isEqualTo("404 unknown_sink");
     assertThat(callApi("other/sinks/rejects/records", "").describe()).isEqualTo("404 unknown_job");
+  }
+
+  @Test
+  void typedSourcesKeepKeyOrderAcrossInterfaces() throws Exception {
+    Files.write(product.resolvePath("payments.jar"), JobJars.buildJar(PaymentJob.class).toArray());
+    product.runCommand("deploy --name shop payments.jar");
+
+    checkTypedSource(
+        "json",
+        """
+        {"payer":"a,b","seq":1,"amount":1.5}
+        {"payer":"a,b","seq":2,"amount":1.005}
+        """,
+        "{\"note\": \"x\\ny\", \"amount\": 2, \"seq\": 2, \"payer\": \"a\\u002cb\"}",
+        "{\"seq\":3,\"payer\":\"a,b\",\"amount\":3e0}");
+    checkTypedSource(
+        "csv",
+        "payer,seq,amount\r\n\"a,b\",2,1.005\r\n\"a,b\",1,1.5\r\n",
+        "note,amount,seq,payer\n\"x\ny\",2,2,\"a,b\"\n",
+        "Seq,Payer,Amount,Other\n3,\"a,b\",3,\n");
+    assertThat(callApi("shop/sources/csv/records?producer=web&sequence=1", "a,4,4,").describe())
+        .isEqualTo("400 invalid_header");
+  }
+
+  /** Sends each input twice, through the command, HTTP and the Java client. */
+  private void checkTypedSource(String source, String file, String body, String stream)
+      throws Exception {
+    Files.writeString(product.resolvePath("input"), file);
+    for (int repeat = 0; repeat < 2; repeat++) {
+      Result result = product.tryCommand("send shop " + source + " input --producer file");
+      assertThat(result.exitCode()).isZero();
+      assertThat(result.errors()).contains("line 2: field \"amount\"", "1 of 2 records");
+      assertThat(
+              callApi("shop/sources/" + source + "/records?producer=web&sequence=0", body)
+                  .describe())
+          .isEqualTo("200 1");
+      try (GtflowClient client = GtflowClient.connect(ClientConfig.load(configFile));
+          Producer producer =
+              client.openProducer("shop", source, ProducerOptions.DEFAULT.withProducerId("java"))) {
+        producer.sendFile(new ByteArrayInputStream(stream.getBytes(UTF_8)));
+      }
+    }
+
+    assertThat(callApi("shop/sinks/" + source + "-payments/records", "").body().get("records"))
+        .isEqualTo(
+            JSON.readTree(
+                """
+                [{"payer":"a,b","seq":1,"amount":150,"note":null},
+                 {"payer":"a,b","seq":2,"amount":200,"note":"x\\ny"},
+                 {"payer":"a,b","seq":3,"amount":300,"note":null}]"""));
+    assertThat(product.runCommand("read shop " + source + "-dead-letters"))
+        .hasLineCount(1)
+        .contains("more than 2 fraction digits");
   }
 
   /** Consumes output through {@code marker}, sends SIGTERM, and returns the consumed output. */

@@ -101,7 +101,9 @@ final class JsonFieldIndex extends FieldIndex {
       }
       valueStart += bytes[valueStart] == ' ' ? 1 : 0;
       // A member that follows begins with a quote. Anything else shows that this one is cut short.
-      if (end < last && (bytes[end] != ',' || (bytes[end + 1] != '"' && !isSpacedName(bytes, end + 1, last)))) {
+      if (end < last
+          && (bytes[end] != ','
+              || (bytes[end + 1] != '"' && !isSpacedName(bytes, end + 1, last)))) {
         break;
       }
       starts[index] = valueStart;

@@ -27,9 +27,7 @@ final class JsonParser extends RecordParser {
     this.fields = fields;
     members = new MemberTable(fields);
     searchPatterns =
-        fields.stream()
-            .map(field -> createSearchPattern(field.name()))
-            .toArray(String[]::new);
+        fields.stream().map(field -> createSearchPattern(field.name())).toArray(String[]::new);
     readers = fields.stream().map(JsonParser::createReader).toArray(ValueReader[]::new);
   }
 

@@ -28,7 +28,8 @@ final class JsonScanner {
   }
 
   static boolean needsEscapes(String text) {
-    return text.chars().anyMatch(character -> character < ' ' || character == '"' || character == '\\');
+    return text.chars()
+        .anyMatch(character -> character < ' ' || character == '"' || character == '\\');
   }
 
   int getPosition() {

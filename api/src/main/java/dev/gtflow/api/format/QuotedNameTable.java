@@ -39,9 +39,13 @@ final class QuotedNameTable {
       FieldSpec field = fields.get(index);
       Text name = Text.of("\"" + field.name() + "\":");
       int length = name.getLength();
-      if (length < Long.SIZE && field.unwrapOptional().children().isEmpty() && !JsonScanner.needsEscapes(field.name())) {
+      if (length < Long.SIZE
+          && field.unwrapOptional().children().isEmpty()
+          && !JsonScanner.needsEscapes(field.name())) {
         byte[] prefix = Arrays.copyOf(name.getArray(), PREFIX_BYTES);
-        entries.add(new Entry(index, Words.getWord(prefix, 0), Words.getWord(prefix, Long.BYTES), length, name));
+        entries.add(
+            new Entry(
+                index, Words.getWord(prefix, 0), Words.getWord(prefix, Long.BYTES), length, name));
       }
     }
     for (int attempt = 1; !assignSlots(entries) && attempt < MAX_ATTEMPT_COUNT; attempt++) {

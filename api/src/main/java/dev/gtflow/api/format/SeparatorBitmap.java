@@ -37,7 +37,10 @@ final class SeparatorBitmap {
     }
   }
 
-  /** Returns the bits of at least 57 bytes from an array index on. Those past the line are arbitrary. */
+  /**
+   * Returns the bits of at least 57 bytes from an array index on. Those past the line are
+   * arbitrary.
+   */
   long getBits(int index) {
     int bitIndex = index - origin;
     return Words.getWord(bits, bitIndex >>> 3) >>> (bitIndex & 7);
@@ -54,7 +57,8 @@ final class SeparatorBitmap {
         bits[index] = (byte) markWord(Words.getWord(array, start + index * Long.BYTES));
       }
     } else {
-      LongBuffer source = ByteBuffer.wrap(array, start, end - start).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+      LongBuffer source =
+          ByteBuffer.wrap(array, start, end - start).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
       for (int index = 0; index < wordCount; index += CHUNK_WORDS) {
         int count = Math.min(CHUNK_WORDS, wordCount - index);
         source.get(words, 0, count);
