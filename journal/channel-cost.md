@@ -8,7 +8,7 @@ An at-least-once channel saved only a quarter of the CPU time, because the sourc
 |---|---|
 | Log no output, and acknowledge input when the receivers have | Not built. One suspended receiver would stop every producer's acknowledgments |
 | Pause the input until the output is acknowledged, then checkpoint | Not built. Sender and receivers would take turns |
-| **Fix the checkpoint's content, send the output, and append at most 200 ms later with what is still unacknowledged** | Chosen. A receiver can only make the append earlier. Behind a lagging one, the task logs first, as before |
+| **Fix the checkpoint's content, send the output, and append at most 200 ms later with what is still unacknowledged** | Built in `468a53cb`, and removed as described below. A receiver can only make the append earlier. Behind a lagging one, the task logs first, as before |
 
 The task confirms its ownership before it sends, or a superseded owner could pass on a fenced producer's records. Jobs with an idempotent
 aggregate are excluded: a producer may repeat unacknowledged input after an upgrade, and the two copies would then differ.
@@ -46,4 +46,5 @@ the first hop is fused.
 
 Sending before the checkpoint was first allowed in front of `deduplicate` and `reorder` too, on the guess that the producer always repeats
 what was lost. When a source and its producer crashed together, an exactly-once sink kept debits without their credits: its sum was 1,409
-instead of 0 (`PartialRecordTest`). Jobs with a stage that removes repeats therefore log first.
+instead of 0 (`PartialRecordTest`). Excluding such jobs was not enough: an at-least-once sink could still expose output
+that no checkpoint of the source covers, which breaks the central rule. The mechanism was removed, and its gain with it.

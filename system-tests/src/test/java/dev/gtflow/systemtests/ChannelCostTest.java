@@ -90,7 +90,7 @@ class ChannelCostTest {
     assertThat(markedCount)
         .isBetween(
             passCount * ROUND_COUNT, isExactlyOnce ? passCount * ROUND_COUNT : Integer.MAX_VALUE);
-    assertThat(bytesPerRecord / (LINE_LENGTH + 1)).isEqualTo(isExactlyOnce ? 2 : 0);
+    assertThat(bytesPerRecord / (LINE_LENGTH + 1)).isEqualTo(isExactlyOnce ? 2 : 1);
   }
 
   /** Sends a million lines per second, one marked line in each round, and waits for the output. */

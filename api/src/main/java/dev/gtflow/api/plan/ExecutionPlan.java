@@ -42,20 +42,6 @@ public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan>
         .orElseThrow();
   }
 
-  /**
-   * Returns whether a chain may send output before its checkpoint, because its input can produce
-   * that output again. Its producer may have crashed too, or an upgrade may lie between the two
-   * copies, so no stage may make such output exactly-once.
-   */
-  public boolean releasesEarly(int groupId) {
-    ChainPlan chain = getChain(groupId);
-    return chain.stages().stream()
-            .allMatch(
-                stage -> stage.kind() == StageKind.SOURCE || stage.kind() == StageKind.TRANSFORM)
-        && chain.outboundChannels().stream().noneMatch(ChannelPlan::exactlyOnce)
-        && graph.stages().stream().noneMatch(stage -> stage.kind().removesRepeats());
-  }
-
   public int countTasks() {
     return chains.stream().mapToInt(ChainPlan::partitionCount).sum();
   }

@@ -41,12 +41,10 @@ public final class PlanReport {
   }
 
   public static String describeSenderCost(ExecutionPlan plan, ChannelPlan channel) {
-    String checkpoint =
-        plan.releasesEarly(channel.fromGroupId())
-            ? "checkpoint of unacknowledged output"
-            : "checkpoint before release";
     String release =
-        plan.getChain(channel.fromGroupId()).checkpointed() ? checkpoint : "no checkpoint";
+        plan.getChain(channel.fromGroupId()).checkpointed()
+            ? "checkpoint before release"
+            : "no checkpoint";
     String route =
         switch (channel.routing()) {
           case HASH ->

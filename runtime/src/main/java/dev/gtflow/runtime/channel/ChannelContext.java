@@ -4,7 +4,6 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
-import java.util.concurrent.CompletableFuture;
 
 /** The task that a channel's end belongs to. Every method is called on that task's loop. */
 public interface ChannelContext {
@@ -21,9 +20,6 @@ public interface ChannelContext {
 
   /** Returns the present time between the task's checkpoints, which overload extends. */
   long getCheckpointIntervalNanos();
-
-  /** Completes once a write quorum has confirmed that the task is not superseded. */
-  CompletableFuture<Void> confirmOwnership();
 
   /** Commits the task's changes without waiting for the checkpoint interval. */
   void requestCheckpoint();

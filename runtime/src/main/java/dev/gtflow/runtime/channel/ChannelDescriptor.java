@@ -5,8 +5,6 @@ package dev.gtflow.runtime.channel;
  *
  * @param id identifies the channel in frames
  * @param name identifies the channel in metrics and stall causes
- * @param minEarlyReleaseBytes the output of one checkpoint from which it is sent before it is
- *     logged
  */
 public record ChannelDescriptor(
     int id,
@@ -16,8 +14,7 @@ public record ChannelDescriptor(
     int receiverCount,
     boolean isOrdered,
     boolean isExactlyOnce,
-    int totalReservedCreditBytes,
-    long minEarlyReleaseBytes) {
+    int totalReservedCreditBytes) {
 
   /** The size at which records are split into frames. One larger record is a frame by itself. */
   static final int FRAME_BYTES = 256 << 10;

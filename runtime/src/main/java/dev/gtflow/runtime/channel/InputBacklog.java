@@ -87,10 +87,7 @@ public final class InputBacklog implements CheckpointParticipant {
     for (Map.Entry<String, LinkOutput> stream : streamsByChannel.entrySet()) {
       if (!stream.getValue().isCheckpointCurrent()) {
         writer.writeString(stream.getKey());
-        snapshotBudget =
-            stream
-                .getValue()
-                .writeCheckpoint(writer, stream.getValue().getBuffer().getEnd(), snapshotBudget);
+        snapshotBudget = stream.getValue().writeCheckpoint(writer, snapshotBudget);
       }
     }
   }

@@ -70,12 +70,11 @@ final class LinkOutput {
   }
 
   /**
-   * Writes the acknowledged position, the new chunks before {@code end}, and chunks from before the
-   * snapshot pass.
+   * Writes the acknowledged position, the new chunks, and chunks from before the snapshot pass.
    *
    * @return what remains of {@code snapshotBudget}, in bytes
    */
-  long writeCheckpoint(WireWriter writer, long end, long snapshotBudget) {
+  long writeCheckpoint(WireWriter writer, long snapshotBudget) {
     List<ReplayBuffer.Chunk> chunks = new ArrayList<>();
     long remainingBudget = snapshotBudget;
     for (ReplayBuffer.Chunk chunk : buffer.getChunksFrom(snapshotCursor)) {
@@ -86,10 +85,8 @@ final class LinkOutput {
       snapshotCursor = chunk.getEnd();
       remainingBudget -= chunk.records().length();
     }
-    buffer.getChunksFrom(checkpointedEnd).stream()
-        .takeWhile(chunk -> chunk.sequence() < end)
-        .forEach(chunks::add);
-    markCheckpointed(end);
+    chunks.addAll(buffer.getChunksFrom(checkpointedEnd));
+    markCheckpointed();
     writer.writeVarLong(checkpointedStart);
     writer.writeVarInt(chunks.size());
     for (ReplayBuffer.Chunk chunk : chunks) {
@@ -106,7 +103,7 @@ final class LinkOutput {
             (records, sequence) ->
                 buffer.insert(
                     new ReplayBuffer.Chunk(sequence, Bytes.wrap(records.toArray()), batch))));
-    markCheckpointed(buffer.getEnd());
+    markCheckpointed();
   }
 
   /** Passes each chunk and its sequence number on, and returns the acknowledged position. */
@@ -119,8 +116,8 @@ final class LinkOutput {
     return start;
   }
 
-  private void markCheckpointed(long end) {
+  private void markCheckpointed() {
     checkpointedStart = buffer.getStart();
-    checkpointedEnd = end;
+    checkpointedEnd = buffer.getEnd();
   }
 }

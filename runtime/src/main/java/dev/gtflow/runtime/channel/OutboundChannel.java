@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.channel;
 
-import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
 import dev.gtflow.protocol.wire.Bytes;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class OutboundChannel implements CheckpointParticipant {
   private static final long MIN_PROBE_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   static final int SNAPSHOT_BYTES_PER_SECTION = 4 << 20;
-  private static final long EARLY_RELEASE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int UNKEYED_RUN_BYTES = 32 << 10;
 
   /** Leaves the remote receivers together at most 0.4% of the unkeyed records. */
@@ -62,7 +60,6 @@ public final class OutboundChannel implements CheckpointParticipant {
   private long uncountedRecords;
   private boolean isSnapshotComplete = true;
   private int pendingFlushCount;
-  private boolean isSectionDeferred;
   private boolean areAcknowledgmentsDue;
   private boolean isUnkeyed;
   private int unkeyedPartition;
@@ -194,41 +191,11 @@ public final class OutboundChannel implements CheckpointParticipant {
     return openBatchBytes > 0 || areAcknowledgmentsDue;
   }
 
-  /** Sends the output first, so that the section omits all that is acknowledged in time. */
-  @Override
-  public Optional<CompletableFuture<Void>> deferSection() {
-    // A receiver that lags already would only delay the checkpoint.
-    if (openBatchBytes < channel.minEarlyReleaseBytes() || sealedBatches.size() > 1) {
-      return Optional.empty();
-    }
-    isSectionDeferred = true;
-    Runnable release = sealBatch(/* isAckUrgent= */ true);
-    CompletableFuture<Void> deferral = awaitAcknowledgment().copy();
-    return Optional.of(
-        context
-            .confirmOwnership()
-            .thenCompose(
-                confirmed -> {
-                  release.run();
-                  Cancellable timer =
-                      context
-                          .getLoop()
-                          .schedule(EARLY_RELEASE_TIMEOUT_NANOS, () -> deferral.complete(null));
-                  return deferral.thenRun(timer::cancel);
-                }));
-  }
-
   @Override
   public CheckpointSection writeSection() {
     areAcknowledgmentsDue = false;
-    Runnable release =
-        isSectionDeferred
-            ? () -> {}
-            : sealBatch(
-                retainedBytes > getLimitBytes() / 2
-                    || openBatchBytes >= channel.minEarlyReleaseBytes());
+    Runnable release = sealBatch(retainedBytes > getLimitBytes() / 2);
     List<Bytes> parts = WireWriter.collectParts(this::writeLinks);
-    isSectionDeferred = false;
     metrics.checkpointBytes.add(Bytes.sumLengths(parts));
     return new CheckpointSection(parts, release);
   }
@@ -244,8 +211,7 @@ public final class OutboundChannel implements CheckpointParticipant {
     for (Link link : links) {
       if (!link.output().isCheckpointCurrent()) {
         writer.writeVarInt(link.partition());
-        long end = isSectionDeferred ? link.sender().getReleased() : link.getBuffer().getEnd();
-        snapshotBudget = link.output().writeCheckpoint(writer, end, snapshotBudget);
+        snapshotBudget = link.output().writeCheckpoint(writer, snapshotBudget);
         isSnapshotComplete &= link.output().isSnapshotComplete();
       }
     }
@@ -342,10 +308,7 @@ public final class OutboundChannel implements CheckpointParticipant {
     long nextDeadlineNanos = DeadlineTimer.NEVER;
     for (Link link : List.copyOf(links)) {
       nextDeadlineNanos = Math.min(nextDeadlineNanos, link.sender().probeIfDue(nowNanos));
-      if (isUnkeyed
-          && !channel.isExactlyOnce()
-          && !isSectionDeferred
-          && !link.sender().isResponsive()) {
+      if (isUnkeyed && !channel.isExactlyOnce() && !link.sender().isResponsive()) {
         rerouteReleased(link);
       }
     }

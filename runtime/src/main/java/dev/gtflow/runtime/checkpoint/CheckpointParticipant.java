@@ -1,8 +1,5 @@
 package dev.gtflow.runtime.checkpoint;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-
 /**
  * A part of a task whose state is stored as one named section of each checkpoint entry. All
  * sections of an entry become durable atomically. Every method is called on the task's loop.
@@ -21,15 +18,6 @@ public interface CheckpointParticipant extends SectionConsumer {
    */
   default boolean prepareSection() {
     return true;
-  }
-
-  /**
-   * Called when a checkpoint begins. A result fixes the extent of the section now, but postpones
-   * {@link #writeSection}, and with it the append, until it completes. The task keeps processing
-   * meanwhile.
-   */
-  default Optional<CompletableFuture<Void>> deferSection() {
-    return Optional.empty();
   }
 
   /**

@@ -1,13 +1,10 @@
 package dev.gtflow.runtime.checkpoint;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +28,6 @@ public final class Checkpointer implements Committer {
 
   private boolean isSnapshotRequested;
   private boolean isInSnapshotPass;
-  private boolean isAppendDeferred;
   private long snapshotStartIndex;
   private int inFlightCount;
   private long inFlightBytes;
@@ -103,9 +99,7 @@ public final class Checkpointer implements Committer {
 
   @Override
   public boolean prepareCommit() {
-    if (isAppendDeferred
-        || inFlightCount >= MAX_IN_FLIGHT_COUNT
-        || inFlightBytes >= MAX_IN_FLIGHT_BYTES) {
+    if (inFlightCount >= MAX_IN_FLIGHT_COUNT || inFlightBytes >= MAX_IN_FLIGHT_BYTES) {
       return false;
     }
     boolean isReady = true;
@@ -126,42 +120,7 @@ public final class Checkpointer implements Committer {
       participants.values().forEach(CheckpointParticipant::beginSnapshot);
     }
     List<Runnable> durabilityActions = new ArrayList<>();
-    List<Bytes> body = new ArrayList<>();
-    Map<String, CompletableFuture<Void>> deferrals = new LinkedHashMap<>();
-    participants.forEach(
-        (name, participant) -> {
-          if (participant.hasChanges() || !participant.isSnapshotComplete()) {
-            participant
-                .deferSection()
-                .ifPresentOrElse(
-                    deferral -> deferrals.put(name, deferral),
-                    () -> writeSection(name, body, durabilityActions));
-          }
-        });
-    return deferrals.isEmpty()
-        ? finishCommit(body, flags, durabilityActions)
-        : finishDeferredCommit(deferrals, body, flags, durabilityActions);
-  }
-
-  private CompletableFuture<Void> finishDeferredCommit(
-      Map<String, CompletableFuture<Void>> deferrals,
-      List<Bytes> body,
-      int flags,
-      List<Runnable> durabilityActions) {
-    body.replaceAll(part -> Bytes.wrap(part.toArray()));
-    isAppendDeferred = true;
-    return CompletableFuture.allOf(deferrals.values().toArray(CompletableFuture<?>[]::new))
-        .thenCompose(
-            ready -> {
-              isAppendDeferred = false;
-              deferrals.keySet().forEach(name -> writeSection(name, body, durabilityActions));
-              return finishCommit(body, flags, durabilityActions);
-            });
-  }
-
-  private CompletableFuture<Void> finishCommit(
-      List<Bytes> body, int initialFlags, List<Runnable> durabilityActions) {
-    int flags = initialFlags;
+    List<Bytes> body = collectSections(durabilityActions);
     if (isInSnapshotPass
         && participants.values().stream().allMatch(CheckpointParticipant::isSnapshotComplete)) {
       flags |= CheckpointFragment.ENDS_SNAPSHOT;
@@ -173,14 +132,21 @@ public final class Checkpointer implements Committer {
     return appendCheckpoint(body, flags).thenRun(() -> durabilityActions.forEach(Runnable::run));
   }
 
-  private void writeSection(String name, List<Bytes> body, List<Runnable> durabilityActions) {
-    CheckpointSection section = requireNonNull(participants.get(name)).writeSection();
-    WireWriter header = new WireWriter();
-    header.writeString(name);
-    header.writeVarInt(Math.toIntExact(Bytes.sumLengths(section.parts())));
-    body.add(header.toBytes());
-    body.addAll(section.parts());
-    durabilityActions.add(section.onDurable());
+  private List<Bytes> collectSections(List<Runnable> durabilityActions) {
+    List<Bytes> body = new ArrayList<>();
+    participants.forEach(
+        (name, participant) -> {
+          if (participant.hasChanges() || !participant.isSnapshotComplete()) {
+            CheckpointSection section = participant.writeSection();
+            WireWriter header = new WireWriter();
+            header.writeString(name);
+            header.writeVarInt(Math.toIntExact(Bytes.sumLengths(section.parts())));
+            body.add(header.toBytes());
+            body.addAll(section.parts());
+            durabilityActions.add(section.onDurable());
+          }
+        });
+    return body;
   }
 
   private CompletableFuture<Void> appendCheckpoint(List<Bytes> body, int flags) {

@@ -21,9 +21,6 @@ import java.util.function.Function;
 
 /** The ends of all channels of one task, in the order of its chain's plan. */
 final class TaskChannels {
-  /** Logging less than this part of an entry is cheaper than the extra round of messages. */
-  private static final int EARLY_RELEASE_DIVISOR = 32;
-
   private final List<InboundChannel> inboundChannels = new ArrayList<>();
   private final List<OutboundChannel> outboundChannels = new ArrayList<>();
   private final List<BufferLimit> limits = new ArrayList<>();
@@ -153,10 +150,7 @@ final class TaskChannels {
         plan.getChain(channel.toGroupId()).partitionCount(),
         channel.isOrdered(),
         channel.exactlyOnce(),
-        settings.reservedCreditBytes(),
-        plan.releasesEarly(channel.fromGroupId())
-            ? settings.checkpointLimits().maxEntryBytes() / EARLY_RELEASE_DIVISOR
-            : Long.MAX_VALUE);
+        settings.reservedCreditBytes());
   }
 
   private BufferLimit createLimit(MemoryBudget jobShare, long maxBytes) {

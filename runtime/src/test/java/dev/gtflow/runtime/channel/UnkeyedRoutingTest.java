@@ -9,18 +9,14 @@ import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
-import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends unkeyed records to three receivers, of which partition 0 is on the sender's node. */
 class UnkeyedRoutingTest implements ChannelContext {
@@ -84,35 +80,6 @@ class UnkeyedRoutingTest implements ChannelContext {
     assertThat(copyCount).isEqualTo(2);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void outputThatIsReleasedEarlyIsLoggedUnlessAcknowledged(boolean isAcknowledged) {
-    OutboundChannel weak = createChannel(budget, /* isExactlyOnce= */ false);
-    weak.setReceivers(Collections.nCopies(3, new Owner(LOCAL, 1)));
-    weak.writeUnkeyed(new byte[RECORD_BYTES], 0, RECORD_BYTES);
-    CompletableFuture<Void> deferral = weak.deferSection().orElseThrow();
-    DataFrame frame = frames.remove();
-    for (int index = 0; index < RECORD_COUNT; index++) {
-      weak.writeUnkeyed(new byte[RECORD_BYTES], 0, RECORD_BYTES);
-    }
-    if (isAcknowledged) {
-      weak.onAck(
-          new AckFrame(
-              frame.header(),
-              1,
-              AckFrame.Kind.IMMEDIATE,
-              frame.getEnd(),
-              frame.getEnd(),
-              Long.MAX_VALUE));
-    }
-    simulator.await(deferral, Duration.ofMillis(250));
-
-    OutboundChannel restored = createChannel(budget, /* isExactlyOnce= */ false);
-    restored.restoreSection(Bytes.concatenate(weak.writeSection().parts()));
-    restored.finishRestore();
-    assertThat(restored.countReleasedRecords()).isEqualTo(isAcknowledged ? 0 : 1);
-  }
-
   @Test
   void blockedSendersStayWithinOneBudget() {
     MemoryBudget small = new MemoryBudget(8 << 20);
@@ -130,16 +97,7 @@ class UnkeyedRoutingTest implements ChannelContext {
 
   private OutboundChannel createChannel(MemoryBudget memory, boolean isExactlyOnce) {
     return new OutboundChannel(
-        new ChannelDescriptor(
-            0,
-            "channel",
-            1,
-            1,
-            3,
-            false,
-            isExactlyOnce,
-            1 << 20,
-            isExactlyOnce ? Long.MAX_VALUE : 1),
+        new ChannelDescriptor(0, "channel", 1, 1, 3, false, isExactlyOnce, 1 << 20),
         this,
         LOCAL,
         new ChannelMetrics(new Metrics(), "job", "channel"),
@@ -200,11 +158,6 @@ class UnkeyedRoutingTest implements ChannelContext {
   @Override
   public long getCheckpointIntervalNanos() {
     return 0;
-  }
-
-  @Override
-  public CompletableFuture<Void> confirmOwnership() {
-    return CompletableFuture.completedFuture(null);
   }
 
   @Override
