@@ -21,6 +21,12 @@
       <artifactId>gtflow-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.gtflow</groupId>
+      <artifactId>gtflow-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Orders the build: the tests use the archive and the example jars. -->
     <dependency>
       <groupId>dev.gtflow</groupId>
