@@ -4,6 +4,7 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.format.InvalidRecordException;
 import dev.gtflow.api.format.RecordDecoder;
 import dev.gtflow.api.format.RecordFormat;
+import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.MetricCounter;
@@ -26,6 +27,7 @@ final class DecodeStage {
             context ->
                 new DecodeOperator<>(
                     sourceName,
+                    format.getSourceFormat(),
                     format.createDecoder(),
                     context.getEmitter(records),
                     context.getEmitter(invalidLines),
@@ -40,6 +42,7 @@ final class DecodeStage {
 
   private record DecodeOperator<T>(
       String sourceName,
+      SourceFormat format,
       RecordDecoder<T> decoder,
       Emitter<T> records,
       Emitter<DeadLetter> deadLetters,
@@ -51,9 +54,11 @@ final class DecodeStage {
       try {
         record = decoder.decodeLine(line);
       } catch (InvalidRecordException e) {
-        invalidLineCounter.add(1);
-        deadLetters.emit(
-            new DeadLetter(sourceName, e.getMessage(), decoder.getOriginalLine(line).toString()));
+        if (!format.isBlankLine(line)) {
+          invalidLineCounter.add(1);
+          deadLetters.emit(
+              new DeadLetter(sourceName, e.getMessage(), decoder.getOriginalLine(line).toString()));
+        }
         return;
       }
       records.emit(record);

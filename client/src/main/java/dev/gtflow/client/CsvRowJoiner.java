@@ -92,7 +92,11 @@ final class CsvRowJoiner implements LineSplitter.LineVisitor {
         index < end;
         index = Words.findByte(array, index + 1, end, '"')) {
       // A doubled quote counts as closing the field and opening it again.
-      int neighbor = isInQuotes ? index + 1 : index - 1;
+      int step = isInQuotes ? 1 : -1;
+      int neighbor = index + step;
+      while (neighbor >= start && neighbor < end && array[neighbor] == ' ' && delimiter != ' ') {
+        neighbor += step;
+      }
       if (neighbor >= start
           && neighbor < end
           && array[neighbor] != delimiter

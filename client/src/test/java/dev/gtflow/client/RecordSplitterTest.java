@@ -32,6 +32,14 @@ class RecordSplitterTest {
   }
 
   @Test
+  void spacesAreDataUnlessTheHeaderIsPadded() throws IOException {
+    assertThat(decodeRows(FORMAT, "amount,customerId\n1, a \n"))
+        .containsExactly(createRow(" a ", 1));
+    assertThat(decodeRows(FORMAT, "amount, customerId\n1, a \n2, \" b,\n\" \n"))
+        .containsExactly(createRow("a", 1), createRow(" b,\n", 2));
+  }
+
+  @Test
   void followsTheHeadersOfConcatenatedFiles() throws IOException {
     assertThat(decodeRows(FORMAT, "customerId,amount,a\n1,2,\n\uFEFFamount,customerId,b\n3,4,\n"))
         .containsExactly(createRow("1", 2), createRow("4", 3));

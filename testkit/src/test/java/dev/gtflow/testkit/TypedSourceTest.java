@@ -33,7 +33,7 @@ class TypedSourceTest {
               tester.sendLines(
                   "payments", templates.get(seq % 3).replace("#", Integer.toString(seq)));
             }
-            tester.sendLines("payments", "{\"seq\":1}");
+            tester.sendLines("payments", "{\"seq\":1}", " ");
 
             checkOutput(
                 tester, new DeadLetter("payments", "field \"account\" is missing", "{\"seq\":1}"));
@@ -52,7 +52,7 @@ class TypedSourceTest {
               tester.sendCsv(
                   "payments", "seq,unused,account,payer", (seq + 1) + ",\",\", 070 ,\"A\"");
             }
-            tester.sendCsv("payments", "seq,payer,account", "x,A,70");
+            tester.sendCsv("payments", "seq,payer,account", "x,A,70", ",,", " ");
 
             checkOutput(
                 tester,

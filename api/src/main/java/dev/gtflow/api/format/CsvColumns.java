@@ -11,10 +11,10 @@ import java.util.stream.Collectors;
 /**
  * The field that each column of a CSV input holds.
  *
- * <p>Rows of different inputs interleave in a partition, so each row whose columns are not the
- * record's components in their order carries a prefix: the bytes FF 00, which no text begins with;
- * for each column, its field's index plus 1, or FF if it has none; and 00. The row itself is
- * unchanged, so a dead letter shows what was sent.
+ * <p>Rows of different inputs interleave in a partition, so each row that is not simply the
+ * record's components in their order carries a prefix: the byte FF, which no text contains; 01 if
+ * fields are padded with spaces, and otherwise 00; for each column, its field's index plus 1, or FF
+ * if it has none; and 00. The row itself is unchanged, so a dead letter shows what was sent.
  */
 public final class CsvColumns {
   private static final byte[] MARKER = {(byte) 0xFF, 0};
@@ -55,6 +55,8 @@ public final class CsvColumns {
     List<String> fieldNames = format.listFieldNames();
     List<String> inexactNames =
         names.stream().map(name -> fieldNames.contains(name) ? "" : normalizeName(name)).toList();
+    boolean isPadded = hasPadding(header, format.delimiter());
+    prefix[1] = (byte) (isPadded ? 1 : 0);
     boolean isDeclaredOrder = names.size() == fields.size();
     boolean hasKnownColumn = false;
     for (int index = 0; index < fields.size(); index++) {
@@ -74,7 +76,7 @@ public final class CsvColumns {
     if (!hasKnownColumn) {
       throw createMissingColumnError(format, header, fieldNames.get(0));
     }
-    return new CsvColumns(format, names, isDeclaredOrder ? new byte[0] : prefix);
+    return new CsvColumns(format, names, isDeclaredOrder && !isPadded ? new byte[0] : prefix);
   }
 
   /**
@@ -123,9 +125,7 @@ public final class CsvColumns {
   /** Returns the row of a record. */
   static Text removePrefix(Text record) {
     int length = record.getLength();
-    if (length > MARKER.length
-        && record.getByte(0) == MARKER[0]
-        && record.getByte(1) == MARKER[1]) {
+    if (length > MARKER.length && record.getByte(0) == MARKER[0] && (record.getByte(1) & ~1) == 0) {
       for (int index = MARKER.length + 1; index < length; index++) {
         if (record.getByte(index) == 0) {
           return record.slice(index + 1, length);
@@ -133,6 +133,11 @@ public final class CsvColumns {
       }
     }
     return record;
+  }
+
+  /** Returns whether the prefix before {@code row} says that spaces around fields are padding. */
+  static boolean isPadded(Text record, Text row) {
+    return record.getLength() > row.getLength() && record.getByte(1) == 1;
   }
 
   /** Returns how many columns the prefix before {@code row} describes, or 0 if there is none. */
@@ -143,6 +148,12 @@ public final class CsvColumns {
   /** Returns the field of a column of a record with a prefix, or an index above all fields'. */
   static int getFieldIndex(Text record, int column) {
     return Byte.toUnsignedInt(record.getByte(MARKER.length + column)) - 1;
+  }
+
+  /** Spaces beside a header's delimiters show that those in its rows are not data either. */
+  private static boolean hasPadding(Text header, int delimiter) {
+    String unquoted = header.toString().replaceAll("\"[^\"]*\"", "\"");
+    return unquoted.contains((char) delimiter + " ") || unquoted.contains(" " + (char) delimiter);
   }
 
   /** Returns a bit for each ASCII letter that occurs in either case. */
@@ -170,7 +181,7 @@ public final class CsvColumns {
     try {
       ScalarParser.requireUtf8(header);
       Text unmarked = Text.of(header.toString().replace("\uFEFF", ""));
-      for (CsvScanner scanner = new CsvScanner(unmarked, format.delimiter());
+      for (CsvScanner scanner = new CsvScanner(unmarked, format.delimiter(), /* isPadded= */ true);
           scanner.hasField(); ) {
         scanner.advanceField();
         names.add(scanner.getField().toString());

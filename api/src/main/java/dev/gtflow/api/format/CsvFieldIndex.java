@@ -27,7 +27,9 @@ final class CsvFieldIndex extends FieldIndex {
     Arrays.fill(unescapedFields, null);
     int prefixCount = CsvColumns.countPrefixColumns(line, row);
     int column = 0;
-    for (CsvScanner scanner = new CsvScanner(row, delimiter); scanner.hasField(); column++) {
+    for (CsvScanner scanner = new CsvScanner(row, delimiter, CsvColumns.isPadded(line, row));
+        scanner.hasField();
+        column++) {
       scanner.advanceField();
       int index = column < prefixCount ? CsvColumns.getFieldIndex(line, column) : column;
       // As in CsvParser.parseField, a field's first column decides.

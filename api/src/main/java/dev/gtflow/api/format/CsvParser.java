@@ -33,7 +33,7 @@ final class CsvParser extends RecordParser {
   Object parseField(Text line, int fieldIndex) {
     Text row = CsvColumns.removePrefix(line);
     int prefixCount = CsvColumns.countPrefixColumns(line, row);
-    CsvScanner scanner = new CsvScanner(row, delimiter);
+    CsvScanner scanner = new CsvScanner(row, delimiter, CsvColumns.isPadded(line, row));
     for (int column = 0; scanner.hasField(); column++) {
       scanner.advanceField();
       if (fieldIndex == (column < prefixCount ? CsvColumns.getFieldIndex(line, column) : column)) {

@@ -10,13 +10,16 @@ final class CsvScanner {
   private final byte[] array;
   private final int end;
   private final int delimiter;
+  private final boolean isPadded;
   private int position;
   private int fieldCount;
   private int fieldStart;
   private int fieldEnd;
   private boolean hasEscapes;
 
-  CsvScanner(Text row, int delimiter) {
+  /** If {@code isPadded}, spaces around a field and outside its quotes are not part of it. */
+  CsvScanner(Text row, int delimiter, boolean isPadded) {
+    this.isPadded = isPadded && delimiter != ' ';
     this.delimiter = delimiter;
     array = row.getArray();
     position = row.getOffset();
@@ -34,14 +37,23 @@ final class CsvScanner {
   void advanceField() {
     fieldCount++;
     hasEscapes = false;
+    skipPadding();
     if (position < end && array[position] == '"') {
       fieldStart = position + 1;
       fieldEnd = findClosingQuote();
-      position = fieldEnd + 2;
+      position = fieldEnd + 1;
+      skipPadding();
+      if (position < end && array[position] != delimiter) {
+        throw createSyntaxError("continues after its closing quote");
+      }
+      position++;
     } else {
       fieldStart = position;
       fieldEnd = findDelimiter();
       position = fieldEnd + 1;
+      while (isPadded && fieldEnd > fieldStart && array[fieldEnd - 1] == ' ') {
+        fieldEnd--;
+      }
     }
   }
 
@@ -69,6 +81,12 @@ final class CsvScanner {
       content[length++] = array[index];
     }
     return Text.wrap(content, 0, length);
+  }
+
+  private void skipPadding() {
+    while (isPadded && position < end && array[position] == ' ') {
+      position++;
+    }
   }
 
   private int findDelimiter() {
@@ -109,9 +127,6 @@ final class CsvScanner {
     }
     if (index == end) {
       throw createSyntaxError("has no closing quote");
-    }
-    if (index + 1 < end && array[index + 1] != delimiter) {
-      throw createSyntaxError("continues after its closing quote");
     }
     return index;
   }

@@ -5,22 +5,24 @@ import java.util.Optional;
 
 /** Checks lines as a job's decoder does, except for the record's constructor. Not thread-safe. */
 public final class LineValidator {
+  private final SourceFormat format;
   private final RecordParser parser;
   private final FieldIndex fieldIndex;
 
   public LineValidator(SourceFormat format) {
+    this.format = format;
     parser = format.createParser();
     fieldIndex = parser.createFieldIndex();
   }
 
-  /** Returns the reason why {@code line} does not have the format's syntax and types, if any. */
+  /** Returns the reason why {@code line} becomes a dead letter, if any. */
   public Optional<String> findError(Text line) {
     try {
       fieldIndex.locateFields(line);
       fieldIndex.validateFields();
       return Optional.empty();
     } catch (InvalidRecordException e) {
-      return parser.findError(line);
+      return format.isBlankLine(line) ? Optional.empty() : parser.findError(line);
     }
   }
 }

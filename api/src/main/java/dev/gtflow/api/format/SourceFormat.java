@@ -1,6 +1,8 @@
 package dev.gtflow.api.format;
 
+import dev.gtflow.api.codec.Text;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A {@link RecordFormat} without the job's classes, as it is stored and sent to producers.
@@ -22,6 +24,17 @@ public record SourceFormat(
 
   public RecordParser createParser() {
     return syntax == Syntax.JSON ? new JsonParser(fields) : new CsvParser(this);
+  }
+
+  /**
+   * Returns whether a line has only whitespace and delimiters, so that dropping it loses nothing.
+   */
+  public boolean isBlankLine(Text line) {
+    Text row = syntax == Syntax.CSV ? CsvColumns.removePrefix(line) : line;
+    return IntStream.range(0, row.getLength())
+        .map(row::getByte)
+        .allMatch(
+            next -> " \t\r\n".indexOf(next) >= 0 || (syntax == Syntax.CSV && next == delimiter));
   }
 
   /** Returns what running producers and queued lines depend on, so an upgrade must not change. */
