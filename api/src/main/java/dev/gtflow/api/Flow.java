@@ -1,5 +1,8 @@
 package dev.gtflow.api;
 
+import dev.gtflow.api.compile.ClassCopier;
+import dev.gtflow.api.operator.Operator;
+import java.lang.invoke.MethodHandles;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.graph.ChannelType;
 import dev.gtflow.api.graph.Delivery;
@@ -26,6 +29,10 @@ import java.util.stream.Stream;
  * @param <D> {@link ExactlyOnce} or {@link AtLeastOnce}
  */
 public sealed class Flow<T, O extends Unordered, D extends AtLeastOnce> permits KeyedFlow {
+  private static final ClassCopier<Operator> MAPS = new ClassCopier<>(MethodHandles.lookup(), MapOperator.class);
+  private static final ClassCopier<Operator> FILTERS = new ClassCopier<>(MethodHandles.lookup(), FilterOperator.class);
+  private static final ClassCopier<Operator> FLAT_MAPS = new ClassCopier<>(MethodHandles.lookup(), FlatMapOperator.class);
+
   private final Pipeline pipeline;
   private final Codec<T> codec;
   private final List<Origin> origins;
@@ -69,29 +76,18 @@ public sealed class Flow<T, O extends Unordered, D extends AtLeastOnce> permits 
   /** Adds a stage that applies a deterministic function to each record. */
   public <R> Flow<R, O, D> map(
       String name, Codec<R> resultCodec, Function<? super T, ? extends R> function) {
-    return flatMap(name, resultCodec, (record, emitter) -> emitter.emit(function.apply(record)));
+    return addTransform(name, resultCodec, MAPS, function);
   }
 
   /** Adds a stage that keeps the records that satisfy a deterministic predicate. */
   public Flow<T, O, D> filter(String name, Predicate<? super T> predicate) {
-    return flatMap(
-        name,
-        codec,
-        (record, emitter) -> {
-          if (predicate.test(record)) {
-            emitter.emit(record);
-          }
-        });
+    return addTransform(name, codec, FILTERS, predicate);
   }
 
   /** Adds a stage whose deterministic function emits any number of results for each record. */
   public <R> Flow<R, O, D> flatMap(
       String name, Codec<R> resultCodec, BiConsumer<? super T, Emitter<R>> function) {
-    return createStage(name, StageKind.TRANSFORM)
-        .addInput(this, getType())
-        .buildSingleOutput(
-            resultCodec,
-            (context, emitter) -> (OneInputOperator<T>) record -> function.accept(record, emitter));
+    return addTransform(name, resultCodec, FLAT_MAPS, function);
   }
 
   /**
@@ -136,6 +132,12 @@ public sealed class Flow<T, O extends Unordered, D extends AtLeastOnce> permits 
 
   ChannelType getType() {
     return TypeRules.inferMergedType(origins.stream().map(Origin::type).toList());
+  }
+
+  private <R> Flow<R, O, D> addTransform(String name, Codec<R> resultCodec, ClassCopier<Operator> operators, Object function) {
+    return createStage(name, StageKind.TRANSFORM)
+        .addInput(this, getType())
+        .buildSingleOutput(resultCodec, (context, emitter) -> operators.createInstance(function, 0, function, emitter));
   }
 
   private <P extends Unordered, E extends AtLeastOnce> Flow<T, P, E> mapOrigins(

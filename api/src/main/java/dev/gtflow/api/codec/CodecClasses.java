@@ -21,13 +21,13 @@ public final class CodecClasses {
   /** Returns the class from which a standard codec of a record or a number is derived. */
   public static Optional<Class<?>> findValueClass(Codec<?> codec) {
     return Optional.ofNullable(
-        codec instanceof RecordCodec<?> record ? record.type() : SCALAR_CLASSES.get(codec));
+        codec instanceof RecordCodec<?> record ? record.type : SCALAR_CLASSES.get(codec));
   }
 
   /** Returns whether a copy of a value is cheap, and holds no view of other bytes. */
   public static boolean isCacheable(Codec<?> codec) {
     if (codec instanceof RecordCodec<?> record) {
-      return record.componentCodecs().stream().allMatch(CodecClasses::isCacheable);
+      return record.componentCodecs.stream().allMatch(CodecClasses::isCacheable);
     }
     return codec instanceof Codecs.FunctionCodec<?> function
         ? function.elementCodecs().stream().allMatch(CodecClasses::isCacheable)

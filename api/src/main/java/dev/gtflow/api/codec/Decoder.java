@@ -12,14 +12,14 @@ public final class Decoder {
   private int limit;
 
   /** Present in a decoder of state. */
-  private @Nullable StringCache stateStrings;
+  private @Nullable StringFactory stateStrings;
 
   /**
    * Returns a long-lived decoder for ranges that change later. Its {@link Text} values are copies.
    */
-  public static Decoder createForState() {
+  public static Decoder createForState(StringFactory strings) {
     Decoder decoder = new Decoder();
-    decoder.stateStrings = new StringCache();
+    decoder.stateStrings = strings;
     return decoder;
   }
 
@@ -125,7 +125,7 @@ public final class Decoder {
     int start = consumeBytes(length);
     return stateStrings == null
         ? Utf8.decode(array, start, length)
-        : stateStrings.decode(array, start, length);
+        : stateStrings.decodeString(array, start, length);
   }
 
   private int consumeBytes(int byteCount) {

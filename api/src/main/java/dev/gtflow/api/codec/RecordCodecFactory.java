@@ -1,7 +1,8 @@
 package dev.gtflow.api.codec;
 
+import dev.gtflow.api.compile.ClassCopier;
+import java.util.concurrent.atomic.AtomicReference;
 import static java.lang.invoke.MethodType.methodType;
-
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.ParameterizedType;
@@ -35,9 +36,23 @@ final class RecordCodecFactory {
       Map.of(
           boolean.class, "Boolean", int.class, "Int", long.class, "Long", double.class, "Double");
 
+  /** One codec for each record class, so that its code is compiled once. */
+  private static final ClassValue<AtomicReference<Codec<?>>> CODECS =
+      new ClassValue<>() {
+        @Override
+        protected AtomicReference<Codec<?>> computeValue(Class<?> type) {
+          return new AtomicReference<>();
+        }
+      };
+
   private final Set<Class<?>> enclosingRecords = new HashSet<>();
 
+  @SuppressWarnings("unchecked") // Each class has its own codec.
   <T> Codec<T> createRecordCodec(Class<T> type) {
+    return (Codec<T>) CODECS.get(type).updateAndGet(codec -> codec != null ? codec : deriveCodec(type));
+  }
+
+  private <T> Codec<T> deriveCodec(Class<T> type) {
     RecordComponent[] components = type.getRecordComponents();
     if (components.length == 0) {
       throw new CodecException("record " + type.getSimpleName() + " needs at least one component");
@@ -55,6 +70,7 @@ final class RecordCodecFactory {
     }
   }
 
+  @SuppressWarnings("unchecked") // The copy is a RecordCodec of this type.
   private <T> Codec<T> composeHandles(Class<T> type, RecordComponent[] components)
       throws ReflectiveOperationException {
     MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, LOOKUP);
@@ -87,11 +103,9 @@ final class RecordCodecFactory {
             MethodHandles.filterArguments(constructor, 0, componentCopiers),
             methodType(type, type),
             new int[components.length]);
-    return new RecordCodec<>(
-        type,
+    List<MethodHandle> handles = List.of(writer.asType(methodType(void.class, Encoder.class, Object.class)), reader.asType(methodType(Object.class, Decoder.class)));
+    return (Codec<T>) ClassCopier.copyClass(LOOKUP, CompiledRecordCodec.class, handles).newInstance(type,
         new Schema(Schema.Kind.RECORD, type.getSimpleName(), fields, List.of()),
-        writer.asType(methodType(void.class, Encoder.class, Object.class)),
-        reader.asType(methodType(Object.class, Decoder.class)),
         codecs.stream().allMatch(Codec::hasImmutableValues)
             ? null
             : copier.asType(methodType(Object.class, Object.class)),

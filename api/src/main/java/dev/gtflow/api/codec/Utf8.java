@@ -30,7 +30,22 @@ public final class Utf8 {
     return -1;
   }
 
+  @SuppressWarnings("deprecation") // This constructor is right for ASCII, and small enough to inline.
   static String decode(byte[] array, int offset, int length) {
+    return length < 2 * Long.BYTES && isShortAscii(array, offset, length)
+        ? new String(array, 0, offset, length)
+        : decodeAny(array, offset, length);
+  }
+
+  private static boolean isShortAscii(byte[] array, int offset, int length) {
+    long bits =
+        length < Long.BYTES
+            ? Words.getPartialWord(array, offset, length)
+            : Words.getWord(array, offset) | Words.getWord(array, offset + length - Long.BYTES);
+    return (bits & Words.HIGH_BITS) == 0;
+  }
+
+  private static String decodeAny(byte[] array, int offset, int length) {
     String value = new String(array, offset, length, UTF_8);
     return value.indexOf(REPLACEMENT_CHARACTER) < 0
         ? value

@@ -12,7 +12,8 @@ import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
-import dev.gtflow.api.operator.TwoInputOperator;
+import dev.gtflow.api.compile.ClassCopier;
+import java.lang.invoke.MethodHandles;
 import dev.gtflow.api.plan.StageCode;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One stage in one task: its operator, the context that the operator sees, and its timers. */
 final class StageRunner implements KeyedContext<Object> {
+  private static final ClassCopier<BufferedEmitter> INPUTS = new ClassCopier<>(MethodHandles.lookup(), StageInput.class);
+  private static final ClassCopier<OneInputOperator<Object>> ADAPTERS = new ClassCopier<>(MethodHandles.lookup(), TwoInputAdapter.class);
+
   private final Stage stage;
   private final StageCode code;
   private final Invocation invocation;
@@ -78,16 +82,8 @@ final class StageRunner implements KeyedContext<Object> {
 
   @SuppressWarnings("unchecked") // The type checker has matched the element types.
   Emitter<Object> createInput(int inputIndex) {
-    OneInputOperator<Object> input;
-    if (stage.inputs().size() == 1) {
-      input = (OneInputOperator<Object>) operator;
-    } else {
-      TwoInputOperator<Object, Object> twoInputs = (TwoInputOperator<Object, Object>) operator;
-      input = inputIndex == 0 ? twoInputs::processFirst : twoInputs::processSecond;
-    }
-    BufferedEmitter emitter =
-        StageInputFactory.forOperator(operator.getClass())
-            .createInput(
+    OneInputOperator<Object> input = stage.inputs().size() == 1 ? (OneInputOperator<Object>) operator : ADAPTERS.createInstance(operator, inputIndex, operator, inputIndex);
+    BufferedEmitter emitter = INPUTS.createInstance(operator, inputIndex,
                 stage.name(),
                 invocation,
                 applyGuard(input, code.inputCodecs().get(inputIndex)),

@@ -72,12 +72,12 @@ final class KeyTable {
   }
 
   long computeFirstWord(byte[] key, int offset, int length) {
-    if (length < Long.BYTES) {
-      return Words.getPartialWord(key, offset, length);
-    }
-    return length <= MAX_INLINE_LENGTH
-        ? Words.getWord(key, offset)
-        : hashLongKey(key, offset, length);
+    return length <= MAX_INLINE_LENGTH ? readFirstWord(key, offset, length) : hashLongKey(key, offset, length);
+  }
+
+  /** Returns the first word of an inline key. */
+  static long readFirstWord(byte[] key, int offset, int length) {
+    return length < Long.BYTES ? Words.getPartialWord(key, offset, length) : Words.getWord(key, offset);
   }
 
   static long computeSecondWord(byte[] key, int offset, int length) {
@@ -178,9 +178,14 @@ final class KeyTable {
       byte[] key = Objects.requireNonNull(longKeys.get(slot));
       return Text.wrap(key, 0, key.length);
     }
-    Words.setWord(inlineKey, 0, rows[row]);
-    Words.setWord(inlineKey, Long.BYTES, rows[row + 1]);
-    return Text.wrap(inlineKey, 0, (int) (rows[row + 1] >>> TAG_SHIFT) - 1);
+    return unpackWords(rows[row], rows[row + 1], inlineKey);
+  }
+
+  /** Returns the bytes of an inline key, as a view of {@code buffer}. */
+  static Text unpackWords(long first, long second, byte[] buffer) {
+    Words.setWord(buffer, 0, first);
+    Words.setWord(buffer, Long.BYTES, second);
+    return Text.wrap(buffer, 0, (int) (second >>> TAG_SHIFT) - 1);
   }
 
   private boolean matchesLongKey(int slot, byte[] key, int offset, int length) {

@@ -36,6 +36,7 @@ public final class KeyedStore implements CheckpointParticipant {
 
   final MemoryAccount account;
   final SpillFile spillFile;
+  final StringCache strings;
 
   /** The table's rows and the selected key's position in them, which columns read directly. */
   long[] rows = new long[0];
@@ -71,6 +72,7 @@ public final class KeyedStore implements CheckpointParticipant {
     this.hashSeed = hashSeed;
     this.snapshotSliceBytes = snapshotSliceBytes;
     account = new MemoryAccount(memory);
+    strings = new StringCache(this, hashSeed);
     createTable();
   }
 

@@ -39,7 +39,7 @@ final class ListColumn<T> extends CellColumn<Object> implements ListState<T> {
 
   ListColumn(KeyedStore store, Codec<T> codec) {
     super(store);
-    this.codec = new StateCodec<>(codec);
+    this.codec = new StateCodec<>(store, codec);
   }
 
   /** Returns the element count of all keys together. */

@@ -71,11 +71,16 @@ final class MapBucket {
     return entry != NO_ENTRY && (bucket[entry] & REMOVED) == 0;
   }
 
+  /** Returns the entry that {@link #findEntry} has found last, or 0. */
+  static int getLastFound(byte[] bucket) {
+    return getInt(bucket, LAST_FOUND);
+  }
+
   /** Returns the key's entry, which may be a removed one, or {@link #NO_ENTRY}. */
   static int findEntry(byte[] bucket, Text key, int hash) {
     int tag = computeTag(hash);
     // A put usually follows a get of its key.
-    int lastFound = getInt(bucket, LAST_FOUND);
+    int lastFound = getLastFound(bucket);
     if (lastFound != 0 && hasKey(bucket, lastFound, tag, key)) {
       return lastFound;
     }

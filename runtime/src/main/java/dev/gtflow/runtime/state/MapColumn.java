@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.state;
 
+import java.util.Objects;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V> {
   private final StateCodec<M> keyCodec;
   private final StateCodec<V> valueCodec;
+  private final @Nullable MapEntryCache<V> cache;
   private final AtomicLong totalSize = new AtomicLong();
   private final ToIntFunction<Text> hasher;
 
@@ -31,9 +33,10 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
 
   MapColumn(KeyedStore store, Codec<M> keyCodec, Codec<V> valueCodec) {
     super(store);
-    this.keyCodec = new StateCodec<>(keyCodec);
-    this.valueCodec = new StateCodec<>(valueCodec);
+    this.keyCodec = new StateCodec<>(store, keyCodec);
+    this.valueCodec = new StateCodec<>(store, valueCodec);
     hasher = store::hashBytes;
+    cache = RowStateGenerator.createEntryCache(store, valueCodec);
   }
 
   long getTotalSize() {
@@ -47,9 +50,12 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
 
   @Override
   public @Nullable V get(M mapKey) {
-    Object cell = findCurrentCell();
-    Text value = cell == null ? null : findValue(cell, keyCodec.encode(mapKey));
-    return value == null ? null : valueCodec.decode(value);
+    if (!cells.contains(store.currentSlot)) {
+      return null;
+    }
+    Text key = keyCodec.encode(mapKey);
+    V cached = cache == null ? null : cache.findValue(key);
+    return cached != null ? cached : readFromBucket(key);
   }
 
   @Override
@@ -70,6 +76,11 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
   @Override
   public void clear() {
     visitEntries((key, value) -> update(copyText(key), null));
+  }
+
+  @Override
+  long prefetchCells(int[] slots, int slotCount) {
+    return super.prefetchCells(slots, slotCount) + (cache == null ? 0 : cache.prefetchEntries(slots, slotCount));
   }
 
   @Override
@@ -103,8 +114,35 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
 
   @Override
   public void discard(int slot) {
+    invalidateCache(slot);
     takeCell(slot);
     setCell(slot, null);
+  }
+
+  private @Nullable V readFromBucket(Text key) {
+    int hash = store.hashBytes(key);
+    byte[] bucket = selectBucket(Objects.requireNonNull(findCurrentCell()), hash);
+    int lastFound = MapBucket.getLastFound(bucket);
+    int entry = MapBucket.findEntry(bucket, key, hash);
+    V value = MapBucket.isPresent(bucket, entry) ? valueCodec.decode(MapBucket.getValue(bucket, entry)) : null;
+    if (cache != null) {
+      if (value != null && entry == lastFound) {
+        cache.recordRepeatedRead(key, value);
+      } else {
+        cache.recordOtherUse();
+      }
+    }
+    return value;
+  }
+
+  private void invalidateCache(int slot) {
+    if (cache != null) {
+      cache.invalidateSlot(slot);
+    }
+  }
+
+  private static byte[] selectBucket(Object cell, int hash) {
+    return cell instanceof BucketTable table ? table.getBucket(hash) : (byte[]) cell;
   }
 
   private void visitEntries(BiConsumer<Text, Text> visitor) {
@@ -156,12 +194,13 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
 
   private @Nullable Text findValue(Object cell, Text key) {
     int hash = store.hashBytes(key);
-    byte[] bucket = cell instanceof BucketTable table ? table.getBucket(hash) : (byte[]) cell;
+    byte[] bucket = selectBucket(cell, hash);
     int entry = MapBucket.findEntry(bucket, key, hash);
     return MapBucket.isPresent(bucket, entry) ? MapBucket.getValue(bucket, entry) : null;
   }
 
   private void putEntry(int slot, Text key, @Nullable Text value, boolean isChange) {
+    invalidateCache(slot);
     Object cell = takeCell(slot);
     if (cell instanceof BucketTable table) {
       table.putEntry(key, store.hashBytes(key), value, isChange);

@@ -14,7 +14,7 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -45,6 +45,9 @@ final class RowCodeEmitter {
   /** The class data, which the methods of one class share. */
   private final List<Object> constants;
 
+  /** The locals that hold a value's words until all of them are converted. */
+  private final List<Integer> wordLocals = new ArrayList<>();
+
   private int nextWord;
 
   RowCodeEmitter(GeneratorAdapter code, List<Object> constants) {
@@ -62,6 +65,11 @@ final class RowCodeEmitter {
     Label overflow = new Label();
     code.loadArg(0);
     emitWrite(valueClass, overflow);
+    for (int local : wordLocals) {
+      pushNextWords(1);
+      code.loadLocal(local);
+      code.arrayStore(LONG_TYPE);
+    }
     code.push(true);
     code.returnValue();
     code.mark(overflow);
@@ -120,7 +128,7 @@ final class RowCodeEmitter {
     code.mark(end);
   }
 
-  /** Stores the only value on the stack in the next words, or jumps to {@code overflow}. */
+  /** Converts the only value on the stack to word locals, or jumps to {@code overflow}. */
   private void emitWrite(Type genericType, Label overflow) throws ReflectiveOperationException {
     int value =
         code.newLocal(
@@ -140,13 +148,16 @@ final class RowCodeEmitter {
     } else if (type == String.class || type == Text.class) {
       pushTexts();
       pushLocal(value, type);
-      pushNextWords(RowTexts.WORD_COUNT);
-      invoke(RowTexts.class, "tryWrite" + type.getSimpleName(), type, long[].class, int.class);
+      invoke(RowTexts.class, "tryPack" + type.getSimpleName(), type);
       code.ifZCmp(GeneratorAdapter.EQ, overflow);
+      for (String field : List.of("packedFirstWord", "packedSecondWord")) {
+        pushTexts();
+        code.getField(getType(RowTexts.class), field, LONG_TYPE);
+        storeWordLocal();
+      }
     } else {
-      pushNextWords(1);
       pushAsWord(value, type);
-      code.arrayStore(LONG_TYPE);
+      storeWordLocal();
     }
   }
 
@@ -154,7 +165,7 @@ final class RowCodeEmitter {
       throws ReflectiveOperationException {
     Label absent = new Label();
     Label end = new Label();
-    int firstWord = nextWord;
+    int firstWord = wordLocals.size();
     pushLocal(value, Optional.class);
     invoke(Optional.class, "isPresent");
     code.ifZCmp(GeneratorAdapter.EQ, absent);
@@ -165,12 +176,17 @@ final class RowCodeEmitter {
     emitWrite(elementType, overflow);
     code.goTo(end);
     code.mark(absent);
-    pushWordArray();
-    pushIndex(firstWord);
-    pushIndex(nextWord);
-    code.push(0L);
-    invoke(Arrays.class, "fill", long[].class, int.class, int.class, long.class);
+    for (int local : wordLocals.subList(firstWord, wordLocals.size())) {
+      code.push(0L);
+      code.storeLocal(local);
+    }
     code.mark(end);
+  }
+
+  private void storeWordLocal() {
+    int local = code.newLocal(LONG_TYPE);
+    code.storeLocal(local);
+    wordLocals.add(local);
   }
 
   private void pushAsWord(int value, Class<?> type) throws ReflectiveOperationException {
@@ -191,19 +207,11 @@ final class RowCodeEmitter {
 
   /** Pushes the array and the index of the next words, and moves past them. */
   private void pushNextWords(int wordCount) {
-    pushWordArray();
-    pushIndex(nextWord);
-    nextWord += wordCount;
-  }
-
-  private void pushWordArray() {
     code.loadArg(code.getArgumentTypes().length - 2);
-  }
-
-  private void pushIndex(int word) {
     code.loadArg(code.getArgumentTypes().length - 1);
-    code.push(word);
+    code.push(nextWord);
     code.math(GeneratorAdapter.ADD, INT_TYPE);
+    nextWord += wordCount;
   }
 
   private void pushLocal(int local, Class<?> type) {
@@ -213,7 +221,7 @@ final class RowCodeEmitter {
 
   private void pushTexts() {
     code.loadThis();
-    code.getField(getType(RowValueState.class), "texts", getType(RowTexts.class));
+    code.getField(getType(RowConverter.class), "texts", getType(RowTexts.class));
   }
 
   /** Returns the method that invokes the handle, once its arguments are pushed. */

@@ -1,5 +1,7 @@
 package dev.gtflow.runtime.state;
 
+import dev.gtflow.api.codec.Codec;
+import org.jspecify.annotations.Nullable;
 import dev.gtflow.api.codec.CodecClasses;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
@@ -12,7 +14,7 @@ import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.commons.Method;
 
 /**
- * Generates a subclass of {@link RowValueState} for each value class. A job's call site then sees
+ * Generates subclasses of {@link RowValueState} and {@link MapEntryCache} for each value class. A job's call site then sees
  * one class with straight-line conversions, which the JIT compiler inlines, often without
  * allocating the value. See journal/state-layout.md.
  */
@@ -20,13 +22,21 @@ final class RowStateGenerator {
   private static final Constructor<?> BASE_CONSTRUCTOR =
       RowValueState.class.getDeclaredConstructors()[0];
 
-  private static final ClassValue<Constructor<?>> CONSTRUCTORS =
-      new ClassValue<>() {
-        @Override
-        protected Constructor<?> computeValue(Class<?> valueClass) {
-          return generateClass(valueClass).getDeclaredConstructors()[0];
-        }
-      };
+  private static final Subclasses VALUE_STATES = new Subclasses(RowValueState.class);
+  private static final Subclasses ENTRY_CACHES = new Subclasses(MapEntryCache.class);
+
+  private static final class Subclasses extends ClassValue<Constructor<?>> {
+    private final Class<?> baseClass;
+
+    Subclasses(Class<?> baseClass) {
+      this.baseClass = baseClass;
+    }
+
+    @Override
+    protected Constructor<?> computeValue(Class<?> valueClass) {
+      return generateClass(baseClass, valueClass).getDeclaredConstructors()[0];
+    }
+  }
 
   private RowStateGenerator() {}
 
@@ -35,7 +45,7 @@ final class RowStateGenerator {
     try {
       return (RowValueState<T>)
           CodecClasses.findValueClass(overflow.getCodec())
-              .<Constructor<?>>map(CONSTRUCTORS::get)
+              .<Constructor<?>>map(VALUE_STATES::get)
               .orElse(BASE_CONSTRUCTOR)
               .newInstance(row, overflow);
     } catch (ReflectiveOperationException e) {
@@ -43,8 +53,23 @@ final class RowStateGenerator {
     }
   }
 
-  private static Class<?> generateClass(Class<?> valueClass) {
-    Type baseType = Type.getType(RowValueState.class);
+  /** Returns null for a custom codec, and for values without a row layout. */
+  @SuppressWarnings("unchecked") // The class is generated for the codec's values.
+  static <T> @Nullable MapEntryCache<T> createEntryCache(KeyedStore store, Codec<T> codec) {
+    Class<?> valueClass = CodecClasses.findValueClass(codec).orElse(null);
+    if (valueClass == null || RowLayout.countStateWords(codec.getSchema()) == 0) {
+      return null;
+    }
+    try {
+      return (MapEntryCache<T>) ENTRY_CACHES.get(valueClass).newInstance(store, RowLayout.countWords(codec.getSchema()));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot instantiate a generated map entry cache", e);
+    }
+  }
+
+  private static Class<?> generateClass(Class<?> baseClass, Class<?> valueClass) {
+    Type baseType = Type.getType(baseClass);
+    Method baseConstructor = Method.getMethod(baseClass.getDeclaredConstructors()[0]);
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_FRAMES);
     writer.visit(
         Opcodes.V17,
@@ -54,10 +79,10 @@ final class RowStateGenerator {
         baseType.getInternalName(),
         null);
 
-    GeneratorAdapter constructor = addMethod(writer, Method.getMethod(BASE_CONSTRUCTOR));
+    GeneratorAdapter constructor = addMethod(writer, baseConstructor);
     constructor.loadThis();
     constructor.loadArgs();
-    constructor.invokeConstructor(baseType, Method.getMethod(BASE_CONSTRUCTOR));
+    constructor.invokeConstructor(baseType, baseConstructor);
     constructor.returnValue();
     constructor.endMethod();
 
@@ -74,7 +99,7 @@ final class RowStateGenerator {
           .defineHiddenClassWithClassData(writer.toByteArray(), constants, true)
           .lookupClass();
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot generate the value state of " + valueClass.getName(), e);
+      throw new LinkageError("cannot generate the row conversions of " + valueClass.getName(), e);
     }
   }
 

@@ -19,8 +19,12 @@ final class RowTexts {
   private static final int LENGTH_SHIFT = 56;
   private static final long KEY_MARK = -1;
 
+  /** The result of the last successful {@link #tryPackString} or {@link #tryPackText}. */
+  long packedFirstWord;
+
+  long packedSecondWord;
+
   private final KeyedStore store;
-  private final Decoder decoder = Decoder.createForState();
   private final byte[] buffer = new byte[WORD_COUNT * Long.BYTES];
 
   /** The last string that was read, which an update of its record usually writes back. */
@@ -34,18 +38,36 @@ final class RowTexts {
   }
 
   /**
-   * Returns up to eight characters from {@code fromIndex} on as a word, or -1 if any is not ASCII.
+   * Returns up to eight characters from {@code fromIndex} on as a word, or a negative number if any is not ASCII.
    */
   static long packAscii(String value, int fromIndex) {
-    long word = 0;
-    int characterBits = 0;
-    // The constant bound lets the compiler unroll the loop.
-    for (int index = 0; index < Long.BYTES && fromIndex + index < value.length(); index++) {
-      char character = value.charAt(fromIndex + index);
-      characterBits |= character;
-      word |= (long) character << (index * Byte.SIZE);
+    int count = Math.min(value.length() - fromIndex, Long.BYTES);
+    if (count <= 0) {
+      return 0;
     }
-    return characterBits <= Byte.MAX_VALUE ? word : -1;
+    // Overlapping parts replace a loop, whose set-up would cost more than its work.
+    int part = count < Integer.BYTES ? 1 : Integer.BYTES;
+    int rest = count - part;
+    return part == 1
+        ? packCharacter(value, fromIndex, 0) | packCharacter(value, fromIndex, rest / 2) | packCharacter(value, fromIndex, rest)
+        : joinHalves(packHalf(value, fromIndex), packHalf(value, fromIndex + rest), rest);
+  }
+
+  private static long packCharacter(String value, int fromIndex, int position) {
+    long character = value.charAt(fromIndex + position);
+    return character <= Byte.MAX_VALUE ? character << (position * Byte.SIZE) : -1;
+  }
+
+  private static long packHalf(String value, int index) {
+    int first = value.charAt(index);
+    int second = value.charAt(index + 1);
+    int third = value.charAt(index + 2);
+    int fourth = value.charAt(index + 3);
+    return (first | second | third | fourth) <= Byte.MAX_VALUE ? first | (second << 8) | (third << 16) | (fourth << 24) : -1;
+  }
+
+  private static long joinHalves(long low, long high, int highPosition) {
+    return (low | high) < 0 ? -1 : low | (high << (highPosition * Byte.SIZE));
   }
 
   String readString(long[] words, int offset) {
@@ -54,9 +76,8 @@ final class RowTexts {
       String key = store.findStringKey();
       return key != null ? key : readText(words, offset).toString();
     }
-    lastString =
-        Codecs.STRING.readRecord(
-            decoder.reset(buffer, 0, viewText(words[offset], second).getLength()));
+    // A key table stores the length plus 1.
+    lastString = store.strings.getString(words[offset], second + (1L << LENGTH_SHIFT));
     lastFirstWord = words[offset];
     lastSecondWord = second;
     return lastString;
@@ -72,33 +93,33 @@ final class RowTexts {
 
   /** Returns false if the string does not fit. */
   @SuppressWarnings("ReferenceEquality") // An equal string merely takes the longer way.
-  boolean tryWriteString(String value, long[] words, int offset) {
+  boolean tryPackString(String value) {
     if (value == lastString) {
-      return writeWords(lastFirstWord, lastSecondWord, words, offset);
+      return setPackedWords(lastFirstWord, lastSecondWord);
     }
     return requireNonNull(value) == store.findStringKey()
-        ? writeWords(0, KEY_MARK, words, offset)
-        : tryPackString(value, words, offset);
+        ? setPackedWords(0, KEY_MARK)
+        : tryPackCharacters(value);
   }
 
   /** Returns false if the text does not fit. */
-  boolean tryWriteText(Text value, long[] words, int offset) {
+  boolean tryPackText(Text value) {
     if (value.getLength() > MAX_LENGTH) {
-      return value.equals(store.getCurrentKey()) && writeWords(0, KEY_MARK, words, offset);
+      return value.equals(store.getCurrentKey()) && setPackedWords(0, KEY_MARK);
     }
     Arrays.fill(buffer, (byte) 0);
     System.arraycopy(value.getArray(), value.getOffset(), buffer, 0, value.getLength());
     buffer[MAX_LENGTH] = (byte) value.getLength();
-    return writeWords(Words.getWord(buffer, 0), Words.getWord(buffer, Long.BYTES), words, offset);
+    return setPackedWords(Words.getWord(buffer, 0), Words.getWord(buffer, Long.BYTES));
   }
 
-  private boolean tryPackString(String value, long[] words, int offset) {
+  private boolean tryPackCharacters(String value) {
     int length = value.length();
     long first = packAscii(value, 0);
     long second = packAscii(value, Long.BYTES);
     return (length <= MAX_LENGTH && (first | second) >= 0)
-        ? writeWords(first, second | ((long) length << LENGTH_SHIFT), words, offset)
-        : tryWriteText(Text.of(value), words, offset);
+        ? setPackedWords(first, second | ((long) length << LENGTH_SHIFT))
+        : tryPackText(Text.of(value));
   }
 
   private Text viewText(long first, long second) {
@@ -107,9 +128,9 @@ final class RowTexts {
     return Text.wrap(buffer, 0, (int) (second >>> LENGTH_SHIFT));
   }
 
-  private static boolean writeWords(long first, long second, long[] words, int offset) {
-    words[offset] = first;
-    words[offset + 1] = second;
+  private boolean setPackedWords(long first, long second) {
+    packedFirstWord = first;
+    packedSecondWord = second;
     return true;
   }
 }

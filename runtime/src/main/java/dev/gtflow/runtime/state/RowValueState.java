@@ -13,27 +13,25 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link RowStateGenerator} overrides the two conversions for each value class. This class
  * itself serves custom codecs, which meet a row only after an upgrade from a standard one.
  */
-class RowValueState<T> implements ValueState<T> {
-  final RowTexts texts;
+class RowValueState<T> extends RowConverter<T> implements ValueState<T> {
   final RowColumn<?> row;
 
   private final KeyedStore store;
 
   private final ValueColumn<T> overflow;
 
-  /** A failed conversion must leave the row unchanged. */
-  private final long[] newWords;
+  
 
   private int useCount;
 
   RowValueState(RowColumn<?> row, ValueColumn<T> overflow) {
+    super(overflow.store);
     this.row = row;
     this.overflow = overflow;
     store = overflow.store;
-    texts = new RowTexts(store);
+    
 
-    newWords = new long[row.getEndWord() - row.getFirstWord()];
-    newWords[0] = 1;
+    
   }
 
   @Override
@@ -44,12 +42,12 @@ class RowValueState<T> implements ValueState<T> {
 
   @Override
   public final void set(T value) {
-    if (tryConvert(value)) {
-      int offset = useRow();
+    int offset = useRow();
+    if (tryConvert(value, offset + 1)) {
       if (store.rows[offset] == 0) {
+        store.rows[offset] = 1;
         overflow.clear();
       }
-      System.arraycopy(newWords, 0, store.rows, offset, newWords.length);
     } else {
       overflow.set(value);
       row.clear();
@@ -62,6 +60,7 @@ class RowValueState<T> implements ValueState<T> {
     overflow.clear();
   }
 
+  @Override
   T readValue(long[] words, int offset) {
     Encoder encoder = new Encoder();
     RowLayout.encodeWords(overflow.getCodec().getSchema(), words, offset, texts, encoder);
@@ -70,7 +69,7 @@ class RowValueState<T> implements ValueState<T> {
         .read(new Decoder().reset(encoder.getArray(), 0, encoder.getLength()));
   }
 
-  /** Returns false if the value does not fit. */
+  @Override
   boolean tryWriteValue(T value, long[] words, int offset) {
     return false;
   }
@@ -87,9 +86,9 @@ class RowValueState<T> implements ValueState<T> {
     return store.currentRow + row.getFirstWord();
   }
 
-  private boolean tryConvert(T value) {
+  private boolean tryConvert(T value, int offset) {
     try {
-      return tryWriteValue(value, newWords, 1);
+      return tryWriteValue(value, store.rows, offset);
     } catch (NullPointerException e) {
       // The codec fails too, with a message that names the record.
       return false;

@@ -16,6 +16,10 @@ final class SlotArray<T> {
     return array == null ? 0 : ARRAY_OVERHEAD_BYTES + array.length;
   }
 
+  boolean contains(int slot) {
+    return presentSlots.contains(slot);
+  }
+
   @SuppressWarnings("unchecked") // Only set() stores elements.
   @Nullable T get(int slot) {
     return presentSlots.contains(slot) ? (T) elements[slot] : null;
@@ -39,5 +43,10 @@ final class SlotArray<T> {
     } else {
       presentSlots.add(slot);
     }
+  }
+
+  /** Loads the slot's reference into the cache without following it, and returns 1 if it is set. */
+  int loadReference(int slot) {
+    return slot < elements.length && elements[slot] != null ? 1 : 0;
   }
 }

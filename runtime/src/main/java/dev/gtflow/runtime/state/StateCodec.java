@@ -11,10 +11,11 @@ final class StateCodec<T> {
 
   private final Codec<T> codec;
 
-  private final Decoder decoder = Decoder.createForState();
+  private final Decoder decoder;
   private Encoder encoder = new Encoder();
 
-  StateCodec(Codec<T> codec) {
+  StateCodec(KeyedStore store, Codec<T> codec) {
+    decoder = Decoder.createForState(store.strings);
     this.codec = codec;
   }
 

@@ -15,7 +15,7 @@ final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
 
   ValueColumn(KeyedStore store, Codec<T> codec) {
     super(store);
-    this.codec = new StateCodec<>(codec);
+    this.codec = new StateCodec<>(store, codec);
     cache = CodecClasses.isCacheable(codec) ? new ValueCache<>(store.getNodeMemory()) : null;
   }
 
