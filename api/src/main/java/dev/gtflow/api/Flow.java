@@ -1,9 +1,7 @@
 package dev.gtflow.api;
 
-import dev.gtflow.api.compile.ClassCopier;
-import dev.gtflow.api.operator.Operator;
-import java.lang.invoke.MethodHandles;
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.compile.ClassCopier;
 import dev.gtflow.api.graph.ChannelType;
 import dev.gtflow.api.graph.Delivery;
 import dev.gtflow.api.graph.Ordering;
@@ -11,8 +9,10 @@ import dev.gtflow.api.graph.StageKind;
 import dev.gtflow.api.graph.TypeRules;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.operator.StageContext;
+import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -29,9 +29,12 @@ import java.util.stream.Stream;
  * @param <D> {@link ExactlyOnce} or {@link AtLeastOnce}
  */
 public sealed class Flow<T, O extends Unordered, D extends AtLeastOnce> permits KeyedFlow {
-  private static final ClassCopier<Operator> MAPS = new ClassCopier<>(MethodHandles.lookup(), MapOperator.class);
-  private static final ClassCopier<Operator> FILTERS = new ClassCopier<>(MethodHandles.lookup(), FilterOperator.class);
-  private static final ClassCopier<Operator> FLAT_MAPS = new ClassCopier<>(MethodHandles.lookup(), FlatMapOperator.class);
+  private static final ClassCopier<Operator> MAPS =
+      new ClassCopier<>(MethodHandles.lookup(), MapOperator.class);
+  private static final ClassCopier<Operator> FILTERS =
+      new ClassCopier<>(MethodHandles.lookup(), FilterOperator.class);
+  private static final ClassCopier<Operator> FLAT_MAPS =
+      new ClassCopier<>(MethodHandles.lookup(), FlatMapOperator.class);
 
   private final Pipeline pipeline;
   private final Codec<T> codec;
@@ -134,10 +137,13 @@ public sealed class Flow<T, O extends Unordered, D extends AtLeastOnce> permits 
     return TypeRules.inferMergedType(origins.stream().map(Origin::type).toList());
   }
 
-  private <R> Flow<R, O, D> addTransform(String name, Codec<R> resultCodec, ClassCopier<Operator> operators, Object function) {
+  private <R> Flow<R, O, D> addTransform(
+      String name, Codec<R> resultCodec, ClassCopier<Operator> operators, Object function) {
     return createStage(name, StageKind.TRANSFORM)
         .addInput(this, getType())
-        .buildSingleOutput(resultCodec, (context, emitter) -> operators.createInstance(function, 0, function, emitter));
+        .buildSingleOutput(
+            resultCodec,
+            (context, emitter) -> operators.createInstance(function, 0, function, emitter));
   }
 
   private <P extends Unordered, E extends AtLeastOnce> Flow<T, P, E> mapOrigins(

@@ -4,7 +4,9 @@ import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.OneInputOperator;
 import java.util.function.Function;
 
-/** Emits the result of a function for each record. Each function class gets a copy of this class. */
+/**
+ * Emits the result of a function for each record. Each function class gets a copy of this class.
+ */
 final class MapOperator<T, R> implements OneInputOperator<T> {
   private final Function<? super T, ? extends R> function;
   private final Emitter<R> emitter;

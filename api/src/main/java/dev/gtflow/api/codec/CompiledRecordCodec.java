@@ -17,7 +17,8 @@ final class CompiledRecordCodec<T> extends RecordCodec<T> {
   /** Of type {@code (Decoder)Object}. */
   private static final MethodHandle READER = getHandle(1);
 
-  CompiledRecordCodec(Class<T> type, Schema schema, @Nullable MethodHandle copier, List<Codec<?>> componentCodecs) {
+  CompiledRecordCodec(
+      Class<T> type, Schema schema, @Nullable MethodHandle copier, List<Codec<?>> componentCodecs) {
     super(type, schema, copier, componentCodecs);
   }
 
@@ -26,7 +27,11 @@ final class CompiledRecordCodec<T> extends RecordCodec<T> {
     try {
       WRITER.invokeExact(encoder, (Object) value);
     } catch (NullPointerException e) {
-      throw new CodecException("cannot encode null in " + getSchema().name() + "; use Optional for a component that may be absent", e);
+      throw new CodecException(
+          "cannot encode null in "
+              + getSchema().name()
+              + "; use Optional for a component that may be absent",
+          e);
     } catch (RuntimeException | Error e) {
       throw e;
     } catch (Throwable e) {
@@ -59,7 +64,8 @@ final class CompiledRecordCodec<T> extends RecordCodec<T> {
 
   private static MethodHandle getHandle(int index) {
     try {
-      return MethodHandles.classDataAt(MethodHandles.lookup(), ConstantDescs.DEFAULT_NAME, MethodHandle.class, index);
+      return MethodHandles.classDataAt(
+          MethodHandles.lookup(), ConstantDescs.DEFAULT_NAME, MethodHandle.class, index);
     } catch (IllegalAccessException e) {
       throw new LinkageError("cannot read the class data of a record codec", e);
     }

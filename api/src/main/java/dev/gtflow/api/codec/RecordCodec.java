@@ -13,7 +13,8 @@ abstract class RecordCodec<T> implements Codec<T> {
   /** Of type {@code (Object)Object}, or null if all components are immutable. */
   private final @Nullable MethodHandle copier;
 
-  RecordCodec(Class<T> type, Schema schema, @Nullable MethodHandle copier, List<Codec<?>> componentCodecs) {
+  RecordCodec(
+      Class<T> type, Schema schema, @Nullable MethodHandle copier, List<Codec<?>> componentCodecs) {
     this.type = type;
     this.schema = schema;
     this.copier = copier;

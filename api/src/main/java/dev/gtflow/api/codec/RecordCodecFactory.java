@@ -1,8 +1,8 @@
 package dev.gtflow.api.codec;
 
-import dev.gtflow.api.compile.ClassCopier;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.lang.invoke.MethodType.methodType;
+
+import dev.gtflow.api.compile.ClassCopier;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.ParameterizedType;
@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /** Derives a {@link RecordCodec} from a record's declaration. Reflection happens only here. */
@@ -49,7 +50,8 @@ final class RecordCodecFactory {
 
   @SuppressWarnings("unchecked") // Each class has its own codec.
   <T> Codec<T> createRecordCodec(Class<T> type) {
-    return (Codec<T>) CODECS.get(type).updateAndGet(codec -> codec != null ? codec : deriveCodec(type));
+    return (Codec<T>)
+        CODECS.get(type).updateAndGet(codec -> codec != null ? codec : deriveCodec(type));
   }
 
   private <T> Codec<T> deriveCodec(Class<T> type) {
@@ -103,13 +105,19 @@ final class RecordCodecFactory {
             MethodHandles.filterArguments(constructor, 0, componentCopiers),
             methodType(type, type),
             new int[components.length]);
-    List<MethodHandle> handles = List.of(writer.asType(methodType(void.class, Encoder.class, Object.class)), reader.asType(methodType(Object.class, Decoder.class)));
-    return (Codec<T>) ClassCopier.copyClass(LOOKUP, CompiledRecordCodec.class, handles).newInstance(type,
-        new Schema(Schema.Kind.RECORD, type.getSimpleName(), fields, List.of()),
-        codecs.stream().allMatch(Codec::hasImmutableValues)
-            ? null
-            : copier.asType(methodType(Object.class, Object.class)),
-        List.copyOf(codecs));
+    List<MethodHandle> handles =
+        List.of(
+            writer.asType(methodType(void.class, Encoder.class, Object.class)),
+            reader.asType(methodType(Object.class, Decoder.class)));
+    return (Codec<T>)
+        ClassCopier.copyClass(LOOKUP, CompiledRecordCodec.class, handles)
+            .newInstance(
+                type,
+                new Schema(Schema.Kind.RECORD, type.getSimpleName(), fields, List.of()),
+                codecs.stream().allMatch(Codec::hasImmutableValues)
+                    ? null
+                    : copier.asType(methodType(Object.class, Object.class)),
+                List.copyOf(codecs));
   }
 
   private static MethodHandle findCopier(Class<?> type, Codec<?> codec)

@@ -30,7 +30,8 @@ public final class Utf8 {
     return -1;
   }
 
-  @SuppressWarnings("deprecation") // This constructor is right for ASCII, and small enough to inline.
+  @SuppressWarnings(
+      "deprecation") // This constructor is right for ASCII, and small enough to inline.
   static String decode(byte[] array, int offset, int length) {
     return length < 2 * Long.BYTES && isShortAscii(array, offset, length)
         ? new String(array, 0, offset, length)

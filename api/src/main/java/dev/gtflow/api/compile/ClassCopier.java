@@ -1,10 +1,10 @@
 package dev.gtflow.api.compile;
 
-import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,19 +40,27 @@ public final class ClassCopier<T> {
   @SuppressWarnings("unchecked") // A copy has the interfaces of the template.
   public T createInstance(Object callee, int inputIndex, Object... arguments) {
     try {
-      return (T) constructorsByCallee.get(callee.getClass())
-          .computeIfAbsent(inputIndex, unused -> copyClass(lookup, template, List.of()))
-          .newInstance(arguments);
+      return (T)
+          constructorsByCallee
+              .get(callee.getClass())
+              .computeIfAbsent(inputIndex, unused -> copyClass(lookup, template, List.of()))
+              .newInstance(arguments);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot instantiate a copy of " + template.getName(), e);
     }
   }
 
   /** Returns the constructor of a new copy of {@code template}, which has {@code classData}. */
-  public static Constructor<?> copyClass(MethodHandles.Lookup lookup, Class<?> template, List<?> classData) {
-    try (InputStream classFile = template.getResourceAsStream(template.getSimpleName() + ".class")) {
+  public static Constructor<?> copyClass(
+      MethodHandles.Lookup lookup, Class<?> template, List<?> classData) {
+    try (InputStream classFile =
+        template.getResourceAsStream(template.getSimpleName() + ".class")) {
       byte[] bytecode = Objects.requireNonNull(classFile).readAllBytes();
-      Constructor<?> constructor = lookup.defineHiddenClassWithClassData(bytecode, classData, true).lookupClass().getDeclaredConstructors()[0];
+      Constructor<?> constructor =
+          lookup
+              .defineHiddenClassWithClassData(bytecode, classData, true)
+              .lookupClass()
+              .getDeclaredConstructors()[0];
       constructor.setAccessible(true);
       return constructor;
     } catch (IOException | IllegalAccessException e) {

@@ -48,10 +48,19 @@ enum PlainJobs implements Job {
   /** Several small functions in a row. */
   TRANSFORMS {
     @Override
-    Flow<?, KeyOrdered, ExactlyOnce> addStages(KeyedFlow<String, Purchase, KeyOrdered, ExactlyOnce> purchases) {
+    Flow<?, KeyOrdered, ExactlyOnce> addStages(
+        KeyedFlow<String, Purchase, KeyOrdered, ExactlyOnce> purchases) {
       return purchases
           .filter("paid", purchase -> purchase.cents() > 0)
-          .map("add-tax", PURCHASES.codec(), purchase -> new Purchase(purchase.user(), purchase.product(), purchase.timeMs(), purchase.cents() * 119 / 100))
+          .map(
+              "add-tax",
+              PURCHASES.codec(),
+              purchase ->
+                  new Purchase(
+                      purchase.user(),
+                      purchase.product(),
+                      purchase.timeMs(),
+                      purchase.cents() * 119 / 100))
           .filter("dated", purchase -> purchase.timeMs() > 0)
           .map("to-totals", TOTALS.codec(), Totals.EMPTY::add)
           .filter("large", totals -> totals.cents() > 11_880)

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Passes records to one input of an operator, with the record's key selected. The first keyed stage
  * on a record's path buffers it, so that the keys' state can be prefetched.
  *
- * <p>Each operator class and input gets a copy of this class, so it must have no lambdas or nested classes.
+ * <p>Each operator class and input gets a copy of this class, so it must have no lambdas or nested
+ * classes.
  */
 final class StageInput implements BufferedEmitter {
   private final String stageName;

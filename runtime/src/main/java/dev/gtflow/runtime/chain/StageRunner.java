@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.compile.ClassCopier;
 import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.graph.StageKind;
 import dev.gtflow.api.graph.StateSpec;
@@ -12,8 +13,6 @@ import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
-import dev.gtflow.api.compile.ClassCopier;
-import java.lang.invoke.MethodHandles;
 import dev.gtflow.api.plan.StageCode;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
@@ -21,6 +20,7 @@ import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.runtime.state.CountColumn;
 import dev.gtflow.runtime.state.TimerColumn;
+import java.lang.invoke.MethodHandles;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,8 +33,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One stage in one task: its operator, the context that the operator sees, and its timers. */
 final class StageRunner implements KeyedContext<Object> {
-  private static final ClassCopier<BufferedEmitter> INPUTS = new ClassCopier<>(MethodHandles.lookup(), StageInput.class);
-  private static final ClassCopier<OneInputOperator<Object>> ADAPTERS = new ClassCopier<>(MethodHandles.lookup(), TwoInputAdapter.class);
+  private static final ClassCopier<BufferedEmitter> INPUTS =
+      new ClassCopier<>(MethodHandles.lookup(), StageInput.class);
+  private static final ClassCopier<OneInputOperator<Object>> ADAPTERS =
+      new ClassCopier<>(MethodHandles.lookup(), TwoInputAdapter.class);
 
   private final Stage stage;
   private final StageCode code;
@@ -82,13 +84,19 @@ final class StageRunner implements KeyedContext<Object> {
 
   @SuppressWarnings("unchecked") // The type checker has matched the element types.
   Emitter<Object> createInput(int inputIndex) {
-    OneInputOperator<Object> input = stage.inputs().size() == 1 ? (OneInputOperator<Object>) operator : ADAPTERS.createInstance(operator, inputIndex, operator, inputIndex);
-    BufferedEmitter emitter = INPUTS.createInstance(operator, inputIndex,
-                stage.name(),
-                invocation,
-                applyGuard(input, code.inputCodecs().get(inputIndex)),
-                code,
-                inputIndex);
+    OneInputOperator<Object> input =
+        stage.inputs().size() == 1
+            ? (OneInputOperator<Object>) operator
+            : ADAPTERS.createInstance(operator, inputIndex, operator, inputIndex);
+    BufferedEmitter emitter =
+        INPUTS.createInstance(
+            operator,
+            inputIndex,
+            stage.name(),
+            invocation,
+            applyGuard(input, code.inputCodecs().get(inputIndex)),
+            code,
+            inputIndex);
     if (stage.key().isPresent()) {
       invocation.addBufferedInput(emitter);
     }

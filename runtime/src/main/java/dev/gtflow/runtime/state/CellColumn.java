@@ -51,7 +51,9 @@ abstract class CellColumn<C> extends UpdatedColumn {
         // Most cells need no loop, whose mispredicted exit would stop the loads from overlapping.
         int last = Math.min(bytes.length, MAX_PREFETCHED_BYTES) - 1;
         bits += last < 0 ? 0 : bytes[last] + bytes[last >> 1];
-        for (int position = last - CACHE_LINE_BYTES; position > CACHE_LINE_BYTES; position -= CACHE_LINE_BYTES) {
+        for (int position = last - CACHE_LINE_BYTES;
+            position > CACHE_LINE_BYTES;
+            position -= CACHE_LINE_BYTES) {
           bits += bytes[position] + bytes[CACHE_LINE_BYTES];
         }
       }

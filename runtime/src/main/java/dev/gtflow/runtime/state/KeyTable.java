@@ -19,7 +19,8 @@ final class KeyTable {
   private static final int TAG_SHIFT = 56;
   private static final long LONG_KEY_TAG = 0xFFL << TAG_SHIFT;
   private static final int INITIAL_CAPACITY = 16;
-  private static final int SLOT_OVERHEAD_BYTES = 32;
+  private static final int SLOT_OVERHEAD_BYTES = 20;
+  private static final int GROWTH_DIVISOR = 4;
 
   /** Replaced when the table grows. The second word of a free slot is 0. */
   long[] rows;
@@ -72,12 +73,16 @@ final class KeyTable {
   }
 
   long computeFirstWord(byte[] key, int offset, int length) {
-    return length <= MAX_INLINE_LENGTH ? readFirstWord(key, offset, length) : hashLongKey(key, offset, length);
+    return length <= MAX_INLINE_LENGTH
+        ? readFirstWord(key, offset, length)
+        : hashLongKey(key, offset, length);
   }
 
   /** Returns the first word of an inline key. */
   static long readFirstWord(byte[] key, int offset, int length) {
-    return length < Long.BYTES ? Words.getPartialWord(key, offset, length) : Words.getWord(key, offset);
+    return length < Long.BYTES
+        ? Words.getPartialWord(key, offset, length)
+        : Words.getWord(key, offset);
   }
 
   static long computeSecondWord(byte[] key, int offset, int length) {
@@ -198,7 +203,7 @@ final class KeyTable {
       firstFreeSlot = (int) rows[getRowOffset(slot)];
     } else {
       if (getRowOffset(slotLimit) == rows.length) {
-        grow(Math.multiplyExact(slotLimit, 2));
+        grow(slotLimit + slotLimit / GROWTH_DIVISOR);
       }
       slot = slotLimit++;
     }
@@ -213,17 +218,22 @@ final class KeyTable {
   }
 
   /**
-   * Grows to {@code slotCount} and a margin in one step, which touches less memory than doubling.
+   * Grows to {@code slotCount} and a margin in one step, which touches less memory than several.
    */
   void reserveSlots(int slotCount) {
-    if (slotCount > rows.length / rowLength) {
-      grow(Math.max(slotCount + slotCount / 8, 2 * (rows.length / rowLength)));
+    int capacity = rows.length / rowLength;
+    if (slotCount > capacity) {
+      grow(Math.max(slotCount + slotCount / 8, capacity + capacity / GROWTH_DIVISOR));
     }
   }
 
   private void grow(int capacity) {
     rows = Arrays.copyOf(rows, Math.multiplyExact(capacity, rowLength));
-    index = new int[Math.multiplyExact(Integer.highestOneBit(capacity - 1), 4)];
+    int indexLength = Math.multiplyExact(Integer.highestOneBit(capacity - 1), 4);
+    if (indexLength == index.length) {
+      return;
+    }
+    index = new int[indexLength];
     for (int slot = 0; slot < slotLimit; slot++) {
       if (isOccupied(slot)) {
         addToIndex(slot);
@@ -241,9 +251,9 @@ final class KeyTable {
     index[position] = (hash & ~mask) | (slot + 1);
   }
 
-  // The array of rows is up to half empty.
+  // The array of rows is up to a fifth empty. The rest is a margin for its copy while it grows.
   private long estimateBytes(byte @Nullable [] longKey) {
-    return 2L * Long.BYTES * rowLength + SLOT_OVERHEAD_BYTES + SlotArray.estimateBytes(longKey);
+    return 3L * Long.BYTES * rowLength / 2 + SLOT_OVERHEAD_BYTES + SlotArray.estimateBytes(longKey);
   }
 
   private int hashSlot(int slot) {

@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.state;
 
-import java.util.Objects;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
@@ -9,6 +8,7 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.MapState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
@@ -80,7 +80,8 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
 
   @Override
   long prefetchCells(int[] slots, int slotCount) {
-    return super.prefetchCells(slots, slotCount) + (cache == null ? 0 : cache.prefetchEntries(slots, slotCount));
+    return super.prefetchCells(slots, slotCount)
+        + (cache == null ? 0 : cache.prefetchEntries(slots, slotCount));
   }
 
   @Override
@@ -124,7 +125,10 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
     byte[] bucket = selectBucket(Objects.requireNonNull(findCurrentCell()), hash);
     int lastFound = MapBucket.getLastFound(bucket);
     int entry = MapBucket.findEntry(bucket, key, hash);
-    V value = MapBucket.isPresent(bucket, entry) ? valueCodec.decode(MapBucket.getValue(bucket, entry)) : null;
+    V value =
+        MapBucket.isPresent(bucket, entry)
+            ? valueCodec.decode(MapBucket.getValue(bucket, entry))
+            : null;
     if (cache != null) {
       if (value != null && entry == lastFound) {
         cache.recordRepeatedRead(key, value);

@@ -34,7 +34,8 @@ abstract class MapEntryCache<V> extends RowConverter<V> {
     super(store);
     this.store = store;
     entryLength = KeyTable.KEY_WORD_COUNT + valueWordCount;
-    long maxBytes = Math.min(MAX_BYTES, store.getNodeMemory().getLimitBytes() / STATE_LIMIT_DIVISOR);
+    long maxBytes =
+        Math.min(MAX_BYTES, store.getNodeMemory().getLimitBytes() / STATE_LIMIT_DIVISOR);
     maxSlotCount = (int) (maxBytes / Long.BYTES / entryLength);
   }
 
@@ -55,7 +56,9 @@ abstract class MapEntryCache<V> extends RowConverter<V> {
   final void recordRepeatedRead(Text mapKey, V value) {
     score = Math.min(score + 1, MAX_SCORE);
     int slot = store.currentSlot;
-    if (score < ENABLING_SCORE || slot >= maxSlotCount || mapKey.getLength() > KeyTable.MAX_INLINE_LENGTH) {
+    if (score < ENABLING_SCORE
+        || slot >= maxSlotCount
+        || mapKey.getLength() > KeyTable.MAX_INLINE_LENGTH) {
       return;
     }
     if (slot >= slotCount) {
@@ -96,7 +99,9 @@ abstract class MapEntryCache<V> extends RowConverter<V> {
     long bits = 0;
     if (hitCount > count / 4 && slotCount > 0) {
       for (int index = 0; index < count; index++) {
-        bits += KeyPrefetcher.loadWords(entries, Math.min(slots[index], slotCount - 1) * entryLength, entryLength);
+        bits +=
+            KeyPrefetcher.loadWords(
+                entries, Math.min(slots[index], slotCount - 1) * entryLength, entryLength);
       }
     }
     hitCount = 0;

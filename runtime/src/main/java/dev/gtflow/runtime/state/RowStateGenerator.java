@@ -1,12 +1,12 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Codec;
-import org.jspecify.annotations.Nullable;
 import dev.gtflow.api.codec.CodecClasses;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -14,9 +14,9 @@ import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.commons.Method;
 
 /**
- * Generates subclasses of {@link RowValueState} and {@link MapEntryCache} for each value class. A job's call site then sees
- * one class with straight-line conversions, which the JIT compiler inlines, often without
- * allocating the value. See journal/state-layout.md.
+ * Generates subclasses of {@link RowValueState} and {@link MapEntryCache} for each value class. A
+ * job's call site then sees one class with straight-line conversions, which the JIT compiler
+ * inlines, often without allocating the value. See journal/state-layout.md.
  */
 final class RowStateGenerator {
   private static final Constructor<?> BASE_CONSTRUCTOR =
@@ -61,7 +61,8 @@ final class RowStateGenerator {
       return null;
     }
     try {
-      return (MapEntryCache<T>) ENTRY_CACHES.get(valueClass).newInstance(store, RowLayout.countWords(codec.getSchema()));
+      return (MapEntryCache<T>)
+          ENTRY_CACHES.get(valueClass).newInstance(store, RowLayout.countWords(codec.getSchema()));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot instantiate a generated map entry cache", e);
     }

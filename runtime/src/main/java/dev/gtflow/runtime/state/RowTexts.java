@@ -2,8 +2,6 @@ package dev.gtflow.runtime.state;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Words;
 import java.util.Arrays;
@@ -38,7 +36,8 @@ final class RowTexts {
   }
 
   /**
-   * Returns up to eight characters from {@code fromIndex} on as a word, or a negative number if any is not ASCII.
+   * Returns up to eight characters from {@code fromIndex} on as a word, or a negative number if any
+   * is not ASCII.
    */
   static long packAscii(String value, int fromIndex) {
     int count = Math.min(value.length() - fromIndex, Long.BYTES);
@@ -49,7 +48,9 @@ final class RowTexts {
     int part = count < Integer.BYTES ? 1 : Integer.BYTES;
     int rest = count - part;
     return part == 1
-        ? packCharacter(value, fromIndex, 0) | packCharacter(value, fromIndex, rest / 2) | packCharacter(value, fromIndex, rest)
+        ? packCharacter(value, fromIndex, 0)
+            | packCharacter(value, fromIndex, rest / 2)
+            | packCharacter(value, fromIndex, rest)
         : joinHalves(packHalf(value, fromIndex), packHalf(value, fromIndex + rest), rest);
   }
 
@@ -63,7 +64,9 @@ final class RowTexts {
     int second = value.charAt(index + 1);
     int third = value.charAt(index + 2);
     int fourth = value.charAt(index + 3);
-    return (first | second | third | fourth) <= Byte.MAX_VALUE ? first | (second << 8) | (third << 16) | (fourth << 24) : -1;
+    return (first | second | third | fourth) <= Byte.MAX_VALUE
+        ? first | (second << 8) | (third << 16) | (fourth << 24)
+        : -1;
   }
 
   private static long joinHalves(long low, long high, int highPosition) {

@@ -20,8 +20,6 @@ class RowValueState<T> extends RowConverter<T> implements ValueState<T> {
 
   private final ValueColumn<T> overflow;
 
-  
-
   private int useCount;
 
   RowValueState(RowColumn<?> row, ValueColumn<T> overflow) {
@@ -29,9 +27,6 @@ class RowValueState<T> extends RowConverter<T> implements ValueState<T> {
     this.row = row;
     this.overflow = overflow;
     store = overflow.store;
-    
-
-    
   }
 
   @Override

@@ -1,9 +1,8 @@
 package dev.gtflow.runtime.state;
 
-import java.util.SplittableRandom;
 import dev.gtflow.api.codec.StringFactory;
 import dev.gtflow.api.codec.Text;
-
+import java.util.SplittableRandom;
 
 /**
  * The short strings that a store has decoded lately. State repeats keys and names, and finding a
@@ -17,7 +16,8 @@ final class StringCache implements StringFactory {
   /** An entry takes about 80 bytes, so a cache takes at most 0.5% of the state limit. */
   private static final int LIMIT_BYTES_PER_ENTRY = 16 << 10;
 
-  private static final int HASH_SHIFT = Long.numberOfLeadingZeros(INDEX_POSITIONS_PER_ENTRY * MAX_CAPACITY - 1);
+  private static final int HASH_SHIFT =
+      Long.numberOfLeadingZeros(INDEX_POSITIONS_PER_ENTRY * MAX_CAPACITY - 1);
 
   private final KeyedStore store;
   private final byte[] buffer = new byte[KeyTable.KEY_WORD_COUNT * Long.BYTES];
@@ -46,7 +46,8 @@ final class StringCache implements StringFactory {
     long first = KeyTable.readFirstWord(array, offset, length);
     long second = KeyTable.computeSecondWord(array, offset, length);
     // There are too many keys to cache, and they would displace the names.
-    boolean isKey = store.rows[store.currentRow] == first && store.rows[store.currentRow + 1] == second;
+    boolean isKey =
+        store.rows[store.currentRow] == first && store.rows[store.currentRow + 1] == second;
     String key = isKey ? store.findStringKey() : null;
     return key != null ? key : getString(first, second);
   }

@@ -15,10 +15,20 @@ import org.junit.jupiter.api.Test;
 class StateCacheTest {
   private record Entry(String owner, String name, long number) {}
 
-  private static final List<String> MAP_KEYS = List.of("", "a", "nine bytes", "nine byteS", "a map key above 15 bytes", "a map key above 15 bytes too");
+  private static final List<String> MAP_KEYS =
+      List.of(
+          "",
+          "a",
+          "nine bytes",
+          "nine byteS",
+          "a map key above 15 bytes",
+          "a map key above 15 bytes too");
 
-  private final KeyedStore store = new KeyedStore(new StateMemory(1 << 30), new SpillFile(new Simulator(0).createDisk(), "spill"), 1);
-  private final MapState<String, Entry> map = store.createMapState("map", Codecs.STRING, Codecs.ofRecord(Entry.class));
+  private final KeyedStore store =
+      new KeyedStore(
+          new StateMemory(1 << 30), new SpillFile(new Simulator(0).createDisk(), "spill"), 1);
+  private final MapState<String, Entry> map =
+      store.createMapState("map", Codecs.STRING, Codecs.ofRecord(Entry.class));
   private String currentKey = "";
 
   StateCacheTest() {
@@ -63,7 +73,8 @@ class StateCacheTest {
   void aStringIsPackedLikeItsBytesUnlessItIsNotAscii() {
     for (int length = 0; length <= Long.BYTES; length++) {
       String ascii = "ab\0defg\177".substring(0, length);
-      assertThat(RowTexts.packAscii(ascii, 0)).isEqualTo(KeyTable.readFirstWord(Codecs.STRING.encode(ascii), 0, length));
+      assertThat(RowTexts.packAscii(ascii, 0))
+          .isEqualTo(KeyTable.readFirstWord(Codecs.STRING.encode(ascii), 0, length));
       for (int index = 0; index < length; index++) {
         for (String character : List.of("\200", "š")) {
           String other = ascii.substring(0, index) + character + ascii.substring(index + 1);

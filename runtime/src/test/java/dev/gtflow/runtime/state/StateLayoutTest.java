@@ -200,6 +200,21 @@ class StateLayoutTest {
     assertThat(states.store.getUsedBytes()).isBetween(200_000L, 300_000L);
   }
 
+  /** Version 0.1.0 counted 104 bytes and the encoded value, which has about 25. */
+  @Test
+  void aSmallRecordTakesNoMoreMemoryThanItsEncodedFormDid() {
+    record Totals(String user, String product, long count, long cents) {}
+    KeyedStore store =
+        new KeyedStore(
+            new StateMemory(1 << 30), new SpillFile(new Simulator(0).createDisk(), "spill"), 1);
+    ValueState<Totals> totals = store.createValueState("totals", Codecs.ofRecord(Totals.class));
+    store.open();
+    store.selectKey(new byte[9], 0, 9);
+    totals.set(new Totals("user12345", "product12", 100, 100_000));
+
+    assertThat(store.getUsedBytes()).isBetween(72L, 129L);
+  }
+
   private static Value createValue(Random random) {
     Supplier<String> strings = () -> STRINGS.get(random.nextInt(STRINGS.size()));
     Inner inner =
