@@ -33,10 +33,14 @@ a thread that takes about 5% of a cluster's CPU time. Trailers add 1.6% to the b
 
 ## Two copies, and a manifest of shards
 
-Each batch ends with a second copy of its metadata and header. The copies share no 512-byte sector. Separate 4 KiB pages would double
-the bytes of small batches, so the loss of a whole page can still take both.
+Each batch ends with a second copy of its metadata and header. At first the copies only avoided a common 512-byte sector, because separate
+4 KiB pages double the bytes of small batches. That was the wrong unit: current devices have 4 KiB physical sectors, and a buffered read fails for
+a whole page. The copies now share no page, which costs at most 4 KiB for each sync.
 
-That matters only in the last file. Every file's first batch already had all marks, and now also lists the entries in older files. Any loss there
+A zeroed page in the last batch still looked like a torn write, however long ago the batch was confirmed. A journal that is idle for 0.5 s after
+a batch with shards therefore writes an empty one. Unlike a commit marker, that costs a busy journal nothing.
+
+The loss of both copies matters only in the last file. Every file's first batch already had all marks, and now also lists the entries in older files. Any loss there
 is thus a known set of shards, which the server reports as stored but unreadable. That set replaced the tombstones of version 1.
 
 Corrupt metadata is not rewritten in place. The file is handed to compaction, which exists anyway and abandons the bad sector.

@@ -177,6 +177,8 @@ class RepairTest {
     appendEntries(100);
     Storage storage = getServer(1).getStorage();
     SimulatedDisk disk = getServer(1).getDisk();
+    // An idle journal writes one more batch.
+    cluster.simulator.runFor(Duration.ofSeconds(1));
 
     disk.setCapacityBytes(disk.getUsedBytes() + 40 * ENTRY_BYTES);
     cluster.simulator.runFor(Duration.ofSeconds(3));

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Predicate;
@@ -40,12 +41,12 @@ abstract class DirectoryDisk implements Disk {
 
   @Override
   public List<String> list(String directory) throws IOException {
-    return listNames(directory, Files::isRegularFile);
+    return listNames(directory, BasicFileAttributes::isRegularFile);
   }
 
   @Override
   public List<String> listDirectories(String directory) throws IOException {
-    return listNames(directory, Files::isDirectory);
+    return listNames(directory, BasicFileAttributes::isDirectory);
   }
 
   @Override
@@ -68,14 +69,25 @@ abstract class DirectoryDisk implements Disk {
     }
   }
 
-  private List<String> listNames(String directory, Predicate<Path> filter) throws IOException {
+  private List<String> listNames(String directory, Predicate<BasicFileAttributes> filter) throws IOException {
     if (!exists(directory)) {
       return List.of();
     }
     try (Stream<Path> paths = Files.list(root.resolve(directory))) {
-      return paths.filter(filter).map(path -> path.getFileName().toString()).sorted().toList();
+      return paths.filter(path -> hasAttributes(path, filter)).map(path -> path.getFileName().toString()).sorted().toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    }
+  }
+
+  // Files.isRegularFile would report an I/O error as a missing file.
+  private static boolean hasAttributes(Path path, Predicate<BasicFileAttributes> filter) {
+    try {
+      return filter.test(Files.readAttributes(path, BasicFileAttributes.class));
+    } catch (NoSuchFileException e) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

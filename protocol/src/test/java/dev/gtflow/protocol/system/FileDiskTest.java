@@ -42,6 +42,15 @@ class FileDiskTest {
   }
 
   @Test
+  void failsAListingInsteadOfOmittingAFileWithUnreadableAttributes() throws IOException {
+    try (FileDisk disk = openDisk()) {
+      Files.createSymbolicLink(root.resolve("loop"), root.resolve("loop"));
+
+      assertThatIOException().isThrownBy(() -> disk.list(""));
+    }
+  }
+
+  @Test
   void syncsANewDirectoryOnTheRetryOfAFailedSync() throws IOException {
     try (FileDisk disk = openDisk()) {
       failsNextSync = true;

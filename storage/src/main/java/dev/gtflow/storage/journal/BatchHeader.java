@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The start and the end of a journal batch, whose content is: header, metadata, the shards' data,
- * padding, metadata, header. The two copies share no sector.
+ * padding, metadata, header. The two copies share no page.
  *
  * @param fileId tells the batch from the leftovers in a recycled file
  * @param position counts the journal's batches

@@ -32,6 +32,7 @@ final class GroupCommitter {
   private static final long SLOW_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long DELAY_NANOS_PER_LOG = TimeUnit.MICROSECONDS.toNanos(600);
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long SUCCESSOR_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_QUEUED_BYTES = 64 << 20;
   private static final int MAX_CALLBACK_COUNT = 1 << 16;
   private static final int MAX_DELAYED_BYTES = 1 << 20;
@@ -164,6 +165,24 @@ final class GroupCommitter {
     awaitCommit(callback);
   }
 
+  /**
+   * Ensures that another batch soon follows {@code batch}. Until then, a lost page of its shards
+   * would look like a torn write.
+   */
+  void scheduleSuccessor(StoredBatch batch) {
+    if (batch.metadata().shards().isEmpty()) {
+      return;
+    }
+    long position = batch.header().position();
+    mainLoop.schedule(
+        SUCCESSOR_DELAY_NANOS,
+        () -> {
+          if (index.getPosition() == position) {
+            forceCommit(() -> {});
+          }
+        });
+  }
+
   /** Starts a batch after this pass of the loop, if there is anything to write or release. */
   void scheduleWrite() {
     if (!isScheduled && writing == null) {
@@ -262,6 +281,7 @@ final class GroupCommitter {
     byteCounter.add(stored.metadata().sumShardLengths());
     index.applyBatch(stored);
     stored.metadata().releasedFileIds().forEach(index::removeFile);
+    scheduleSuccessor(stored);
     writing = null;
     batch.callbacks.forEach(Runnable::run);
     onCommit.run();

@@ -175,7 +175,11 @@ public final class Journal {
     CompletableFuture<Void> result = new CompletableFuture<>();
     Runnable onReady =
         () -> {
+          startup.getScan().lastBatch().ifPresent(committer::scheduleSuccessor);
           scrubber.startPass();
+          new MissingFileDetector(
+                  historyLoop, directory, index, extents, this::getNeededRange, this::handleCorruption)
+              .scheduleCheck();
           result.complete(null);
         };
     startup.prepareFiles(

@@ -71,6 +71,9 @@ final class JournalScanner {
         batches.remove(batches.size() - 1);
       }
       return batches;
+    } catch (IOException e) {
+      handleUnreadableFile(fileId, e);
+      return List.of();
     }
   }
 
@@ -110,7 +113,18 @@ final class JournalScanner {
       return batches.size();
     } catch (NoSuchFileException e) {
       return 0;
+    } catch (IOException e) {
+      handleUnreadableFile(summary.id(), e);
+      return 0;
     }
+  }
+
+  /** A server must not take a transient failure for a loss, but a salvage reads all that it can. */
+  private void handleUnreadableFile(long fileId, IOException cause) throws IOException {
+    if (!isSalvage) {
+      throw cause;
+    }
+    damage = damage.or(() -> Optional.of(directory.getFilePath(fileId) + " cannot be opened: " + cause));
   }
 
   /** Marks those of {@code expectedShards} as unreadable that no file and no extent holds. */

@@ -28,7 +28,7 @@ final class JournalWriter {
   private static final int MIN_UNCACHED_BYTES = 512 << 10;
   private static final int UNCACHED_TRANSFER_BYTES = 4 << 20;
   private static final int MAX_SPARE_FILE_COUNT = 3;
-  private static final Bytes PADDING = Bytes.wrap(new byte[PAGE_BYTES + 2 * Sectors.BYTES]);
+  private static final Bytes PADDING = Bytes.wrap(new byte[2 * PAGE_BYTES]);
 
   private final JournalDirectory directory;
   private final Disk disk;
@@ -77,11 +77,7 @@ final class JournalWriter {
     Bytes encoded = WireFormat.of(BatchMetadata.class).encode(metadata);
     long copyBytes = (long) BatchHeader.BYTES + encoded.length();
     long leadingBytes = copyBytes + metadata.sumShardLengths();
-    long sectorCount =
-        divideRoundingUp(leadingBytes, Sectors.PAYLOAD_BYTES)
-            + divideRoundingUp(copyBytes, Sectors.PAYLOAD_BYTES);
-    int batchLength =
-        Math.toIntExact(divideRoundingUp(sectorCount * Sectors.BYTES, alignment) * alignment);
+    int batchLength = computeBatchLength(leadingBytes, copyBytes);
     DiskFile file = selectFile(fileId);
     long growth = length + batchLength - allocatedLength;
     if (growth > 0 && !shardData.isEmpty()) {
@@ -131,6 +127,18 @@ final class JournalWriter {
           "disk is full: %d bytes are free and %d are needed; free space or trim sinks"
               .formatted(freeBytes, reservedBytes + byteCount));
     }
+  }
+
+  /** Devices and the kernel fail whole pages, so the two copies of the metadata share none. */
+  private int computeBatchLength(long leadingBytes, long copyBytes) {
+    int sectorsPerPage = alignment / Sectors.BYTES;
+    long copySectorCount = divideRoundingUp(copyBytes, Sectors.PAYLOAD_BYTES);
+    long sectorCount = divideRoundingUp(leadingBytes, Sectors.PAYLOAD_BYTES) + copySectorCount;
+    long pageCount =
+        Math.max(
+            divideRoundingUp(sectorCount, sectorsPerPage),
+            2 * divideRoundingUp(copySectorCount, sectorsPerPage));
+    return Math.toIntExact(pageCount * alignment);
   }
 
   private DiskFile selectFile(long fileId) throws IOException {

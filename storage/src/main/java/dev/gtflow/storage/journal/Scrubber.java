@@ -80,17 +80,14 @@ final class Scrubber {
   private void scrubMetadata(FileSummary file) {
     Consumer<Boolean> onResult =
         isIntact -> {
-          List<StoredShard> shards = index.listShardsOfFile(file.id());
-          // Any other file is released anyway, and may have been recycled during the scan.
-          boolean isInUse = !shards.isEmpty() || file.id() == index.getLastFileId();
-          if (!isIntact && isInUse) {
+          if (!isIntact && index.isFileInUse(file.id())) {
             LOG.warn(
                 "{} has corrupt or unreadable batch metadata, and is being replaced",
                 directory.getFilePath(file.id()));
             index.markFileCorrupt(file.id());
             onCorruption.run();
           }
-          scrubShards(shards.iterator());
+          scrubShards(index.listShardsOfFile(file.id()).iterator());
         };
     diskLoop.submit(() -> hasIntactMetadata(file), onResult, failure -> onResult.accept(false));
   }

@@ -166,6 +166,12 @@ final class ShardIndex {
     return files.containsKey(fileId);
   }
 
+  /** Any other file is about to be released, and may already have been recycled. */
+  boolean isFileInUse(long fileId) {
+    FileUsage file = files.get(fileId);
+    return file != null && (!file.liveShards.isEmpty() || fileId == getLastFileId());
+  }
+
   long getLastFileId() {
     return files.isEmpty() ? 0 : files.lastKey();
   }

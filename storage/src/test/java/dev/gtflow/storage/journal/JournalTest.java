@@ -1,5 +1,10 @@
 package dev.gtflow.storage.journal;
 
+import static dev.gtflow.storage.journal.Machine.KEPT;
+import static dev.gtflow.storage.journal.Machine.TRIMMED;
+import static dev.gtflow.storage.journal.Machine.createSegmentId;
+import static dev.gtflow.storage.journal.Machine.createShard;
+import static dev.gtflow.storage.journal.Machine.listShards;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.LogId;
@@ -30,112 +35,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JournalTest {
-  private static final int FILE_BYTES = 4096;
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
-  private static final SegmentId KEPT = createSegmentId(0);
-  private static final SegmentId TRIMMED = createSegmentId(1);
-
-  /** One disk, and the process that has its journal open. */
-  private static final class Machine {
-    final Simulator simulator;
-    final SimulatedDisk disk;
-    SimulatedProcess process;
-    Journal journal;
-    StorageSettings settings = StorageSettings.DEFAULT.withJournalFileBytes(FILE_BYTES);
-
-    Machine(long seed) {
-      simulator = new Simulator(seed);
-      disk = simulator.createDisk();
-      startProcess();
-    }
-
-    void openJournal() {
-      process = simulator.startNode(new Peer("host", 1), disk);
-      journal =
-          simulator.await(
-              Journal.open(process, LogId.Kind.CHECKPOINT, settings, new Metrics(), () -> {}),
-              TIMEOUT);
-    }
-
-    private void startProcess() {
-      openJournal();
-      simulator.await(journal.startWriting(42, segment -> IndexRange.ALL), TIMEOUT);
-    }
-
-    void restartProcess() {
-      process.losePower();
-      startProcess();
-    }
-
-    boolean writeShard(SegmentId segment, long index, long deleteIndex) {
-      CompletableFuture<Boolean> isDurable = new CompletableFuture<>();
-      journal.writeShard(
-          segment,
-          index,
-          createShard(index),
-          new LogMarks(7, index, deleteIndex, deleteIndex),
-          isDurable::complete);
-      simulator.runFor(Duration.ofMillis(20));
-      return isDurable.getNow(false);
-    }
-
-    void writeKeptShards(int count) {
-      LongStream.range(0, count).forEach(index -> assertThat(writeShard(KEPT, index, 0)).isTrue());
-    }
-
-    void writeUntilRecycled(String path) {
-      for (long index = 1; index < 1000 && disk.exists(path); index++) {
-        writeShard(TRIMMED, index, index);
-        if (index % 10 == 0) {
-          writeShard(KEPT, index / 10, 0);
-        }
-      }
-    }
-
-    List<Shard> readKeptShards() {
-      List<Shard> shards = new ArrayList<>();
-      for (List<Shard> page = readPage(0); !page.isEmpty(); page = readPage(shards.size())) {
-        shards.addAll(page);
-      }
-      return shards;
-    }
-
-    boolean restoreKeptShards(int count) {
-      NavigableMap<Long, Shard> shards = new TreeMap<>();
-      LongStream.range(0, count).forEach(index -> shards.put(index, createShard(index)));
-      CompletableFuture<Boolean> isDurable = new CompletableFuture<>();
-      journal.restoreShards(KEPT, shards, new LogMarks(7, count, 0, 0), isDurable::complete);
-      return simulator.await(isDurable, TIMEOUT);
-    }
-
-    List<Shard> readPage(long fromIndex) {
-      return simulator.await(journal.readShards(KEPT, fromIndex, Long.MAX_VALUE, 1 << 20), TIMEOUT);
-    }
-
-    long[] listKeptShards() {
-      CompletableFuture<IndexRanges> indexes = new CompletableFuture<>();
-      journal.listShards(KEPT, 0, new IndexRange(0, 10_000), indexes::complete);
-      return simulator.await(indexes, TIMEOUT).toBounds();
-    }
-
-    List<StoredBatch> listBatches() throws IOException {
-      JournalDirectory directory = JournalDirectory.ofKind(disk, LogId.Kind.CHECKPOINT);
-      List<StoredBatch> batches = new ArrayList<>();
-      for (long fileId : directory.listFileIds()) {
-        try (FileScanner file = new FileScanner(directory, fileId, Long.MAX_VALUE, false)) {
-          batches.addAll(file.scanBatches());
-        }
-      }
-      return batches;
-    }
-
-    void flipBit(StoredBatch batch, int contentOffset) {
-      disk.flipBit(
-          JournalDirectory.ofKind(disk, LogId.Kind.CHECKPOINT).getFilePath(batch.header().fileId()),
-          (int) FileFormat.V2.skipContent(batch.offset(), contentOffset));
-    }
-  }
-
   @Test
   void treatsATornLastBatchAsNeverWritten() {
     for (int seed = 0; seed < 200; seed++) {
@@ -197,7 +96,7 @@ class JournalTest {
         assertThat(machine.journal.listTailIndexes(KEPT))
             .as("offset %d", offset)
             .containsExactly(count - 1);
-        machine.simulator.runFor(TIMEOUT);
+        machine.simulator.runFor(Machine.TIMEOUT);
       }
     }
   }
@@ -472,7 +371,7 @@ class JournalTest {
     Machine machine = new Machine(1);
     machine.disk.setMaxSyncLatency(Duration.ofNanos(10_000));
     List<SegmentId> segments =
-        IntStream.range(0, 10).mapToObj(JournalTest::createSegmentId).toList();
+        IntStream.range(0, 10).mapToObj(Machine::createSegmentId).toList();
     segments.forEach(segment -> machine.writeShard(segment, 0, 0));
     long position = machine.journal.getPosition();
     List<Boolean> results = new ArrayList<>();
@@ -498,19 +397,5 @@ class JournalTest {
     assertThat(machine.writeShard(KEPT, 0, 0)).isFalse();
     assertThat(machine.process.isAlive()).isFalse();
     assertThat(causes.get(0)).hasMessageStartingWith("cannot sync journal/");
-  }
-
-  private static List<Shard> listShards(int count) {
-    return LongStream.range(0, count).mapToObj(JournalTest::createShard).toList();
-  }
-
-  private static Shard createShard(long index) {
-    byte[] data = new byte[500 + (int) (index * 37 % 300)];
-    new Random(index).nextBytes(data);
-    return new Shard(0, data.length, Bytes.wrap(data));
-  }
-
-  private static SegmentId createSegmentId(int partition) {
-    return new SegmentId(new LogId(new TaskId(1, 0, partition), LogId.Kind.CHECKPOINT), 7, 1);
   }
 }
