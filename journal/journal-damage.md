@@ -51,6 +51,9 @@ Corrupt metadata is not rewritten in place. The file is handed to compaction, wh
 |---|---|---|
 | A failed read of an extent marked the requested entry as unreadable, even one that was never stored, so recovery could not prove the log's end | Storage simulation, seed 924, after 16,000 seeds of another random stream had passed | Extents speak only for entries below the durable index |
 | A partial write on a full disk plus a flip in its header counted as damage | Storage simulation, 1 of 23,000 seeds | A batch that lacks its last sector is incomplete |
+| One zeroed page on each of two servers, in different batches, stopped three servers for good | Real processes; the simulation had only damaged sectors | Separate pages, and the empty batch |
+| A server whose `journal` directory was deleted kept confirming writes, and `status` showed the full tolerance | Real processes | The directories are listed every 5 s |
+| Repair overwrote parts of an unreadable page of an extent. Linux reads the page first, so that write fails at every retry | Reading; the simulated disk accepts such a write | Such a shard is appended, and table pages are written whole |
 | With 4 KiB test files, compaction moved one file per step and never made a file denser | An existing space test | A step takes shards from several files, and manifests count as neither live nor garbage |
 
 ## Salvage

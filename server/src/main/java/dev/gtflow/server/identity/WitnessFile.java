@@ -12,13 +12,17 @@ import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.storage.witness.JournalPositions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The persisted observations of each server, this one included. */
 record WitnessFile(long clusterId, Map<String, List<Observation>> observations) {
+  private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
   private static final String PATH = "journal/positions";
   private static final int FORMAT_VERSION = 2;
 
@@ -32,9 +36,14 @@ record WitnessFile(long clusterId, Map<String, List<Observation>> observations) 
   /** A file's content, and the original if that had version 1. */
   record Loaded(WitnessFile content, Optional<Version1> original) {}
 
-  /** A missing or corrupt file reads as empty. */
+  /** A missing, corrupt or unreadable file reads as empty. */
   static Loaded readFrom(Disk disk) {
-    WireReader reader = ChecksummedContent.readContent(disk, PATH).orElse(null);
+    WireReader reader = null;
+    try {
+      reader = ChecksummedContent.readContent(disk, PATH).orElse(null);
+    } catch (UncheckedIOException e) {
+      LOG.warn("{}; the file is being rebuilt", e.getMessage());
+    }
     if (reader == null) {
       return new Loaded(new WitnessFile(0, Map.of()), Optional.empty());
     }

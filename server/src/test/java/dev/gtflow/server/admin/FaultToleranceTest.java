@@ -74,6 +74,16 @@ class FaultToleranceTest {
   }
 
   @Test
+  void serverStartsWithAnUnreadableWitnessFile() {
+    cluster.getProcess("c").getDisk().markSectorUnreadable("journal/positions", 0);
+
+    cluster.restartNode("c", new NodeProfile("", 1, Long.MAX_VALUE));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertTolerance(1);
+  }
+
+  @Test
   void lowerSettingOfOneServerDoesNotWeakenItsStripes() {
     cluster.restartNode("c", new NodeProfile("", 0, Long.MAX_VALUE));
     cluster.simulator.runFor(Duration.ofSeconds(20));

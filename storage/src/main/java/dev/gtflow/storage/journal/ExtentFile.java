@@ -1,5 +1,7 @@
 package dev.gtflow.storage.journal;
 
+import static dev.gtflow.protocol.env.DiskFile.PAGE_BYTES;
+
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.env.DiskFile;
 import dev.gtflow.protocol.wire.Bytes;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * An open extent: a table with a slot for each of 256 consecutive entries, and then their shards. A
  * slot is written after its data was synced, so a crash leaves it either valid or empty. Every
  * method blocks.
+ *
+ * <p>The kernel reads a page before it writes a part of it, so an unreadable page must be avoided or replaced whole.
  */
 final class ExtentFile implements Closeable {
   static final int ENTRY_COUNT = 256;
@@ -89,12 +93,15 @@ final class ExtentFile implements Closeable {
     try {
       loadTable();
     } catch (IOException e) {
-      replaceUnreadableSectors();
+      replaceUnreadablePages();
       loadTable();
     }
     try {
       clearInvalidSlots(getRange(shards.firstKey()));
       long endOffset = Math.max(previousSize, TABLE_BYTES);
+      if (endOffset % PAGE_BYTES != 0 && !isReadable(endOffset - 1, 1)) {
+        endOffset += PAGE_BYTES - endOffset % PAGE_BYTES;
+      }
       IndexRanges indexes = new IndexRanges();
       for (Map.Entry<Long, Shard> entry : shards.entrySet()) {
         endOffset += writeData(entry.getKey(), entry.getValue(), endOffset);
@@ -121,18 +128,23 @@ final class ExtentFile implements Closeable {
     file.close();
   }
 
-  /** Writes zeros to the table's unreadable sectors, which makes the device replace them. */
-  private void replaceUnreadableSectors() throws IOException {
-    for (int offset = 0;
-        offset + Sectors.BYTES <= Math.min(size, TABLE_BYTES);
-        offset += Sectors.BYTES) {
-      try {
-        file.readBytes(offset, Sectors.BYTES);
-      } catch (IOException e) {
-        // This throws if all reads fail, which says nothing about the sector.
+  /** Writes zeros to the table's unreadable pages, which makes the device replace them. */
+  private void replaceUnreadablePages() throws IOException {
+    for (int offset = 0; offset + PAGE_BYTES <= Math.min(size, TABLE_BYTES); offset += PAGE_BYTES) {
+      if (!isReadable(offset, PAGE_BYTES)) {
+        // This throws if all reads fail, which says nothing about the page.
         file.readBytes(size - 1, 1);
-        file.write(offset, ByteBuffer.allocate(Sectors.BYTES));
+        file.write(offset, ByteBuffer.allocate(PAGE_BYTES));
       }
+    }
+  }
+
+  private boolean isReadable(long offset, int length) {
+    try {
+      file.readBytes(offset, length);
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 
@@ -162,7 +174,8 @@ final class ExtentFile implements Closeable {
         previous != null
             && previous.shardIndex() == shard.shardIndex()
             && previous.length() == data.length()
-            && previous.checksum() == checksum;
+            && previous.checksum() == checksum
+            && isReadable(previous.offset(), previous.length());
     long offset = previous != null && isRewrite ? previous.offset() : endOffset;
     file.write(offset, data.asByteBuffer());
     ByteBuffer slot = sliceSlot(index).asByteBuffer();
