@@ -8,8 +8,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -69,12 +69,17 @@ abstract class DirectoryDisk implements Disk {
     }
   }
 
-  private List<String> listNames(String directory, Predicate<BasicFileAttributes> filter) throws IOException {
+  private List<String> listNames(String directory, Predicate<BasicFileAttributes> filter)
+      throws IOException {
     if (!exists(directory)) {
       return List.of();
     }
     try (Stream<Path> paths = Files.list(root.resolve(directory))) {
-      return paths.filter(path -> hasAttributes(path, filter)).map(path -> path.getFileName().toString()).sorted().toList();
+      return paths
+          .filter(path -> hasAttributes(path, filter))
+          .map(path -> path.getFileName().toString())
+          .sorted()
+          .toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

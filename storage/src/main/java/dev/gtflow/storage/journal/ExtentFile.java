@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * slot is written after its data was synced, so a crash leaves it either valid or empty. Every
  * method blocks.
  *
- * <p>The kernel reads a page before it writes a part of it, so an unreadable page must be avoided or replaced whole.
+ * <p>The kernel reads a page before it writes a part of it, so an unreadable page must be avoided
+ * or replaced whole.
  */
 final class ExtentFile implements Closeable {
   static final int ENTRY_COUNT = 256;

@@ -178,7 +178,12 @@ public final class Journal {
           startup.getScan().lastBatch().ifPresent(committer::scheduleSuccessor);
           scrubber.startPass();
           new MissingFileDetector(
-                  historyLoop, directory, index, extents, this::getNeededRange, this::handleCorruption)
+                  historyLoop,
+                  directory,
+                  index,
+                  extents,
+                  this::getNeededRange,
+                  this::handleCorruption)
               .scheduleCheck();
           result.complete(null);
         };

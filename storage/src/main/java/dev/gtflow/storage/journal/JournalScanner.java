@@ -124,7 +124,8 @@ final class JournalScanner {
     if (!isSalvage) {
       throw cause;
     }
-    damage = damage.or(() -> Optional.of(directory.getFilePath(fileId) + " cannot be opened: " + cause));
+    damage =
+        damage.or(() -> Optional.of(directory.getFilePath(fileId) + " cannot be opened: " + cause));
   }
 
   /** Marks those of {@code expectedShards} as unreadable that no file and no extent holds. */

@@ -2,30 +2,24 @@ package dev.gtflow.storage.journal;
 
 import static dev.gtflow.storage.journal.Machine.KEPT;
 import static dev.gtflow.storage.journal.Machine.TRIMMED;
-import static dev.gtflow.storage.journal.Machine.createSegmentId;
 import static dev.gtflow.storage.journal.Machine.createShard;
 import static dev.gtflow.storage.journal.Machine.listShards;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.SegmentId;
-import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
-import dev.gtflow.simulator.Simulator;
 import dev.gtflow.storage.StorageSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -370,8 +364,7 @@ class JournalTest {
   void sharesOneSyncAmongShardsThatArriveWithinMilliseconds() {
     Machine machine = new Machine(1);
     machine.disk.setMaxSyncLatency(Duration.ofNanos(10_000));
-    List<SegmentId> segments =
-        IntStream.range(0, 10).mapToObj(Machine::createSegmentId).toList();
+    List<SegmentId> segments = IntStream.range(0, 10).mapToObj(Machine::createSegmentId).toList();
     segments.forEach(segment -> machine.writeShard(segment, 0, 0));
     long position = machine.journal.getPosition();
     List<Boolean> results = new ArrayList<>();
