@@ -56,3 +56,10 @@ producer with a backlog probes every 4 s.
 Ticks are aligned on the wall clock, so that they coincide across processes. They first fell on round times, which is
 also when aligned producers send; a batch then just missed its tick. Ticks now follow the round time by two thirds of the
 downstream interval in a small cluster, and by 150 ms in the 400-process graph, where one client needs that long to reach 300 nodes.
+
+## Powers of two
+
+The downstream interval was the source interval divided by a tick count, and the source interval that quotient multiplied back. That gave
+intervals such as 499,999,997 ns, whose ticks do not fall on the round times at which producers send. Every interval is now the configured one times a
+power of two. Three servers get 31 ms downstream instead of 50, since 62 would add latency. The effect was not measured by itself; nine real servers
+had a longest latency of 0.43 s at the peak load before the change.
