@@ -1,6 +1,7 @@
 package dev.gtflow.api.format;
 
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.Words;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -12,8 +13,17 @@ import org.jspecify.annotations.Nullable;
  * that is unknown, nested, or has a separator in its string.
  */
 final class JsonFieldIndex extends FieldIndex {
+  /** A record has at most 255 components. */
+  private static final int[] ZEROS = new int[255];
+
+  private static final long NULL_WORD = Words.getPartialWord(Text.of("null").getArray(), 0, 4);
+
   private final JsonParser parser;
-  private final QuotedNameTable names;
+  private final QuotedNameTable compactNames;
+
+  /** For lines with a space after each comma and colon. */
+  private final QuotedNameTable paddedNames;
+
   private final SeparatorBitmap separators = new SeparatorBitmap();
 
   /** The values that the scanner has read. */
@@ -24,7 +34,8 @@ final class JsonFieldIndex extends FieldIndex {
   JsonFieldIndex(JsonParser parser, List<FieldSpec> fields) {
     super(fields, /* allowsLeadingZeros= */ false);
     this.parser = parser;
-    names = new QuotedNameTable(fields);
+    compactNames = new QuotedNameTable(fields, "");
+    paddedNames = new QuotedNameTable(fields, " ");
     scannedValues = new Object[fields.size()];
   }
 
@@ -39,8 +50,14 @@ final class JsonFieldIndex extends FieldIndex {
     setArray(bytes);
     clearFields();
     separators.markLine(line);
-    for (int separator = locateMembers(bytes, offset, last); separator < last; ) {
-      separator = locateMembers(bytes, scanMember(separator + 1, last), last);
+    int afterColon = offset + Long.numberOfTrailingZeros(separators.getBits(offset)) + 1;
+    int padding = afterColon < last && bytes[afterColon] == ' ' ? 1 : 0;
+    for (int separator = offset; separator < last; ) {
+      int end = locateMembers(bytes, separator, separator == offset ? '{' : ',', last, padding);
+      if (end == last) {
+        return;
+      }
+      separator = end == separator || isMemberStart(end, last) ? scanMember(end + 1, last) : rescanValue(end, last);
     }
   }
 
@@ -50,7 +67,7 @@ final class JsonFieldIndex extends FieldIndex {
     if (scanned != null) {
       return scanned;
     }
-    if (ends[index] == 0) {
+    if (ends[index] == 0 || (ends[index] - starts[index] == 4 && Words.getPartialWord(array, starts[index], 4) == NULL_WORD)) {
       if (!fields[index].isOptional()) {
         throw createFallback();
       }
@@ -76,45 +93,47 @@ final class JsonFieldIndex extends FieldIndex {
   }
 
   private void clearFields() {
-    Arrays.fill(ends, 0);
+    // For a short array, this avoids the loop set-up of Arrays.fill.
+    System.arraycopy(ZEROS, 0, ends, 0, ends.length);
     if (hasScannedValues) {
       Arrays.fill(scannedValues, null);
       hasScannedValues = false;
     }
   }
 
-  /** Returns the separator before the first member that needs the scanner, or {@code last}. */
-  private int locateMembers(byte[] bytes, int firstSeparator, int last) {
-    int separator = firstSeparator;
-    while (separator < last) {
-      int start = bytes[separator + 1] == ' ' ? separator + 2 : separator + 1;
-      long bits = separators.getBits(start);
-      int nameLength = Long.numberOfTrailingZeros(bits) + 1;
-      int end = Math.min(start + Long.numberOfTrailingZeros(bits & (bits - 1)), last);
-      int valueStart = start + nameLength;
-      if (valueStart >= end) {
+  /** Returns the end of the last value that it could locate, or {@code start}. */
+  private int locateMembers(byte[] bytes, int start, int firstSeparator, int last, int padding) {
+    QuotedNameTable names = padding == 0 ? compactNames : paddedNames;
+    int position = start;
+    for (int separator = firstSeparator; position < last; separator = ',') {
+      long bits = separators.getBits(position) & ~1L;
+      int nameLength = Long.numberOfTrailingZeros(bits) + 1 + padding;
+      int end = Math.min(position + Long.numberOfTrailingZeros(bits & (bits - 1)), last);
+      int index = names.findField(bytes, position, nameLength, separator);
+      if (index < 0 || ends[index] != 0 || position + nameLength >= end) {
         break;
       }
-      int index = names.findField(bytes, start, nameLength);
-      if (index < 0 || ends[index] != 0) {
-        break;
-      }
-      valueStart += bytes[valueStart] == ' ' ? 1 : 0;
-      // A member that follows begins with a quote. Anything else shows that this one is cut short.
-      if (end < last
-          && (bytes[end] != ','
-              || (bytes[end + 1] != '"' && !isSpacedName(bytes, end + 1, last)))) {
-        break;
-      }
-      starts[index] = valueStart;
+      starts[index] = position + nameLength;
       ends[index] = end;
-      separator = end;
+      position = end;
     }
-    return separator;
+    return position;
   }
 
-  private static boolean isSpacedName(byte[] bytes, int start, int last) {
-    return start < last && bytes[start] == ' ' && bytes[start + 1] == '"';
+  private boolean isMemberStart(int separator, int last) {
+    int quote = separator + (array[separator + 1] == ' ' ? 2 : 1);
+    return array[separator] == ',' && quote < last && array[quote] == '"';
+  }
+
+  /** Reads the value that was cut short at {@code falseEnd}, and returns as {@link #scanMember}. */
+  private int rescanValue(int falseEnd, int last) {
+    int index = 0;
+    while (ends[index] != falseEnd) {
+      index++;
+    }
+    JsonScanner scanner = new JsonScanner(Text.wrap(array, starts[index], last + 1 - starts[index]));
+    scanValue(scanner, index);
+    return finishMember(scanner);
   }
 
   /** Returns the index of the comma after the member, or {@code last}. */
@@ -123,15 +142,23 @@ final class JsonFieldIndex extends FieldIndex {
     Text name = scanner.readName();
     int index = parser.getMembers().findField(name);
     if (index >= 0 && ends[index] == 0) {
-      hasScannedValues = true;
-      scannedValues[index] = parser.readField(scanner, index);
-      starts[index] = start;
-      ends[index] = start;
+      scanValue(scanner, index);
     } else if (parser.getMembers().findFieldIgnoringCase(name) < 0) {
       scanner.skipValue();
     } else {
       throw createFallback();
     }
+    return finishMember(scanner);
+  }
+
+  private void scanValue(JsonScanner scanner, int index) {
+    starts[index] = scanner.getPosition();
+    ends[index] = scanner.getPosition();
+    hasScannedValues = true;
+    scannedValues[index] = parser.readField(scanner, index);
+  }
+
+  private static int finishMember(JsonScanner scanner) {
     if (!scanner.advanceMember()) {
       scanner.requireEnd();
     }

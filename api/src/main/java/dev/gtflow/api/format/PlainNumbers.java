@@ -24,20 +24,7 @@ final class PlainNumbers {
     if (end <= start || end > array.length - Long.BYTES) {
       return NOT_PLAIN;
     }
-    // Signs are unpredictable, so this has no branch.
-    int signLength = (((array[start] & 0xFF) ^ '-') - 1) >>> 31;
-    int digitStart = start + signLength;
-    long word = Words.getWord(array, digitStart) ^ ZERO_DIGITS;
-    // Zero if the first character is 0 and the second a digit.
-    if (!allowsLeadingZeros && ((word & 0xFF) | (markNonDigits(word) & 0xFF00)) == 0) {
-      return NOT_PLAIN;
-    }
-    long magnitude =
-        scale == 0
-            ? parseInteger(array, word, end - digitStart, end)
-            : parseDecimal(array, word, digitStart, end, scale);
-    // NOT_PLAIN is its own negation.
-    return (magnitude ^ -signLength) + signLength;
+    return scale == 0 ? parseInteger(array, start, end, allowsLeadingZeros) : parseDecimal(array, start, end, scale, allowsLeadingZeros);
   }
 
   /** Like {@link #parseNumber}, but returns NaN for the other forms. */
@@ -52,7 +39,18 @@ final class PlainNumbers {
         : Double.NaN;
   }
 
-  private static long parseInteger(byte[] array, long word, int length, int end) {
+  private static long parseInteger(byte[] array, int start, int end, boolean allowsLeadingZeros) {
+    long value = parseUnsigned(array, start, end, allowsLeadingZeros);
+    // NOT_PLAIN is its own negation.
+    return value == NOT_PLAIN && array[start] == '-' ? -parseUnsigned(array, start + 1, end, allowsLeadingZeros) : value;
+  }
+
+  private static long parseUnsigned(byte[] array, int start, int end, boolean allowsLeadingZeros) {
+    long word = Words.getWord(array, start) ^ ZERO_DIGITS;
+    int length = end - start;
+    if (hasLeadingZero(word) && !allowsLeadingZeros) {
+      return NOT_PLAIN;
+    }
     if (length <= Long.BYTES) {
       long digits = keepBytes(word, length);
       return length > 0 && markNonDigits(digits) == 0 ? combineDigits(digits) : NOT_PLAIN;
@@ -64,7 +62,22 @@ final class PlainNumbers {
         : NOT_PLAIN;
   }
 
-  private static long parseDecimal(byte[] array, long word, int start, int end, int scale) {
+  private static long parseDecimal(byte[] array, int start, int end, int scale, boolean allowsLeadingZeros) {
+    // The signs of measurements are unpredictable, so this has no branch.
+    int signLength = (((array[start] & 0xFF) ^ '-') - 1) >>> 31;
+    long word = Words.getWord(array, start + signLength) ^ ZERO_DIGITS;
+    if (hasLeadingZero(word) && !allowsLeadingZeros) {
+      return NOT_PLAIN;
+    }
+    return (parseMagnitude(array, word, start + signLength, end, scale) ^ -signLength) + signLength;
+  }
+
+  /** Also true for a zero before one of the six characters after 9, which no number contains. */
+  private static boolean hasLeadingZero(long digits) {
+    return (digits & 0xF0FF) == 0;
+  }
+
+  private static long parseMagnitude(byte[] array, long word, int start, int end, int scale) {
     int integerLength = Long.numberOfTrailingZeros(markNonDigits(word)) >>> 3;
     if (integerLength == 0 || integerLength + scale > NumberParser.MAX_DIGITS) {
       return NOT_PLAIN;

@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a scalar field by its name with quotes and colon, without a branch that depends on which
+ * Finds a scalar field by the bytes from the comma to its value, without a branch that depends on which
  * field it is. It may miss names, which {@link MemberTable} then finds.
  */
 final class QuotedNameTable {
@@ -33,11 +33,11 @@ final class QuotedNameTable {
   private final @Nullable Entry[] slots = new Entry[1 << SLOT_BITS];
   private long multiplier = FIRST_MULTIPLIER;
 
-  QuotedNameTable(List<FieldSpec> fields) {
+  QuotedNameTable(List<FieldSpec> fields, String padding) {
     List<Entry> entries = new ArrayList<>();
     for (int index = 0; index < fields.size(); index++) {
       FieldSpec field = fields.get(index);
-      Text name = Text.of("\"" + field.name() + "\":");
+      Text name = Text.of("," + padding + "\"" + field.name() + "\":" + padding);
       int length = name.getLength();
       if (length < Long.SIZE
           && field.unwrapOptional().children().isEmpty()
@@ -53,13 +53,13 @@ final class QuotedNameTable {
     }
   }
 
-  /** Returns the index of the field that the range names, or -1. */
-  int findField(byte[] array, int start, int length) {
+  /** Returns the index of the field that the range names, or -1. It must begin with {@code separator}. */
+  int findField(byte[] array, int start, int length, int separator) {
     if (start > array.length - PREFIX_BYTES) {
       return -1;
     }
     int maskIndex = 2 * (length & (Long.SIZE - 1));
-    long first = Words.getWord(array, start) & MASKS[maskIndex];
+    long first = (Words.getWord(array, start) ^ separator ^ ',') & MASKS[maskIndex];
     long second = Words.getWord(array, start + Long.BYTES) & MASKS[maskIndex + 1];
     Entry entry = slots[computeSlot(first, second)];
     return entry != null
