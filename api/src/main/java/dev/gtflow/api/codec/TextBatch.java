@@ -51,6 +51,9 @@ public final class TextBatch {
     int count = 0;
     for (int position = offset; count < starts.length && position < startLimit; count++) {
       int recordLength = array[position++];
+      if (recordLength < 0 && position < end && array[position] >= 0) {
+        recordLength = (recordLength & 0x7F) | (array[position++] << 7);
+      }
       if (recordLength < 0 || recordLength > end - position) {
         Decoder decoder = new Decoder().reset(array, position - 1, end - position + 1);
         recordLength = decoder.readLength();

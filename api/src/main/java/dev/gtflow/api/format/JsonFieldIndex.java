@@ -57,7 +57,10 @@ final class JsonFieldIndex extends FieldIndex {
       if (end == last) {
         return;
       }
-      separator = end == separator || isMemberStart(end, last) ? scanMember(end + 1, last) : rescanValue(end, last);
+      separator =
+          end == separator || isMemberStart(end, last)
+              ? scanMember(end + 1, last)
+              : rescanValue(end, last);
     }
   }
 
@@ -67,7 +70,9 @@ final class JsonFieldIndex extends FieldIndex {
     if (scanned != null) {
       return scanned;
     }
-    if (ends[index] == 0 || (ends[index] - starts[index] == 4 && Words.getPartialWord(array, starts[index], 4) == NULL_WORD)) {
+    if (ends[index] == 0
+        || (ends[index] - starts[index] == 4
+            && Words.getPartialWord(array, starts[index], 4) == NULL_WORD)) {
       if (!fields[index].isOptional()) {
         throw createFallback();
       }
@@ -109,8 +114,11 @@ final class JsonFieldIndex extends FieldIndex {
       long bits = separators.getBits(position) & ~1L;
       int nameLength = Long.numberOfTrailingZeros(bits) + 1 + padding;
       int end = Math.min(position + Long.numberOfTrailingZeros(bits & (bits - 1)), last);
-      int index = names.findField(bytes, position, nameLength, separator);
-      if (index < 0 || ends[index] != 0 || position + nameLength >= end) {
+      int index =
+          position + nameLength < end
+              ? names.findField(bytes, position, nameLength, separator)
+              : -1;
+      if (index < 0 || ends[index] != 0) {
         break;
       }
       starts[index] = position + nameLength;
@@ -131,7 +139,8 @@ final class JsonFieldIndex extends FieldIndex {
     while (ends[index] != falseEnd) {
       index++;
     }
-    JsonScanner scanner = new JsonScanner(Text.wrap(array, starts[index], last + 1 - starts[index]));
+    JsonScanner scanner =
+        new JsonScanner(Text.wrap(array, starts[index], last + 1 - starts[index]));
     scanValue(scanner, index);
     return finishMember(scanner);
   }

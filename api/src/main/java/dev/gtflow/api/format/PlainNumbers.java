@@ -24,7 +24,9 @@ final class PlainNumbers {
     if (end <= start || end > array.length - Long.BYTES) {
       return NOT_PLAIN;
     }
-    return scale == 0 ? parseInteger(array, start, end, allowsLeadingZeros) : parseDecimal(array, start, end, scale, allowsLeadingZeros);
+    return scale == 0
+        ? parseInteger(array, start, end, allowsLeadingZeros)
+        : parseDecimal(array, start, end, scale, allowsLeadingZeros);
   }
 
   /** Like {@link #parseNumber}, but returns NaN for the other forms. */
@@ -42,7 +44,9 @@ final class PlainNumbers {
   private static long parseInteger(byte[] array, int start, int end, boolean allowsLeadingZeros) {
     long value = parseUnsigned(array, start, end, allowsLeadingZeros);
     // NOT_PLAIN is its own negation.
-    return value == NOT_PLAIN && array[start] == '-' ? -parseUnsigned(array, start + 1, end, allowsLeadingZeros) : value;
+    return value == NOT_PLAIN && array[start] == '-'
+        ? -parseUnsigned(array, start + 1, end, allowsLeadingZeros)
+        : value;
   }
 
   private static long parseUnsigned(byte[] array, int start, int end, boolean allowsLeadingZeros) {
@@ -62,7 +66,8 @@ final class PlainNumbers {
         : NOT_PLAIN;
   }
 
-  private static long parseDecimal(byte[] array, int start, int end, int scale, boolean allowsLeadingZeros) {
+  private static long parseDecimal(
+      byte[] array, int start, int end, int scale, boolean allowsLeadingZeros) {
     // The signs of measurements are unpredictable, so this has no branch.
     int signLength = (((array[start] & 0xFF) ^ '-') - 1) >>> 31;
     long word = Words.getWord(array, start + signLength) ^ ZERO_DIGITS;

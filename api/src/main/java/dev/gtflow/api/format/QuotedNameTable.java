@@ -6,11 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a scalar field by the bytes from the comma to its value, without a branch that depends on which
- * field it is. It may miss names, which {@link MemberTable} then finds.
+ * Finds a scalar field by the bytes from the comma to its value, without a branch that depends on
+ * which field it is. It may miss names, which {@link MemberTable} then finds.
  */
 final class QuotedNameTable {
   private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -37,15 +38,19 @@ final class QuotedNameTable {
     List<Entry> entries = new ArrayList<>();
     for (int index = 0; index < fields.size(); index++) {
       FieldSpec field = fields.get(index);
-      Text name = Text.of("," + padding + "\"" + field.name() + "\":" + padding);
-      int length = name.getLength();
-      if (length < Long.SIZE
-          && field.unwrapOptional().children().isEmpty()
-          && !JsonScanner.needsEscapes(field.name())) {
-        byte[] prefix = Arrays.copyOf(name.getArray(), PREFIX_BYTES);
-        entries.add(
-            new Entry(
-                index, Words.getWord(prefix, 0), Words.getWord(prefix, Long.BYTES), length, name));
+      if (field.unwrapOptional().children().isEmpty() && !JsonScanner.needsEscapes(field.name())) {
+        // The first member has no padding before it.
+        for (String separator : Stream.of(",", "," + padding).distinct().toList()) {
+          Text name = Text.of(separator + "\"" + field.name() + "\":" + padding);
+          byte[] prefix = Arrays.copyOf(name.getArray(), PREFIX_BYTES);
+          entries.add(
+              new Entry(
+                  index,
+                  Words.getWord(prefix, 0),
+                  Words.getWord(prefix, Long.BYTES),
+                  name.getLength(),
+                  name));
+        }
       }
     }
     for (int attempt = 1; !assignSlots(entries) && attempt < MAX_ATTEMPT_COUNT; attempt++) {
@@ -53,7 +58,10 @@ final class QuotedNameTable {
     }
   }
 
-  /** Returns the index of the field that the range names, or -1. It must begin with {@code separator}. */
+  /**
+   * Returns the index of the field that the range names, or -1. It must begin with {@code
+   * separator}.
+   */
   int findField(byte[] array, int start, int length, int separator) {
     if (start > array.length - PREFIX_BYTES) {
       return -1;

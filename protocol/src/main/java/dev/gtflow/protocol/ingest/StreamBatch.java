@@ -55,6 +55,7 @@ public record StreamBatch(
   public Bytes decodeRecords() {
     Bytes decoded =
         uncompressedBytes == 0 ? records : Compression.decompress(records, uncompressedBytes);
+    RecordCursor.prefetchBytes(decoded.array(), decoded.offset(), decoded.length());
     RecordCursor cursor = new RecordCursor(decoded);
     int recordCount = 0;
     for (; cursor.advance(); recordCount++) {

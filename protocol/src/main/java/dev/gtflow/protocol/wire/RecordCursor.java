@@ -5,6 +5,8 @@ public final class RecordCursor {
   /** The largest encoded record, in bytes. */
   public static final int MAX_RECORD_BYTES = 1 << 20;
 
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final Bytes batch;
   private int offset;
   private int end;
@@ -25,6 +27,18 @@ public final class RecordCursor {
       }
     }
     return new Bytes(batch.array(), cursor.end, batch.end() - cursor.end);
+  }
+
+  /** Independent loads overlap their cache misses, unlike a walk from one length to the next. */
+  public static void prefetchBytes(byte[] array, int offset, int length) {
+    long sum = 0;
+    for (int index = 0; index < length; index += CACHE_LINE_BYTES) {
+      sum += array[offset + index];
+    }
+    // The compiler cannot prove this false, so it keeps the loads.
+    if (sum == Long.MAX_VALUE) {
+      throw new IllegalStateException("the sum of " + length + " bytes overflowed");
+    }
   }
 
   public static int countRecords(Bytes batch) {

@@ -20,8 +20,6 @@ public final class ChainInput {
   /** How long one call works, unless a single record takes longer. */
   private static final long TARGET_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private static final int CACHE_LINE_BYTES = 64;
-
   /** Above the node's limit, each input may still add this fraction, so none can block another. */
   private static final int STATE_RESERVE_DIVISOR = 128;
 
@@ -40,9 +38,6 @@ public final class ChainInput {
 
   /** Follows the speed of the job's code, which is unknown at first. */
   private int sliceBytes = 1;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from removal.
-  private int loadedBits;
 
   ChainInput(
       String stageName,
@@ -91,7 +86,7 @@ public final class ChainInput {
       invocation.sliceTimeMillis = environment.getCurrentTimeMillis();
       long previousBytes = store.getUsedBytes();
 
-      prefetchBytes(batch, position, Math.min(end - position, sliceBytes));
+      RecordCursor.prefetchBytes(batch, position, Math.min(end - position, sliceBytes));
       position = isText ? processLines(batch, position, end) : processSlice(batch, position, end);
       invocation.flushInputs();
       invocation.throwIfFailed();
@@ -111,15 +106,6 @@ public final class ChainInput {
     } else if (byteCount >= sliceBytes && elapsedNanos < TARGET_DURATION_NANOS / 2) {
       sliceBytes = (int) Math.min(MAX_SLICE_BYTES, 2L * byteCount);
     }
-  }
-
-  /** Independent loads overlap their cache misses, unlike a walk from one length to the next. */
-  private void prefetchBytes(byte[] batch, int offset, int length) {
-    int bits = 0;
-    for (int index = 0; index < length; index += CACHE_LINE_BYTES) {
-      bits += batch[offset + index];
-    }
-    loadedBits = bits;
   }
 
   private int processSlice(byte[] batch, int start, int end) {

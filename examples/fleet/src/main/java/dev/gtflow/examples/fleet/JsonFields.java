@@ -19,8 +19,10 @@ final class JsonFields {
 
   static boolean isIdentifier(Text text) {
     boolean isValid = text.getLength() > 0 && text.getLength() <= MAX_IDENTIFIER_LENGTH;
-    for (int index = 0; isValid && index < text.getLength(); index++) {
-      isValid = IS_IDENTIFIER_BYTE[text.getByte(index) & 0xFF];
+    byte[] array = text.getArray();
+    int end = text.getOffset() + text.getLength();
+    for (int index = text.getOffset(); index < end; index++) {
+      isValid &= IS_IDENTIFIER_BYTE[array[index] & 0xFF];
     }
     return isValid;
   }
