@@ -109,6 +109,7 @@ public final class AsyncProducer {
 
   /** Returns how long the caller should collect records before the next append. */
   public long computeLingerNanos() {
+    session.lingerPolicy.setSenderCount(session.estimateProducerCount());
     return options
         .linger()
         .map(Duration::toNanos)

@@ -26,7 +26,7 @@ final class BatchBundler {
 
   void recordAppend(int appendedBytes) {
     // A restarted task counts few senders at first.
-    peakSenderCount = Math.max(peakSenderCount, session.fanIn.getSenderCount());
+    peakSenderCount = Math.max(peakSenderCount, session.estimateProducerCount());
     isSmall =
         appendedBytes <= BatchBundle.MAX_RECORD_BYTES / 2 && peakSenderCount >= MIN_SENDER_COUNT;
 

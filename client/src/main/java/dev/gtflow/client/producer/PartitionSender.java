@@ -219,7 +219,9 @@ final class PartitionSender {
     }
 
     long minIntervalNanos =
-        Math.max(session.fanIn.getMinProbeIntervalNanos(), session.routes.getRetryNanos());
+        Math.max(
+            session.fanIn.getMinProbeIntervalNanos(),
+            proxy == null ? session.routes.getRetryNanos() : getProxyRetryNanos());
     if (loop.nowNanos() - lastContactNanos >= Math.max(probeIntervalNanos, minIntervalNanos)) {
       countLostProbe();
       lastContactNanos = loop.nowNanos();
@@ -330,6 +332,11 @@ final class PartitionSender {
     unprocessedBytes -= batch.records().length();
   }
 
+  /** Longer than the interval of route requests, which normally end the wait first. */
+  private long getProxyRetryNanos() {
+    return 3 * session.routes.getRetryNanos();
+  }
+
   private void countLostProbe() {
     if (proxy != null
         && isProbeUnanswered
@@ -357,7 +364,10 @@ final class PartitionSender {
     if (status.code() != ProduceStatus.Code.GAP) {
       // Try a single batch after the pause, until a status reopens the window.
       windowBytes = 0;
-      long delayNanos = Math.max(backoff.takeDelayNanos(), session.fanIn.getMinRetryNanos());
+      long delayNanos =
+          Math.max(
+              backoff.takeDelayNanos(),
+              proxy == null ? session.fanIn.getMinRetryNanos() : getProxyRetryNanos());
       pauseSending(delayNanos + session.connection.getRandom().nextLong(delayNanos));
     }
   }

@@ -114,6 +114,11 @@ final class ProducerSession {
         routes, task, createRequest(task, Action.CLAIM), ProducerRequest.Response.class, 0);
   }
 
+  /** With many partitions, or before its first status, a task's own count is too low. */
+  int estimateProducerCount() {
+    return Math.max(fanIn.getSenderCount(), routes.getClientCount());
+  }
+
   void cancelHandshake() {
     pendingCalls.cancel(false);
   }

@@ -110,7 +110,7 @@ final class SenderGroup {
     if (sender != null) {
       session.fanIn.recordSenderCount(status.senderCount());
       sender.handleStatus(status);
-      session.lingerPolicy.setSenderCount(session.fanIn.getSenderCount());
+
       session.lingerPolicy.setCheckpointIntervalNanos(status.checkpointIntervalNanos());
       continueSending(sender);
     }

@@ -15,6 +15,9 @@ final class ProxySelector {
   /** A server that has no controller for this long is probably in a minority. */
   private static final long MAX_UNAVAILABLE_NANOS = SECONDS.toNanos(5);
 
+  /** Moving thousands of clients would only delay a cluster that is still starting. */
+  private static final int UNAVAILABLE_RETRY_COUNT = 8;
+
   private final Supplier<Peer> nextServer;
   private Peer proxy;
   private long unavailableEndNanos = Long.MAX_VALUE;
@@ -34,11 +37,14 @@ final class ProxySelector {
     }
   }
 
-  void recordFailure(Peer server, RequestException cause, long nowNanos) {
+  void recordFailure(Peer server, RequestException cause, long nowNanos, long retryNanos) {
     if (!server.equals(proxy)) {
       return;
     }
-    unavailableEndNanos = Math.min(unavailableEndNanos, nowNanos + MAX_UNAVAILABLE_NANOS);
+    unavailableEndNanos =
+        Math.min(
+            unavailableEndNanos,
+            nowNanos + Math.max(MAX_UNAVAILABLE_NANOS, UNAVAILABLE_RETRY_COUNT * retryNanos));
     if (!cause.getCode().equals(RequestException.UNAVAILABLE) || nowNanos >= unavailableEndNanos) {
       Peer candidate = nextServer.get();
       proxy = candidate.equals(server) ? nextServer.get() : candidate;

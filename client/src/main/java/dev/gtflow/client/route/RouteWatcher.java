@@ -43,6 +43,7 @@ public final class RouteWatcher {
   private static final long RETRY_NANOS_PER_CLIENT = 500_000;
   private static final long MAX_RETRY_NANOS = SECONDS.toNanos(5);
   private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final int SILENT_RETRY_COUNT = 4;
   private static final int MAX_REFUSAL_QUORUM = 16;
   private static final long UNKNOWN_JOB_GRACE_NANOS = MILLISECONDS.toNanos(500);
 
@@ -59,6 +60,7 @@ public final class RouteWatcher {
   private int nextServerIndex;
   private long retryNanos = RETRY_NANOS;
   private long minRetryNanos = RETRY_NANOS;
+  private int recentClientCount;
   private long nextRefreshNanos;
   private long firstRefusalNanos;
   private long monitorEndNanos = Long.MIN_VALUE;
@@ -153,6 +155,11 @@ public final class RouteWatcher {
     return retryNanos;
   }
 
+  /** Returns about how many clients wait for routes at one server. */
+  public int getClientCount() {
+    return recentClientCount;
+  }
+
   public long getClusterId() {
     return version.clusterId();
   }
@@ -191,7 +198,8 @@ public final class RouteWatcher {
         Math.max(
             RETRY_NANOS,
             Math.min(
-                producerCount * RETRY_NANOS_PER_CLIENT / directory.getServers().size(),
+                Math.max(recentClientCount, producerCount / directory.getServers().size())
+                    * RETRY_NANOS_PER_CLIENT,
                 MAX_RETRY_NANOS));
     if (proxySelector == null) {
       proxySelector =
@@ -206,6 +214,12 @@ public final class RouteWatcher {
 
   /** Asks further nodes, at a limited rate, until one answers. For when an owner is silent. */
   public void refreshRoutes() {
+    if (proxySelector != null
+        && polledServers.contains(selectContact())
+        && isAliveOrConnecting(selectContact())) {
+      // The request that waits there brings any change.
+      return;
+    }
     if (!isStopped && loop.nowNanos() >= nextRefreshNanos && !directory.getServers().isEmpty()) {
       nextRefreshNanos = loop.nowNanos() + retryNanos;
       isRefreshPending = true;
@@ -333,12 +347,30 @@ public final class RouteWatcher {
       requestRoutes(server, POLL_MILLIS)
           .whenComplete(
               (response, cause) ->
-                  loop.schedule(cause == null ? 0 : retryNanos, () -> renewPoll(server)));
+                  loop.schedule(
+                      computePollDelayNanos(cause == null ? response : null),
+                      () -> renewPoll(server)));
     }
+  }
+
+  /** A connection that is still being opened has a timeout of its own. */
+  private boolean isAliveOrConnecting(Peer server) {
+    long lastReceiveNanos = connection.getMessenger().getLastReceiveNanos(server);
+    return lastReceiveNanos == Network.NEVER
+        ? connection.getMessenger().getQueuedBytes(server) > 0
+        : loop.nowNanos() - lastReceiveNanos < SILENT_RETRY_COUNT * retryNanos;
   }
 
   private Peer selectContact() {
     return proxySelector == null ? selectServer() : proxySelector.getProxy();
+  }
+
+  /** Changes come in series, and thousands of clients should not fetch each of them. */
+  private long computePollDelayNanos(RouteRequest.@Nullable Response response) {
+    if (response == null) {
+      return retryNanos;
+    }
+    return response.routes().isPresent() ? retryNanos - RETRY_NANOS : 0;
   }
 
   private void renewPoll(Peer previousServer) {
@@ -384,6 +416,7 @@ public final class RouteWatcher {
 
   /** One low count proves little, because a change of the routes empties the node's list. */
   private void recordClientCount(int clientCount) {
+    recentClientCount = Math.max(clientCount, recentClientCount / 8 * 7);
     long scaledNanos = Math.max(clientCount * RETRY_NANOS_PER_CLIENT, retryNanos * 3 / 4);
     retryNanos = Math.max(minRetryNanos, Math.min(scaledNanos, MAX_RETRY_NANOS));
   }
@@ -414,13 +447,10 @@ public final class RouteWatcher {
     if (!isStopped) {
       directory.findPermanentFailure().ifPresent(this::fail);
     }
-    // A connection that is still being opened has a timeout of its own.
-    boolean isConnecting =
-        cause.getCode().equals(RequestException.TIMEOUT)
-            && connection.getMessenger().getLastReceiveNanos(server) == Network.NEVER
-            && connection.getMessenger().getQueuedBytes(server) > 0;
-    if (proxySelector != null && !isConnecting) {
-      proxySelector.recordFailure(server, cause, loop.nowNanos());
+    boolean isBusy =
+        cause.getCode().equals(RequestException.TIMEOUT) && isAliveOrConnecting(server);
+    if (proxySelector != null && !isBusy) {
+      proxySelector.recordFailure(server, cause, loop.nowNanos(), retryNanos);
     }
     if (isStopped || cause.isTransient()) {
       return;

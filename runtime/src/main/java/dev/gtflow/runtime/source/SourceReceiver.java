@@ -99,8 +99,11 @@ final class SourceReceiver {
       refuseBatch(sender, message, Code.FENCED);
       return;
     }
-    entry.address = sender;
     queue.reportBlockedProducer(message.blockedNanos());
+    // Storing an equal route would promote a new object to the old generation for every batch.
+    if (!sender.equals(entry.address)) {
+      entry.address = sender;
+    }
     queue.reportBacklog(message.backlogNanos());
     table.recordContact(entry);
     windows.recordDemand(entry, message.demandBytes(), context.getLoop().nowNanos());

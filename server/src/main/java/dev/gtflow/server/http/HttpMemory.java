@@ -33,13 +33,26 @@ final class HttpMemory {
   /** The sockets are read between polls, so a pause of this process is not taken for a stall. */
   private static final int MIN_STALLED_POLL_COUNT = 3;
 
-  private record Waiter(Lease lease, long byteCount, long arrivalNumber, Runnable onGranted) {}
+  /**
+   * Fast transfers finish within this time, and more of them at once would only lengthen garbage
+   * collections. Slow ones do not count for longer, so they can still fill the pool.
+   */
+  private static final long FAST_TRANSFER_NANOS = SECONDS.toNanos(4);
+
+  private static final long MAX_FAST_LARGE_BYTES = 40 << 20;
+
+  private record Waiter(Lease lease, long byteCount, long arrivalNumber, Runnable onGranted) {
+    long getSizeClass() {
+      return Long.highestOneBit(byteCount - 1);
+    }
+  }
 
   private static final class Pool {
     final MemoryBudget budget;
     final NavigableSet<Waiter> waiters =
         new TreeSet<>(
-            Comparator.comparingLong(Waiter::byteCount).thenComparingLong(Waiter::arrivalNumber));
+            Comparator.comparingLong(Waiter::getSizeClass)
+                .thenComparingLong(Waiter::arrivalNumber));
 
     /** The leases that wait for their clients, in the order of their last progress. */
     final Set<Lease> transfers = new LinkedHashSet<>();
@@ -58,6 +71,7 @@ final class HttpMemory {
   /** How many leases hold each reply body, which counts once however many clients receive it. */
   private final IdentityHashMap<byte[], Integer> holderCounts = new IdentityHashMap<>();
 
+  private final Set<Lease> recentLargeLeases = new LinkedHashSet<>();
   private long waiterCount;
   private long pollCount;
 
@@ -73,6 +87,12 @@ final class HttpMemory {
 
   private Pool selectPool(long byteCount) {
     return byteCount <= MAX_SMALL_BYTES ? smallPool : largePool;
+  }
+
+  private long sumRecentLargeBytes() {
+    recentLargeLeases.removeIf(
+        lease -> System.nanoTime() - lease.grantNanos >= FAST_TRANSFER_NANOS);
+    return recentLargeLeases.stream().mapToLong(lease -> lease.heldBytes).sum();
   }
 
   private void serveWaiters(Pool pool) {
@@ -122,6 +142,7 @@ final class HttpMemory {
     private byte @Nullable [] replyBody;
     private @Nullable Waiter waiter;
     private @Nullable Runnable abortAction;
+    private long grantNanos;
     private long progressNanos;
     private long progressPollCount;
     private long progressBytes;
@@ -195,10 +216,16 @@ final class HttpMemory {
       boolean isAvailable =
           byteCount - ownBytes <= pool.budget.getAvailableBytes()
               || pool.budget.getUsedBytes() == ownBytes;
-      if (isAvailable) {
-        moveBytes(byteCount);
+      boolean isLarge = pool.equals(largePool);
+      if (!isAvailable || (isLarge && sumRecentLargeBytes() + byteCount > MAX_FAST_LARGE_BYTES)) {
+        return false;
       }
-      return isAvailable;
+      moveBytes(byteCount);
+      if (isLarge) {
+        grantNanos = System.nanoTime();
+        recentLargeLeases.add(this);
+      }
+      return true;
     }
 
     private void moveBytes(long byteCount) {
@@ -210,6 +237,9 @@ final class HttpMemory {
         previousPool.budget.releaseBytes(heldBytes);
       }
       replyBody = null;
+      if (byteCount == 0) {
+        recentLargeLeases.remove(this);
+      }
       heldBytes = byteCount;
       selectPool(byteCount).budget.acquireBytes(byteCount);
       if (!previousPool.equals(selectPool(byteCount)) && previousPool.transfers.remove(this)) {
