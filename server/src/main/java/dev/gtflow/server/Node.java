@@ -9,6 +9,7 @@ import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.forward.ForwardingService;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.runtime.route.RouteService;
@@ -65,6 +66,7 @@ public final class Node {
     control = new ControlPlane(environment, messenger, metrics, settings.control());
     ClusterView cluster = control.getClusterView();
     FailureReporter failures = control.getFailureReporter();
+    new ForwardingService(environment, messenger, cluster, metrics).start();
     identity = new IdentityService(environment, messenger, control, settings.control().servers());
     storage =
         new Storage(

@@ -69,9 +69,11 @@ record ClusterShape(
     if (storage.journalFileBytes() < 128 << 10) {
       storage = storage.withIndexedShardCount(4);
     }
+    // Four workers on a machine send through its server.
+    int maxWorkerCount = machineCount == 3 ? 12 : 3;
     return new ClusterShape(
         machineCount,
-        choose(random, 0, 0, 1, 3),
+        choose(random, 0, 0, 1, maxWorkerCount),
         choose(random, 1, 2, 2, 3),
         random.nextBoolean(),
         ControlSettings.DEFAULT_FAILURE_TIMEOUT,

@@ -58,8 +58,7 @@ public final class MetadataFeed {
       return CompletableFuture.completedFuture(createResult(fetch.appliedIndex()));
     }
     answerFetch(nodeId);
-    // Aligned, so that this server wakes once for all its workers.
-    long delayNanos = fetch.holdNanos() - loop.nowNanos() % fetch.holdNanos();
+    long delayNanos = loop.getAlignedDelayNanos(fetch.holdNanos());
     HeldFetch held =
         new HeldFetch(
             fetch.appliedIndex(),

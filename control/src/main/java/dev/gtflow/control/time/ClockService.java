@@ -156,7 +156,9 @@ public final class ClockService {
 
   private void schedulePoll(boolean hasParentFailed) {
     loop.schedule(
-        timeKnown.isDone() ? POLL_INTERVAL_NANOS : STARTUP_POLL_INTERVAL_NANOS,
+        timeKnown.isDone()
+            ? loop.getAlignedDelayNanos(POLL_INTERVAL_NANOS)
+            : STARTUP_POLL_INTERVAL_NANOS,
         () -> pollTime(hasParentFailed));
   }
 

@@ -1,6 +1,7 @@
 package dev.gtflow.protocol.cluster;
 
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /** One partition of a task group. Job and group identifiers are never reused. */
 public record TaskId(long jobId, int groupId, int partition) implements Comparable<TaskId> {
@@ -8,6 +9,20 @@ public record TaskId(long jobId, int groupId, int partition) implements Comparab
       Comparator.comparingLong(TaskId::jobId)
           .thenComparingInt(TaskId::groupId)
           .thenComparingInt(TaskId::partition);
+
+  // The generated methods are slow without C2; see journal/forwarding.md.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof TaskId that
+        && jobId == that.jobId
+        && groupId == that.groupId
+        && partition == that.partition;
+  }
+
+  @Override
+  public int hashCode() {
+    return (Long.hashCode(jobId) * 31 + groupId) * 31 + partition;
+  }
 
   @Override
   public int compareTo(TaskId other) {

@@ -13,6 +13,14 @@ public interface EventLoop extends Executor {
   /** Runs {@code action} on this loop after at least {@code delayNanos}. */
   Cancellable schedule(long delayNanos, Runnable action);
 
+  /**
+   * Returns the time until the clock's next multiple of {@code intervalNanos}. Periodic work that
+   * is aligned in this way shares its wake-ups, also between the processes of a machine.
+   */
+  default long getAlignedDelayNanos(long intervalNanos) {
+    return intervalNanos - Math.floorMod(nowNanos(), intervalNanos);
+  }
+
   /** Runs the actions already submitted, drops timers and ignores later submissions. */
   void close();
 }

@@ -47,12 +47,14 @@ public final class Messenger {
   private final PendingCalls calls;
   private final Map<Integer, Handler> handlers = new HashMap<>();
   private final List<DisconnectListener> disconnectListeners = new ArrayList<>();
+  private final FrameReceiver receiver = new FrameReceiver();
+  private FrameRouter router = FrameRouter.NONE;
 
   public Messenger(Environment environment) {
     loop = environment.getMainLoop();
     network = environment.getNetwork();
     calls = new PendingCalls(loop, environment.createRandom());
-    network.setReceiver(new FrameReceiver());
+    network.setReceiver(receiver);
   }
 
   public Peer getLocalPeer() {
@@ -67,6 +69,11 @@ public final class Messenger {
   /** See {@link Network#getQueuedBytes}. Retransmitting is useless while this is positive. */
   public long getQueuedBytes(Peer peer) {
     return network.getQueuedBytes(peer);
+  }
+
+  /** See {@link Network#expectInput}. */
+  public Cancellable expectInput() {
+    return network.expectInput();
   }
 
   public Cancellable addDisconnectListener(DisconnectListener listener) {
@@ -112,6 +119,28 @@ public final class Messenger {
   public void send(Peer peer, Message message) {
     MessageType type = getMessageType(message.getClass());
     transmit(peer, type.id(), NO_CALL, message, type.urgent());
+  }
+
+  /**
+   * Like {@link #send}, but the message may go through this machine's server, which adds a few
+   * milliseconds. That server may not reach {@code peer}, so retransmit with {@link #send}.
+   */
+  public void sendForwardable(Peer peer, Message message) {
+    routeMessage(peer, message, /* isReply= */ false);
+  }
+
+  /** Sends a message back along the path of the last frame from {@code peer}. */
+  public void sendReply(Peer peer, Message message) {
+    routeMessage(peer, message, /* isReply= */ true);
+  }
+
+  public void setRouter(FrameRouter router) {
+    this.router = router;
+  }
+
+  /** Handles a frame that the router has received from the node at {@code origin}. */
+  public void deliverForwardedFrame(Peer origin, Bytes frame) {
+    receiver.onFrame(origin, Permission.NODE, frame);
   }
 
   /**
@@ -171,11 +200,27 @@ public final class Messenger {
     }
   }
 
+  private void routeMessage(Peer peer, Message message, boolean isReply) {
+    if (peer.equals(getLocalPeer())) {
+      send(peer, message);
+      return;
+    }
+    MessageType type = getMessageType(message.getClass());
+    List<Bytes> parts = encodeFrame(type.id(), NO_CALL, message);
+    if (!router.tryForwardFrame(peer, parts, isReply)) {
+      network.send(peer, parts, type.urgent());
+    }
+  }
+
   private void transmit(Peer peer, int typeId, long callId, Object body, boolean isUrgent) {
     if (peer.equals(getLocalPeer())) {
       loop.execute(() -> deliver(peer, typeId, callId, body));
       return;
     }
+    network.send(peer, encodeFrame(typeId, callId, body), isUrgent);
+  }
+
+  private static List<Bytes> encodeFrame(int typeId, long callId, Object body) {
     List<Bytes> parts =
         WireWriter.collectParts(
             writer -> {
@@ -192,7 +237,7 @@ public final class Messenger {
               + " bytes; the frame limit is "
               + Network.MAX_FRAME_BYTES);
     }
-    network.send(peer, parts, isUrgent);
+    return parts;
   }
 
   private static <T> void writeBody(WireWriter writer, Class<T> type, Object body) {

@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.net;
 
+import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.identity.PeerPolicy;
 import dev.gtflow.protocol.identity.ProbeResult;
 import dev.gtflow.protocol.wire.Bytes;
@@ -52,6 +53,11 @@ public interface Network {
 
   /** Queues one frame, the concatenation of {@code parts}. */
   void send(Peer peer, List<Bytes> parts, boolean isUrgent);
+
+  /** Reads the sockets promptly until the result is cancelled, even if the process polls them. */
+  default Cancellable expectInput() {
+    return Cancellable.NONE;
+  }
 
   /** Returns when any bytes last arrived from {@code peer}, or {@link #NEVER}. */
   long getLastReceiveNanos(Peer peer);

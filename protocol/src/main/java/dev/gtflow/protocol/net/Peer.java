@@ -1,6 +1,7 @@
 package dev.gtflow.protocol.net;
 
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The address of a process. A node's is where it listens. A client's is a unique name with port 0,
@@ -29,6 +30,17 @@ public record Peer(String host, int port) implements Comparable<Peer> {
 
   public boolean isClient() {
     return port == 0;
+  }
+
+  // The generated methods are slow without C2; see journal/forwarding.md.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Peer that && port == that.port && host.equals(that.host);
+  }
+
+  @Override
+  public int hashCode() {
+    return host.hashCode() * 31 + port;
   }
 
   @Override

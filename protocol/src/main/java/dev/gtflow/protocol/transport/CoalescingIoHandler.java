@@ -1,9 +1,11 @@
 package dev.gtflow.protocol.transport;
 
+import dev.gtflow.protocol.env.Cancellable;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +22,16 @@ final class CoalescingIoHandler implements IoHandler {
   /** A silence of this many intervals ends an exchange. */
   private static final int IDLE_INTERVAL_COUNT = 8;
 
+  private static final long EXPECTED_INPUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final IoHandlerContext NON_BLOCKING_CONTEXT = new NonBlockingContext();
+  private static final ThreadLocal<CoalescingIoHandler> CURRENT_HANDLER = new ThreadLocal<>();
+
   private final IoHandler delegate;
   private final long intervalNanos;
   private volatile @Nullable Thread loopThread;
-  private long lastPollNanos = System.nanoTime();
+  private long lastInputNanos = System.nanoTime();
   private int recentPollCount;
+  private int expectationCount;
   private boolean mayHaveMoreEvents;
 
   CoalescingIoHandler(IoHandler delegate, long intervalNanos) {
@@ -32,8 +39,20 @@ final class CoalescingIoHandler implements IoHandler {
     this.intervalNanos = intervalNanos;
   }
 
+  /** Shortens the interval of the caller's loop. Cancel the result once, on that loop. */
+  static Cancellable expectInput() {
+    CoalescingIoHandler handler = CURRENT_HANDLER.get();
+    if (handler == null) {
+      return Cancellable.NONE;
+    }
+    handler.expectationCount++;
+    handler.recentPollCount = Math.min(handler.recentPollCount, UNDELAYED_POLL_COUNT - 1);
+    return () -> handler.expectationCount--;
+  }
+
   @Override
   public void initialize() {
+    CURRENT_HANDLER.set(this);
     loopThread = Thread.currentThread();
     delegate.initialize();
   }
@@ -42,22 +61,19 @@ final class CoalescingIoHandler implements IoHandler {
   public int run(IoHandlerContext context) {
     if (mayHaveMoreEvents) {
       // Netty's epoll transport accepts only one connection in each poll.
-      return pollSockets(new NonBlockingContext());
+      return pollSockets(NON_BLOCKING_CONTEXT);
     }
     long nowNanos = System.nanoTime();
-    long remainingNanos = lastPollNanos + intervalNanos - nowNanos;
+    long gapNanos = expectationCount > 0 ? EXPECTED_INPUT_INTERVAL_NANOS : intervalNanos;
+    long remainingNanos = lastInputNanos + gapNanos - nowNanos;
     if (recentPollCount == UNDELAYED_POLL_COUNT && remainingNanos > 0) {
       if (context.canBlock()) {
         LockSupport.parkNanos(Math.min(remainingNanos, context.delayNanos(nowNanos)));
       }
-      return 0;
+      // A tick or a timeout must see the input that arrived before it.
+      return context.delayNanos(System.nanoTime()) > 0 ? 0 : pollSockets(NON_BLOCKING_CONTEXT);
     }
-    int eventCount = pollSockets(context);
-    long endNanos = System.nanoTime();
-    boolean wasIdle = endNanos - lastPollNanos > IDLE_INTERVAL_COUNT * intervalNanos;
-    recentPollCount = wasIdle ? 0 : Math.min(UNDELAYED_POLL_COUNT, recentPollCount + 1);
-    lastPollNanos = endNanos;
-    return eventCount;
+    return pollSockets(context);
   }
 
   @Override
@@ -88,6 +104,12 @@ final class CoalescingIoHandler implements IoHandler {
 
   private int pollSockets(IoHandlerContext context) {
     int count = delegate.run(context);
+    if (count > 0 && !mayHaveMoreEvents) {
+      long nowNanos = System.nanoTime();
+      boolean wasIdle = nowNanos - lastInputNanos > IDLE_INTERVAL_COUNT * intervalNanos;
+      recentPollCount = wasIdle ? 0 : Math.min(UNDELAYED_POLL_COUNT, recentPollCount + 1);
+      lastInputNanos = nowNanos;
+    }
     mayHaveMoreEvents = count > 0;
     return count;
   }

@@ -101,8 +101,7 @@ final class SilenceMonitor {
   private void scheduleTick() {
     if (!isTickScheduled) {
       isTickScheduled = true;
-      // Aligned, so that the clients that share a loop wake it once.
-      loop.schedule(TICK_NANOS - loop.nowNanos() % TICK_NANOS, this::runTick);
+      loop.schedule(loop.getAlignedDelayNanos(TICK_NANOS), this::runTick);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.transport;
 
+import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.identity.Membership;
@@ -136,6 +137,11 @@ public final class SocketNetwork implements Network {
     PeerSession session = sessions.computeIfAbsent(peer, key -> startDialing(new PeerSession(key)));
     silenceMonitor.recordSend(session);
     enqueueFrame(session, parts, isUrgent);
+  }
+
+  @Override
+  public Cancellable expectInput() {
+    return CoalescingIoHandler.expectInput();
   }
 
   @Override

@@ -15,6 +15,11 @@ public interface ChannelContext {
 
   void send(Peer peer, Message message);
 
+  /** Sends a small message that may take another path, and so be overtaken by later ones. */
+  default void sendForwardable(Peer peer, Message message) {
+    send(peer, message);
+  }
+
   /** Reports that {@code receiver} ignores probes, which may be due to a partial partition. */
   void reportUnresponsive(TaskId receiver);
 

@@ -21,6 +21,10 @@ final class DeadlineTimer {
     scheduleAt(loop.nowNanos() + delayNanos);
   }
 
+  void scheduleAligned(long intervalNanos) {
+    scheduleAt((Math.floorDiv(loop.nowNanos(), intervalNanos) + 1) * intervalNanos);
+  }
+
   void scheduleAt(long newDeadlineNanos) {
     if (newDeadlineNanos < deadlineNanos) {
       deadlineNanos = newDeadlineNanos;

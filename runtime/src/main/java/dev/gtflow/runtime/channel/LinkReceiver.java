@@ -76,7 +76,7 @@ final class LinkReceiver {
     } else if (isProbe) {
       sendAck(AckFrame.Kind.IMMEDIATE);
     } else if (reportedCommitted < committed) {
-      shared.ackTimer().scheduleAfter(InboundChannel.computeAckDelayNanos(shared.context()));
+      scheduleDelayedAck();
     }
     updateCredit();
   }
@@ -245,8 +245,14 @@ final class LinkReceiver {
     if (reportedCommitted < urgentEnd || unreportedBytes >= reservedCredit / 2) {
       sendAck(AckFrame.Kind.IMMEDIATE);
     } else {
-      shared.ackTimer().scheduleAfter(InboundChannel.computeAckDelayNanos(shared.context()));
+      scheduleDelayedAck();
     }
+  }
+
+  /** Aligned, so that the acknowledgments of a machine's tasks reach a sender together. */
+  private void scheduleDelayedAck() {
+    long maxDelayNanos = InboundChannel.computeAckDelayNanos(shared.context());
+    shared.ackTimer().scheduleAligned(maxDelayNanos);
   }
 
   private long getCreditLimit() {
@@ -294,7 +300,11 @@ final class LinkReceiver {
     AckFrame ack =
         new AckFrame(
             session.header(), serialNumber, kind, committed, received, reportedCreditLimit);
-    shared.context().send(session.address(), ack);
+    if (kind == AckFrame.Kind.DELAYED) {
+      shared.context().sendForwardable(session.address(), ack);
+    } else {
+      shared.context().send(session.address(), ack);
+    }
     shared.metrics().ackFrames.increment();
   }
 }

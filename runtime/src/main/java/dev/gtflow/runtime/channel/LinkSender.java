@@ -17,6 +17,9 @@ final class LinkSender {
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_BACKOFF_EXPONENT = 3;
 
+  /** A link with more unacknowledged data uses its own connection, which keeps frames in order. */
+  private static final int MAX_FORWARDED_BYTES = 8 << 10;
+
   private final ChannelDescriptor channel;
   private final ChannelContext context;
   private final ChannelMetrics metrics;
@@ -190,8 +193,7 @@ final class LinkSender {
     LinkHeader header =
         new LinkHeader(
             channel.id(), context.getTaskId(), context.getEpoch(), receiver, location.epoch());
-    context.send(
-        location.address(),
+    DataFrame frame =
         new DataFrame(
             header,
             epochStart,
@@ -200,7 +202,13 @@ final class LinkSender {
             released - end,
             end < released ? buffer.getRecordSize(end) : 0,
             isAckUrgent(),
-            records));
+            records);
+    boolean isNewData = sent >= highestSent && frame.isDeferrable();
+    if (isNewData && end - buffer.getStart() <= MAX_FORWARDED_BYTES) {
+      context.sendForwardable(location.address(), frame);
+    } else {
+      context.send(location.address(), frame);
+    }
     metrics.dataFrames.increment();
     metrics.sentBytes.add(records.length());
     metrics.replayedBytes.add(Math.max(0, Math.min(end, highestSent) - sent));

@@ -259,6 +259,11 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   @Override
+  public void sendForwardable(Peer peer, Message message) {
+    executeOnMainLoop(() -> services.messenger().sendForwardable(peer, message));
+  }
+
+  @Override
   public void executeOnMainLoop(Runnable action) {
     loop.executeOnMainLoop(action);
   }

@@ -94,7 +94,7 @@ public final class SelfCheck {
     environment
         .getMainLoop()
         .schedule(
-            POLL_INTERVAL_NANOS,
+            environment.getMainLoop().getAlignedDelayNanos(POLL_INTERVAL_NANOS),
             () -> {
               if (!check.isDone() && ++pendingPollCount == TIMEOUT_POLL_COUNT) {
                 missingPassCount = TIMEOUT_POLL_COUNT;

@@ -80,6 +80,7 @@ final class SegmentWriter {
   private long fullMask;
   private int silentTickCount;
   private @Nullable Cancellable timer;
+  private @Nullable Cancellable inputExpectation;
 
   /**
    * With {@code isRetry}, only one entry is sent until it has a quorum, so that repeated failures
@@ -217,22 +218,30 @@ final class SegmentWriter {
         entry.sentMask |= memberBit;
         entry.retransmissionMask &= ~memberBit;
         Shard shard = new Shard(index, entry.length, entry.shards.get(index));
-        context
-            .messenger()
-            .send(
-                address,
-                new AppendShard(
-                    segment.id(),
-                    member.incarnation(),
-                    marks.get(),
-                    entry.index,
-                    shard,
-                    listener.isRecovering()));
+        AppendShard append =
+            new AppendShard(
+                segment.id(),
+                member.incarnation(),
+                marks.get(),
+                entry.index,
+                shard,
+                listener.isRecovering());
+        if (isRetransmission) {
+          context.messenger().send(address, append);
+        } else {
+          context.messenger().sendForwardable(address, append);
+        }
       }
     }
   }
 
   private void updateTimer() {
+    if (window.isEmpty() && inputExpectation != null) {
+      inputExpectation.cancel();
+      inputExpectation = null;
+    } else if (!window.isEmpty() && inputExpectation == null) {
+      inputExpectation = context.messenger().expectInput();
+    }
     if (window.isEmpty() && timer != null) {
       timer.cancel();
       timer = null;

@@ -275,7 +275,7 @@ public final class ShardServer {
   private void flushResults() {
     ServerPosition position = publishPosition();
     unsentResults.forEach(
-        (owner, results) -> messenger.send(owner, new AppendResults(position, results)));
+        (owner, results) -> messenger.sendReply(owner, new AppendResults(position, results)));
     unsentResults.clear();
   }
 
