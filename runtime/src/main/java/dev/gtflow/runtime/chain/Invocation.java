@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.chain;
 
+import java.util.Objects;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
@@ -19,10 +20,13 @@ final class Invocation {
 
   final KeyedStore store;
 
-  /** The key of the keyed stage that is on the call stack, if any. */
-  @Nullable Object activeKey;
+  /** The keys of the batch that a keyed stage on the call stack is processing, if any. */
+  private Object @Nullable [] activeKeys;
 
-  /** The codec of {@link #activeKey}. Later stages may represent the same key by another type. */
+  /** Selects the active key. Unlike a reference, an index needs no GC write barrier. */
+  int activeKeyIndex;
+
+  /** The codec of the active key. Later stages may represent the same key by another type. */
   @Nullable Codec<Object> activeKeyCodec;
 
   long processedRecordCount;
@@ -46,7 +50,26 @@ final class Invocation {
 
   @SuppressWarnings("ReferenceEquality") // Another codec may encode a string differently.
   private @Nullable String findStringKey() {
-    return Codecs.STRING == (Codec<?>) activeKeyCodec ? (String) activeKey : null;
+    return Codecs.STRING == (Codec<?>) activeKeyCodec && hasActiveKey() ? (String) getActiveKey() : null;
+  }
+
+  /** Makes the first of {@code keys} the active key. */
+  void activateKeys(Object[] keys, Codec<Object> keyCodec) {
+    activeKeys = keys;
+    activeKeyIndex = 0;
+    activeKeyCodec = keyCodec;
+  }
+
+  void deactivateKeys() {
+    activeKeys = null;
+  }
+
+  boolean hasActiveKey() {
+    return activeKeys != null;
+  }
+
+  Object getActiveKey() {
+    return Objects.requireNonNull(activeKeys, "there is no key outside an invocation")[activeKeyIndex];
   }
 
   /** Returns a view of the key's record form that is valid until the next call. */
@@ -77,7 +100,7 @@ final class Invocation {
 
   /** Under an active key nothing is buffered, and a flush would select other keys. */
   void flushInputsUnlessKeyed() {
-    if (activeKey == null) {
+    if (!hasActiveKey()) {
       flushInputs();
     }
   }
@@ -86,11 +109,11 @@ final class Invocation {
     // Another class may define equals by a part of its content.
     boolean isEqual =
         (key instanceof String || key instanceof Text || key instanceof Long)
-            && key.equals(activeKey);
+            && key.equals(getActiveKey());
     if (!isEqual && !Arrays.equals(keyCodec.encode(key), store.copyCurrentKey())) {
       throw new IllegalStateException(
           "a stage changed the key from "
-              + activeKey
+              + getActiveKey()
               + " to "
               + key
               + "; a different key needs a Key with another name");
@@ -118,13 +141,13 @@ final class Invocation {
   /** Selects the state of the active key. */
   void selectKey(Text encodedKey) {
     if (store.selectKey(encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength())) {
-      requireValidKey(activeKey, encodedKey);
+      requireValidKey(getActiveKey(), encodedKey);
     }
   }
 
   /** Throws, without any effect, if a stage could not process a record with {@code key} now. */
   void checkKey(Object key, Codec<Object> keyCodec) {
-    if (activeKey == null) {
+    if (!hasActiveKey()) {
       requireValidKey(key, encodeKey(key, keyCodec));
     } else {
       requireActiveKey(key, keyCodec);

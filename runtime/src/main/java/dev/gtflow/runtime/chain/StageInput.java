@@ -1,12 +1,12 @@
 package dev.gtflow.runtime.chain;
 
+import java.util.Arrays;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.plan.StageCode;
 import dev.gtflow.runtime.state.KeyPrefetcher;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +19,19 @@ import org.jspecify.annotations.Nullable;
  * classes.
  */
 final class StageInput implements BufferedEmitter {
+  private static final int MIN_CAPACITY = 16;
+
   private final String stageName;
   private final Invocation invocation;
   private final OneInputOperator<Object> operator;
   private final @Nullable Function<Object, Object> keySelector;
   private final @Nullable Codec<Object> keyCodec;
-  private final Object[] records = new Object[KeyPrefetcher.BATCH_SIZE];
-  private final Object[] keys = new Object[KeyPrefetcher.BATCH_SIZE];
+  
   private final boolean hasStringKeys;
+  
+  /** Replaced at each flush: under G1, each store into an old array would take a memory fence. */
+  private Object[] records = new Object[MIN_CAPACITY];
+
   private int recordCount;
 
   StageInput(
@@ -46,17 +51,17 @@ final class StageInput implements BufferedEmitter {
   @Override
   @SuppressWarnings("ReferenceEquality") // Fused stages usually pass on the same key object.
   public void emit(Object record) {
-    if (keySelector != null && invocation.activeKey == null) {
+    if (keySelector != null && !invocation.hasActiveKey()) {
       records[recordCount++] = record;
-      if (recordCount == KeyPrefetcher.BATCH_SIZE) {
-        flush();
+      if (recordCount == records.length) {
+        growOrFlush();
       }
       return;
     }
     try {
       if (keySelector != null) {
         Object key = keySelector.apply(record);
-        if (key != invocation.activeKey) {
+        if (key != invocation.getActiveKey()) {
           invocation.requireActiveKey(key, Objects.requireNonNull(keyCodec));
         }
       }
@@ -74,16 +79,23 @@ final class StageInput implements BufferedEmitter {
     }
     recordCount = 0;
     KeyPrefetcher prefetcher = invocation.store.getPrefetcher();
-    extractKeys(count, keySelector, keyCodec, prefetcher);
+    Object[] keys = extractKeys(count, keySelector, keyCodec, prefetcher);
     prefetcher.prefetchRows(count);
-    processRecords(count, keyCodec, prefetcher);
+    processRecords(keys, keyCodec, prefetcher);
     // Records may be views that keep their whole input batch in memory.
-    Arrays.fill(records, 0, count, null);
-    Arrays.fill(keys, 0, count, null);
+    records = new Object[Math.min(KeyPrefetcher.BATCH_SIZE, MIN_CAPACITY + 2 * count)];
   }
 
-  private void extractKeys(
-      int count, Function<Object, Object> selector, Codec<Object> codec, KeyPrefetcher prefetcher) {
+  private void growOrFlush() {
+    if (recordCount == KeyPrefetcher.BATCH_SIZE) {
+      flush();
+    } else {
+      records = Arrays.copyOf(records, KeyPrefetcher.BATCH_SIZE);
+    }
+  }
+
+  private Object[] extractKeys(int count, Function<Object, Object> selector, Codec<Object> codec, KeyPrefetcher prefetcher) {
+    Object[] keys = new Object[count];
     for (int index = 0; index < count; index++) {
       try {
         Object key = selector.apply(records[index]);
@@ -96,13 +108,14 @@ final class StageInput implements BufferedEmitter {
         throw invocation.recordFailure(stageName, records[index], e);
       }
     }
+    return keys;
   }
 
-  private void processRecords(int count, Codec<Object> codec, KeyPrefetcher prefetcher) {
-    invocation.activeKeyCodec = codec;
-    for (int index = 0; index < count; index++) {
+  private void processRecords(Object[] keys, Codec<Object> codec, KeyPrefetcher prefetcher) {
+    invocation.activateKeys(keys, codec);
+    for (int index = 0; index < keys.length; index++) {
       try {
-        invocation.activeKey = keys[index];
+        invocation.activeKeyIndex = index;
         if (!prefetcher.trySelectKey(index)) {
           invocation.selectKey(invocation.encodeKey(keys[index], codec));
         }
@@ -111,6 +124,6 @@ final class StageInput implements BufferedEmitter {
         throw invocation.recordFailure(stageName, records[index], e);
       }
     }
-    invocation.activeKey = null;
+    invocation.deactivateKeys();
   }
 }

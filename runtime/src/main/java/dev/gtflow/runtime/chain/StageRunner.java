@@ -167,7 +167,7 @@ final class StageRunner implements KeyedContext<Object> {
   @SuppressWarnings("ReferenceEquality") // An equal codec merely costs a decoding.
   public Object getKey() {
     Object key =
-        Objects.requireNonNull(invocation.activeKey, "there is no key outside an invocation");
+        invocation.getActiveKey();
     return invocation.activeKeyCodec == code.keyCodec() ? key : decodeKey();
   }
 
@@ -238,14 +238,13 @@ final class StageRunner implements KeyedContext<Object> {
   /** Runs {@code callback} as an invocation for the selected key. */
   private void runCallback(Runnable callback) {
     Object key = decodeKey();
-    invocation.activeKey = key;
-    invocation.activeKeyCodec = code.keyCodec();
+    invocation.activateKeys(new Object[] {key}, Objects.requireNonNull(code.keyCodec()));
     try {
       applyGuard(unused -> callback.run(), Objects.requireNonNull(code.keyCodec())).process(key);
     } catch (Exception | Error e) {
       throw invocation.recordFailure(stage.name(), "(none, in a callback for key " + key + ")", e);
     }
-    invocation.activeKey = null;
+    invocation.deactivateKeys();
     invocation.throwIfFailed();
   }
 
