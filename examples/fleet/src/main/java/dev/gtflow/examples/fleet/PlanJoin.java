@@ -97,10 +97,13 @@ final class PlanJoin implements TwoInputOperator<Event, Plan> {
     return Optional.of(plan.tariff());
   }
 
+  /** One comparison instead of four, since each is as unpredictable as the next truck. */
   private boolean isOutsideBox(Event event) {
-    return event.lat() < activePlan.get(ActivePlan.MIN_LAT)
-        || event.lat() > activePlan.get(ActivePlan.MAX_LAT)
-        || event.lon() < activePlan.get(ActivePlan.MIN_LON)
-        || event.lon() > activePlan.get(ActivePlan.MAX_LON);
+    long margins =
+        (event.lat() - activePlan.get(ActivePlan.MIN_LAT))
+            | (activePlan.get(ActivePlan.MAX_LAT) - event.lat())
+            | (event.lon() - activePlan.get(ActivePlan.MIN_LON))
+            | (activePlan.get(ActivePlan.MAX_LON) - event.lon());
+    return margins < 0;
   }
 }
