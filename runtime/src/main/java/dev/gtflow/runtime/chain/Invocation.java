@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.chain;
 
-import java.util.Objects;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
@@ -12,6 +11,7 @@ import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the stages of a chain share while one input record, timer or resumption passes through. */
@@ -50,7 +50,9 @@ final class Invocation {
 
   @SuppressWarnings("ReferenceEquality") // Another codec may encode a string differently.
   private @Nullable String findStringKey() {
-    return Codecs.STRING == (Codec<?>) activeKeyCodec && hasActiveKey() ? (String) getActiveKey() : null;
+    return Codecs.STRING == (Codec<?>) activeKeyCodec && hasActiveKey()
+        ? (String) getActiveKey()
+        : null;
   }
 
   /** Makes the first of {@code keys} the active key. */
@@ -69,7 +71,8 @@ final class Invocation {
   }
 
   Object getActiveKey() {
-    return Objects.requireNonNull(activeKeys, "there is no key outside an invocation")[activeKeyIndex];
+    return Objects.requireNonNull(activeKeys, "there is no key outside an invocation")[
+        activeKeyIndex];
   }
 
   /** Returns a view of the key's record form that is valid until the next call. */

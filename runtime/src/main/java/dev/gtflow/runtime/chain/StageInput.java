@@ -1,12 +1,12 @@
 package dev.gtflow.runtime.chain;
 
-import java.util.Arrays;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.plan.StageCode;
 import dev.gtflow.runtime.state.KeyPrefetcher;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +26,9 @@ final class StageInput implements BufferedEmitter {
   private final OneInputOperator<Object> operator;
   private final @Nullable Function<Object, Object> keySelector;
   private final @Nullable Codec<Object> keyCodec;
-  
+
   private final boolean hasStringKeys;
-  
+
   /** Replaced at each flush: under G1, each store into an old array would take a memory fence. */
   private Object[] records = new Object[MIN_CAPACITY];
 
@@ -94,7 +94,8 @@ final class StageInput implements BufferedEmitter {
     }
   }
 
-  private Object[] extractKeys(int count, Function<Object, Object> selector, Codec<Object> codec, KeyPrefetcher prefetcher) {
+  private Object[] extractKeys(
+      int count, Function<Object, Object> selector, Codec<Object> codec, KeyPrefetcher prefetcher) {
     Object[] keys = new Object[count];
     for (int index = 0; index < count; index++) {
       try {

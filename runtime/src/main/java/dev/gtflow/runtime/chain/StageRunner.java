@@ -166,8 +166,7 @@ final class StageRunner implements KeyedContext<Object> {
   @Override
   @SuppressWarnings("ReferenceEquality") // An equal codec merely costs a decoding.
   public Object getKey() {
-    Object key =
-        invocation.getActiveKey();
+    Object key = invocation.getActiveKey();
     return invocation.activeKeyCodec == code.keyCodec() ? key : decodeKey();
   }
 

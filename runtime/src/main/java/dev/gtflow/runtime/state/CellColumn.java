@@ -41,20 +41,14 @@ abstract class CellColumn<C> extends UpdatedColumn {
   private long loadCells(int[] slots, int slotCount) {
     long bits = 0;
     for (int index = 0; index < slotCount; index++) {
-      bits += cells.loadReference(slots[index]);
-    }
-    for (int index = 0; index < slotCount; index++) {
       bits += cells.get(slots[index]) instanceof byte[] bytes ? bytes.length : 0;
     }
     for (int index = 0; index < slotCount; index++) {
       if (cells.get(slots[index]) instanceof byte[] bytes) {
-        // Most cells need no loop, whose mispredicted exit would stop the loads from overlapping.
-        int last = Math.min(bytes.length, MAX_PREFETCHED_BYTES) - 1;
-        bits += last < 0 ? 0 : bytes[last] + bytes[last >> 1];
-        for (int position = last - CACHE_LINE_BYTES;
-            position > CACHE_LINE_BYTES;
+        for (int position = Math.min(bytes.length, MAX_PREFETCHED_BYTES) - 1;
+            position >= 0;
             position -= CACHE_LINE_BYTES) {
-          bits += bytes[position] + bytes[CACHE_LINE_BYTES];
+          bits += bytes[position];
         }
       }
     }

@@ -36,41 +36,18 @@ final class RowTexts {
   }
 
   /**
-   * Returns up to eight characters from {@code fromIndex} on as a word, or a negative number if any
-   * is not ASCII.
+   * Returns up to eight characters from {@code fromIndex} on as a word, or -1 if any is not ASCII.
    */
   static long packAscii(String value, int fromIndex) {
-    int count = Math.min(value.length() - fromIndex, Long.BYTES);
-    if (count <= 0) {
-      return 0;
+    long word = 0;
+    int characterBits = 0;
+    // The constant bound lets the compiler unroll the loop.
+    for (int index = 0; index < Long.BYTES && fromIndex + index < value.length(); index++) {
+      char character = value.charAt(fromIndex + index);
+      characterBits |= character;
+      word |= (long) character << (index * Byte.SIZE);
     }
-    // Overlapping parts replace a loop, whose set-up would cost more than its work.
-    int part = count < Integer.BYTES ? 1 : Integer.BYTES;
-    int rest = count - part;
-    return part == 1
-        ? packCharacter(value, fromIndex, 0)
-            | packCharacter(value, fromIndex, rest / 2)
-            | packCharacter(value, fromIndex, rest)
-        : joinHalves(packHalf(value, fromIndex), packHalf(value, fromIndex + rest), rest);
-  }
-
-  private static long packCharacter(String value, int fromIndex, int position) {
-    long character = value.charAt(fromIndex + position);
-    return character <= Byte.MAX_VALUE ? character << (position * Byte.SIZE) : -1;
-  }
-
-  private static long packHalf(String value, int index) {
-    int first = value.charAt(index);
-    int second = value.charAt(index + 1);
-    int third = value.charAt(index + 2);
-    int fourth = value.charAt(index + 3);
-    return (first | second | third | fourth) <= Byte.MAX_VALUE
-        ? first | (second << 8) | (third << 16) | (fourth << 24)
-        : -1;
-  }
-
-  private static long joinHalves(long low, long high, int highPosition) {
-    return (low | high) < 0 ? -1 : low | (high << (highPosition * Byte.SIZE));
+    return characterBits <= Byte.MAX_VALUE ? word : -1;
   }
 
   String readString(long[] words, int offset) {

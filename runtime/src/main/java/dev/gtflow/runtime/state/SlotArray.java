@@ -44,9 +44,4 @@ final class SlotArray<T> {
       presentSlots.add(slot);
     }
   }
-
-  /** Loads the slot's reference into the cache without following it, and returns 1 if it is set. */
-  int loadReference(int slot) {
-    return slot < elements.length && elements[slot] != null ? 1 : 0;
-  }
 }
