@@ -131,6 +131,11 @@ public final class ControlPlane {
                     position == RaftStore.CORRUPT));
   }
 
+  /** Returns why a server's Raft store cannot be written, if that is the case. */
+  public Optional<String> findStoreFault() {
+    return store == null ? Optional.empty() : store.findFault();
+  }
+
   /** Starts to vote, with an empty Raft store if {@code incarnation} is not the stored one. */
   public void startVoter(long incarnation, RaftPositionWitness witness) {
     RaftGroup group =

@@ -100,7 +100,7 @@ public final class Node {
         new SelfCheck(
             environment,
             settings.storage().reservedDiskBytes(),
-            storage::findDiskFault,
+            () -> storage.findDiskFault().or(control::findStoreFault),
             control::setFault);
     ArtifactClient artifacts = new ArtifactClient(services);
     JobBuilder builder = new JobBuilder(environment, artifactLoader);

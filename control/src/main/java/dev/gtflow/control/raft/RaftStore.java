@@ -25,6 +25,7 @@ public final class RaftStore {
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftStore.class);
   private static final long WRITE_RETRY_NANOS = SECONDS.toNanos(1);
+  private static final long WRITE_TIMEOUT_SECONDS = 5;
   private static final long SCRUB_INTERVAL_NANOS = SECONDS.toNanos(60);
   private static final int MAX_WAITING_ACTION_COUNT = 1024;
 
@@ -169,6 +170,16 @@ public final class RaftStore {
   /** Returns for how long the pending write has lasted, including its retries; or 0. */
   long getPendingWriteNanos() {
     return isWriting ? loop.nowNanos() - writeStartNanos : 0;
+  }
+
+  /** Returns why this server cannot vote, if a write hangs or keeps failing. */
+  public Optional<String> findFault() {
+    return getPendingWriteNanos() > SECONDS.toNanos(WRITE_TIMEOUT_SECONDS)
+        ? Optional.of(
+            "cannot write the Raft store: no write to controller/ has succeeded for "
+                + WRITE_TIMEOUT_SECONDS
+                + " s")
+        : Optional.empty();
   }
 
   void setClusterId(long newClusterId) {

@@ -31,7 +31,7 @@ public final class SelfCheck {
 
   private final Environment environment;
   private final long reservedBytes;
-  private final Supplier<Optional<String>> journalFault;
+  private final Supplier<Optional<String>> storeFault;
   private final Consumer<String> faultListener;
   private final EventLoop diskLoop;
   private CompletableFuture<Boolean> check = CompletableFuture.completedFuture(true);
@@ -46,9 +46,9 @@ public final class SelfCheck {
   public SelfCheck(
       Environment environment,
       long reservedBytes,
-      Supplier<Optional<String>> journalFault,
+      Supplier<Optional<String>> storeFault,
       Consumer<String> faultListener) {
-    this.journalFault = journalFault;
+    this.storeFault = storeFault;
     this.environment = environment;
     this.reservedBytes = reservedBytes;
     this.faultListener = faultListener;
@@ -76,7 +76,7 @@ public final class SelfCheck {
                             ? TIMEOUT_POLL_COUNT
                             : Math.max(0, missingPassCount - 1);
                     if (missingPassCount == 0) {
-                      setFault(result.isEmpty() ? journalFault.get().orElse("") : result);
+                      setFault(result.isEmpty() ? storeFault.get().orElse("") : result);
                     }
                     return fault.isEmpty();
                   },

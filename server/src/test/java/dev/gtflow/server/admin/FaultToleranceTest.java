@@ -74,6 +74,22 @@ class FaultToleranceTest {
   }
 
   @Test
+  void unwritableRaftStoreCountsAsAFailure() {
+    SimulatedDisk disk = cluster.getProcess("c").getDisk();
+    disk.failWritesIf(path -> path.startsWith("controller/"));
+    cluster.awaitResult(cluster.upgradeJob(Map.of()));
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    assertTolerance(0);
+    assertThat(cluster.getStatus().warnings())
+        .anyMatch(warning -> warning.startsWith("c: cannot write the Raft store"));
+
+    disk.failWritesIf(path -> false);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    assertTolerance(1);
+  }
+
+  @Test
   void serverStartsWithAnUnreadableWitnessFile() {
     cluster.getProcess("c").getDisk().markSectorUnreadable("journal/positions", 0);
 
