@@ -1,8 +1,10 @@
 package dev.gtflow.control.failure;
 
 import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
@@ -12,13 +14,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Tests links before tasks need them; the {@link ReachabilityTracker} reports the ones that fail.
  *
- * <p>The target of a planned move connects to the owners of the job's other groups. In a large
- * cluster, each node with tasks also probes one random owner per heartbeat. A stalled stage sends
- * nothing, so each later stage's faults would otherwise cost a detection delay of their own.
+ * <p>The target of a planned move connects to the owners of the job's other groups, and to the
+ * servers of the task's logs. In a large cluster, each node with tasks also probes one random owner
+ * per heartbeat. A stalled stage sends nothing, so each later stage's faults would otherwise cost a
+ * detection delay of their own.
  */
 public final class LinkChecker {
   /** Gets its response when every such owner has answered a probe or is down. */
@@ -69,15 +73,29 @@ public final class LinkChecker {
   private CompletableFuture<LinksChecked> checkLinks(TaskId movingTask) {
     ClusterView view = context.replica();
     return CompletableFuture.allOf(
-            view.findJob(movingTask.jobId()).stream()
-                .flatMap(job -> job.listTasks().stream())
-                .filter(task -> task.groupId() != movingTask.groupId())
-                .flatMap(task -> view.findAssignment(task).stream())
-                .map(TaskAssignment::nodeId)
+            Stream.concat(
+                    streamLogServerIds(movingTask),
+                    view.findJob(movingTask.jobId()).stream()
+                        .flatMap(job -> job.listTasks().stream())
+                        .filter(task -> task.groupId() != movingTask.groupId())
+                        .flatMap(task -> view.findAssignment(task).stream())
+                        .map(TaskAssignment::nodeId))
                 .distinct()
                 .flatMap(nodeId -> view.findNode(nodeId).stream())
                 .map(reachability::probeUntilResolved)
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> new LinksChecked());
+  }
+
+  /** Returns the servers that a takeover seals, and those of this node's stripe group. */
+  private Stream<String> streamLogServerIds(TaskId task) {
+    Replica replica = context.replica();
+    return Stream.concat(
+        replica.getStripeGroups().findGroup(replica.getLocalNodeId()).stream(),
+        replica.getMetadata().getJobTable().getSegmentLists().entrySet().stream()
+            .filter(log -> log.getKey().task().equals(task))
+            .flatMap(log -> log.getValue().segments().stream())
+            .flatMap(segment -> segment.members().stream())
+            .map(Member::nodeId));
   }
 }

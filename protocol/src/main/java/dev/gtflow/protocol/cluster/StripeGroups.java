@@ -25,4 +25,9 @@ public record StripeGroups(int maxTolerance, List<List<String>> groups) {
   public int computeWidth(int serverCount) {
     return Math.min(2 * computeTolerance(serverCount) + 1, MAX_WIDTH);
   }
+
+  /** Returns the first group that has {@code serverId}, to which that server writes; or none. */
+  public List<String> findGroup(String serverId) {
+    return groups.stream().filter(group -> group.contains(serverId)).findFirst().orElse(List.of());
+  }
 }
