@@ -2,6 +2,9 @@ package dev.gtflow.cli.records;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.FileInputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -19,27 +22,31 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class GrowingFileStream extends InputStream {
   private static final long POLL_MILLIS = 50;
+  private static final int MAX_TAIL_BYTES = 4096;
 
-  private final InputStream input;
+  private final FileInputStream input;
   private final Path path;
   private final Object fileKey;
   private final Optional<Duration> quietPeriod;
   private Runnable endAction = () -> {};
   private long offset;
-  private boolean isAtLineStart = true;
+
+  /** The last bytes read, which end at {@code offset}. */
+  private byte[] tail = {};
 
   /**
-   * Wraps {@code input}, which is at the start of the file at {@code path}.
+   * Wraps {@code input}, which is at the start of a line of the file at {@code path}.
    *
    * @param quietPeriod how long a file with an unterminated last line must be unchanged before the
    *     stream ends; without it, the stream never ends
    */
-  GrowingFileStream(InputStream input, Path path, Optional<Duration> quietPeriod)
+  GrowingFileStream(FileInputStream input, Path path, Optional<Duration> quietPeriod)
       throws IOException {
     this.input = input;
     this.path = path;
     this.quietPeriod = quietPeriod;
     fileKey = readAttributes().fileKey();
+    offset = input.getChannel().position();
   }
 
   /** Runs {@code action} once, before the stream first waits for the file to grow. */
@@ -57,7 +64,8 @@ final class GrowingFileStream extends InputStream {
   public int read(byte[] buffer, int bufferOffset, int length) throws IOException {
     long startNanos = System.nanoTime();
     int readCount;
-    while ((readCount = input.read(buffer, bufferOffset, length)) < 0) {
+    while ((readCount = readAfterTail(buffer, bufferOffset, length)) < 0) {
+      boolean isAtLineStart = tail.length == 0 || tail[tail.length - 1] == '\n';
       if (quietPeriod.isPresent() && (isAtLineStart || isQuiet(quietPeriod.get(), startNanos))) {
         return -1;
       }
@@ -66,10 +74,11 @@ final class GrowingFileStream extends InputStream {
       requireSameFile();
       LockSupport.parkNanos(MILLISECONDS.toNanos(POLL_MILLIS));
     }
-    if (readCount > 0) {
-      offset += readCount;
-      isAtLineStart = buffer[bufferOffset + readCount - 1] == '\n';
-    }
+    int addedCount = Math.min(readCount, MAX_TAIL_BYTES);
+    int tailEnd = tail.length + addedCount;
+    tail = Arrays.copyOfRange(tail, Math.max(0, tailEnd - MAX_TAIL_BYTES), tailEnd);
+    System.arraycopy(buffer, bufferOffset + readCount - addedCount, tail, tail.length - addedCount, addedCount);
+    offset += readCount;
     return readCount;
   }
 
@@ -86,13 +95,29 @@ final class GrowingFileStream extends InputStream {
         && input.available() == 0;
   }
 
-  private void requireSameFile() throws IOException {
-    BasicFileAttributes attributes = readAttributes();
-    if ((!Objects.equals(attributes.fileKey(), fileKey) || attributes.size() < offset)
-        && input.available() == 0) {
-      throw new IOException(
-          path + " was truncated or replaced after " + offset + " bytes were read");
+  /** A file that was truncated and has grown again keeps its key, so only its content tells. */
+  private int readAfterTail(byte[] buffer, int bufferOffset, int length) throws IOException {
+    int readCount = input.read(buffer, bufferOffset, length);
+    ByteBuffer currentTail = ByteBuffer.allocate(tail.length);
+    while (currentTail.hasRemaining()) {
+      if (input.getChannel().read(currentTail, offset - currentTail.remaining()) < 0) {
+        throw createReplacedError();
+      }
     }
+    if (!Arrays.equals(currentTail.array(), tail)) {
+      throw createReplacedError();
+    }
+    return readCount;
+  }
+
+  private void requireSameFile() throws IOException {
+    if (!Objects.equals(readAttributes().fileKey(), fileKey) && input.available() == 0) {
+      throw createReplacedError();
+    }
+  }
+
+  private IOException createReplacedError() {
+    return new IOException(path + " was truncated or replaced after " + offset + " bytes were read");
   }
 
   private BasicFileAttributes readAttributes() throws IOException {

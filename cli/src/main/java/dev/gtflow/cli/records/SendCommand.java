@@ -134,7 +134,7 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private InputStream watchFile(InputStream input, Path path) throws IOException {
+  private InputStream watchFile(FileInputStream input, Path path) throws IOException {
     return new GrowingFileStream(
         input, path, isFollowing ? Optional.empty() : Optional.of(QUIET_PERIOD));
   }
