@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.api.format.InvalidRecordException;
 import dev.gtflow.api.format.RecordDecoder;
 import dev.gtflow.api.format.RecordFormat;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 
 class RecordSplitterTest {
   record Row(String customerId, long amount, Optional<String> note) {}
+
+  record Label(String id, Optional<String> note, Optional<String> tag) {}
 
   private static final RecordFormat<Row> FORMAT = RecordFormat.ofCsv(Row.class);
 
@@ -43,6 +46,21 @@ class RecordSplitterTest {
   void followsTheHeadersOfConcatenatedFiles() throws IOException {
     assertThat(decodeRows(FORMAT, "customerId,amount,a\n1,2,\n\uFEFFamount,customerId,b\n3,4,\n"))
         .containsExactly(createRow("1", 2), createRow("4", 3));
+  }
+
+  @Test
+  void followsHeadersThatOmitOptionalColumns() {
+    RecordFormat<Label> format = RecordFormat.ofCsv(Label.class);
+    String input = "id,other\n1,x\nid,other\n2,x\nnote,id\na,3\nid,tag\n4,b\nid,c\n";
+    List<Label> labels = new ArrayList<>();
+    RecordSplitter.splitRecords(
+        Bytes.wrap(input.getBytes(UTF_8)),
+        Optional.of(format.getSourceFormat()),
+        (record, lineNumber) -> labels.add(format.createDecoder().decodeLine(record)));
+
+    assertThat(labels)
+        .extracting(label -> label.id() + "/" + label.note().orElse("") + "/" + label.tag().orElse(""))
+        .containsExactly("1//", "2//", "3/a/", "4//b", "id//c");
   }
 
   @Test

@@ -23,22 +23,24 @@ public final class CsvColumns {
 
   private final SourceFormat format;
   private final List<String> requiredNames;
+  private final List<String> knownNames;
   private final Set<String> headerNames;
   private final byte[] prefix;
 
-  /** The letters of {@link #requiredNames}; few rows of data have them all. */
+  // The letters of the names; few rows of data have all that a header needs.
   private final int requiredLetters;
+  private final int headerLetters;
+  private final int[] fieldLetters;
 
   private CsvColumns(SourceFormat format, List<String> header, byte[] prefix) {
     headerNames = header.stream().map(CsvColumns::normalizeName).collect(Collectors.toSet());
     this.format = format;
     this.prefix = prefix;
-    List<FieldSpec> required =
-        format.fields().stream().filter(field -> !field.isOptional()).toList();
-    requiredNames =
-        (required.size() > 1 ? required : format.fields())
-            .stream().map(field -> normalizeName(field.name())).toList();
+    knownNames = format.listFieldNames().stream().map(CsvColumns::normalizeName).toList();
+    requiredNames = format.fields().stream().filter(field -> !field.isOptional()).map(field -> normalizeName(field.name())).toList();
     requiredLetters = collectLetters(Text.of(String.join("", requiredNames)));
+    headerLetters = collectLetters(Text.of(String.join("", headerNames)));
+    fieldLetters = knownNames.stream().mapToInt(name -> collectLetters(Text.of(name))).toArray();
   }
 
   /**
@@ -99,17 +101,32 @@ public final class CsvColumns {
 
   /**
    * Returns whether a later row is a header, as where files with different column orders were
-   * concatenated. It must name all required fields, and at least two, and either have the names of
-   * the previous header or be invalid as data.
+   * concatenated. It has at least two columns, and either the names of the previous header, or those
+   * of all required fields and at least two. If it then has other text too, it must be invalid as data.
    */
   public boolean isHeader(Text row) {
-    if (requiredNames.size() < 2 || (requiredLetters & ~collectLetters(row)) != 0) {
+    if (!hasLettersOfHeader(collectLetters(row))) {
       return false;
     }
     Set<String> names = Set.copyOf(readNormalizedNames(format, row));
+    if (names.equals(headerNames)) {
+      return names.size() > 1;
+    }
+    long knownCount = names.stream().filter(knownNames::contains).count();
     return names.containsAll(requiredNames)
-        && (names.equals(headerNames)
-            || format.createParser().findError(addPrefix(row)).isPresent());
+        && knownCount > 1
+        && (knownCount == names.size() || format.createParser().findError(addPrefix(row)).isPresent());
+  }
+
+  private boolean hasLettersOfHeader(int rowLetters) {
+    if ((requiredLetters & ~rowLetters) != 0) {
+      return false;
+    }
+    int fieldCount = 0;
+    for (int letters : fieldLetters) {
+      fieldCount += (letters & ~rowLetters) == 0 ? 1 : 0;
+    }
+    return fieldCount > 1 || (headerLetters & ~rowLetters) == 0;
   }
 
   /** Returns the record to send for a row of this input. */
