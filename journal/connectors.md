@@ -21,3 +21,15 @@ was not timed by itself. It gave `kafka-sink` nothing (7.6 s against 7.7 s), whi
 Arrays, composites and `json` columns still pass through `json_to_record`, one value at a time, because its conversions are
 what existing tables rely on. The connector now parses the records' JSON itself, and at first inherited Jackson's limit of 50,000
 characters for a field name, which a map key can exceed (`00fb035`).
+
+## Trials with PgBouncer, a replica and a repartitioning
+
+| Trial | Result before | Change |
+|---|---|---|
+| Failover to an asynchronous replica behind PgBouncer, while the sink is idle | 100 of 200 rows, until the next record arrived | The cursor row is checked after 5 idle seconds |
+| `statement_timeout` of 30 ms, 1,000,000 records | Exit code 1 after 17,172 rows, because halving ended at one batch | The reader cuts batches to the transaction's size |
+| Latin-1 `Müller` and `Möller` as values | Equal in the JSON from which rows are built | `postgresql-sink` stops, as at U+0000. JSON keeps U+FFFD, since parsers may refuse unpaired surrogates |
+| `kafka-sink` without a key, the job repartitioned from 2 to 5 | 6 of 10 keys out of order | Such records go to partition 0 |
+
+The connector cannot compute a sink's key, which is job code. Stopping at a repartitioning until consumers have caught up would have kept their
+parallelism, but a later reader of the whole topic would still get the wrong order.

@@ -24,3 +24,9 @@ What a source has stored is a prefix for each of its partitions, not of the prod
 therefore identify the stored records exactly. The cost is 8 bytes a record in the state topic, and one Kafka transaction for each poll.
 
 The first version failed its test on a source without keys, which routes by sequence number instead of content.
+
+## Intents during a replay
+
+The job can have records that no intent names: after the loss of the state topic, or under a position that release 0.1.0 saved. The producer then verifies a
+replay. The connector saved intents for that replay too, so after a mismatch its next run took them for the stored records. With the state topic
+deleted and the first 100 of 300 records expired, the first run failed, and the second exited with 0 and left 200 in the job. It now saves no intent until the replay is verified.

@@ -19,6 +19,7 @@ final class RecordJsonWriter {
 
   private final Decoder decoder = new Decoder();
   private final ValueWriter root;
+  private boolean hasReplacedText;
 
   RecordJsonWriter(Schema schema) {
     root = createWriter(schema, true);
@@ -28,6 +29,10 @@ final class RecordJsonWriter {
       throws IOException {
     decoder.reset(array, offset, length);
     root.writeValue(generator);
+  }
+
+  boolean hasReplacedText() {
+    return hasReplacedText;
   }
 
   private ValueWriter createWriter(Schema schema, boolean isWholeRecord) {
@@ -98,8 +103,10 @@ final class RecordJsonWriter {
     generator.writeEndObject();
   }
 
-  private static void writeString(JsonGenerator generator, Text text) throws IOException {
-    generator.writeString(new String(text.getArray(), text.getOffset(), text.getLength(), UTF_8));
+  private void writeString(JsonGenerator generator, Text text) throws IOException {
+    String decoded = new String(text.getArray(), text.getOffset(), text.getLength(), UTF_8);
+    hasReplacedText |= decoded.indexOf('\uFFFD') >= 0 && !decoded.equals(text.toString());
+    generator.writeString(decoded);
   }
 
   /**

@@ -46,10 +46,7 @@ public record SinkBatch(
 
   /** Writes each record as one JSON value. */
   public void writeJson(JsonGenerator generator) throws IOException {
-    RecordJsonWriter writer = new RecordJsonWriter(schema);
-    for (RecordCursor cursor = new RecordCursor(records); cursor.advance(); ) {
-      writer.writeRecord(generator, cursor.getArray(), cursor.getOffset(), cursor.getLength());
-    }
+    writeRecords(new RecordJsonWriter(schema), generator);
   }
 
   /** Writes each record as one line of UTF-8 JSON, and flushes {@code output}. */
@@ -71,5 +68,46 @@ public record SinkBatch(
       throw new UncheckedIOException(e);
     }
     return output.toString(UTF_8).lines().toList();
+  }
+
+  /** Returns whether the JSON form has U+FFFD in place of invalid UTF-8. */
+  public boolean hasInvalidText() throws IOException {
+    try (JsonGenerator generator = JSON.createGenerator(OutputStream.nullOutputStream())) {
+      RecordJsonWriter writer = new RecordJsonWriter(schema);
+      writeRecords(writer, generator);
+      return writer.hasReplacedText();
+    }
+  }
+
+  /** Returns the records up to the one that reaches {@code maxBytes}, and at least one. */
+  SinkBatch takePrefix(int maxBytes) {
+    if (records.length() <= maxBytes) {
+      return this;
+    }
+    int count = 0;
+    int length = 0;
+    for (RecordCursor cursor = new RecordCursor(records);
+        (count == 0 || length < maxBytes) && cursor.advance();
+        count++) {
+      length = cursor.getOffset() + cursor.getLength() - records.offset();
+    }
+    return new SinkBatch(groupId, partition, firstOffset, count, records.slice(0, length), schema);
+  }
+
+  SinkBatch removePrefix(SinkBatch prefix) {
+    int length = prefix.records.length();
+    return new SinkBatch(
+        groupId,
+        partition,
+        firstOffset + prefix.recordCount,
+        recordCount - prefix.recordCount,
+        records.slice(length, records.length() - length),
+        schema);
+  }
+
+  private void writeRecords(RecordJsonWriter writer, JsonGenerator generator) throws IOException {
+    for (RecordCursor cursor = new RecordCursor(records); cursor.advance(); ) {
+      writer.writeRecord(generator, cursor.getArray(), cursor.getOffset(), cursor.getLength());
+    }
   }
 }

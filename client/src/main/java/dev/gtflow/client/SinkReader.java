@@ -4,10 +4,10 @@ import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -20,7 +20,7 @@ public final class SinkReader implements AutoCloseable {
   private final LoopBridge bridge;
   private final EventLoop loop;
   private final AsyncReader reader;
-  private final Queue<SinkBatch> transferredBatches = new ConcurrentLinkedQueue<>();
+  private final Deque<SinkBatch> transferredBatches = new ConcurrentLinkedDeque<>();
   private volatile boolean isAtEnd;
   private volatile boolean isClosed;
 
@@ -41,6 +41,21 @@ public final class SinkReader implements AutoCloseable {
       bridge.await(loop, () -> whenReadable(timeout).thenRun(this::transferBatches));
     }
     return Optional.ofNullable(transferredBatches.poll());
+  }
+
+  /**
+   * Like {@link #poll(Duration)}, but the batch ends with the record that reaches {@code maxBytes}.
+   */
+  public Optional<SinkBatch> poll(Duration timeout, int maxBytes) {
+    return poll(timeout)
+        .map(
+            batch -> {
+              SinkBatch prefix = batch.takePrefix(maxBytes);
+              if (prefix.recordCount() < batch.recordCount()) {
+                transferredBatches.addFirst(batch.removePrefix(prefix));
+              }
+              return prefix;
+            });
   }
 
   /** Returns whether a reader that does not follow has returned its last batch. */

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.api.format.InvalidRecordException;
 import dev.gtflow.api.format.RecordDecoder;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.format.RecordParser;
+import dev.gtflow.protocol.wire.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -59,7 +59,8 @@ class RecordSplitterTest {
         (record, lineNumber) -> labels.add(format.createDecoder().decodeLine(record)));
 
     assertThat(labels)
-        .extracting(label -> label.id() + "/" + label.note().orElse("") + "/" + label.tag().orElse(""))
+        .extracting(
+            label -> label.id() + "/" + label.note().orElse("") + "/" + label.tag().orElse(""))
         .containsExactly("1//", "2//", "3/a/", "4//b", "id//c");
   }
 

@@ -37,7 +37,11 @@ public final class CsvColumns {
     this.format = format;
     this.prefix = prefix;
     knownNames = format.listFieldNames().stream().map(CsvColumns::normalizeName).toList();
-    requiredNames = format.fields().stream().filter(field -> !field.isOptional()).map(field -> normalizeName(field.name())).toList();
+    requiredNames =
+        format.fields().stream()
+            .filter(field -> !field.isOptional())
+            .map(field -> normalizeName(field.name()))
+            .toList();
     requiredLetters = collectLetters(Text.of(String.join("", requiredNames)));
     headerLetters = collectLetters(Text.of(String.join("", headerNames)));
     fieldLetters = knownNames.stream().mapToInt(name -> collectLetters(Text.of(name))).toArray();
@@ -101,8 +105,9 @@ public final class CsvColumns {
 
   /**
    * Returns whether a later row is a header, as where files with different column orders were
-   * concatenated. It has at least two columns, and either the names of the previous header, or those
-   * of all required fields and at least two. If it then has other text too, it must be invalid as data.
+   * concatenated. It has at least two columns, and either the names of the previous header, or
+   * those of all required fields and at least two. If it then has other text too, it must be
+   * invalid as data.
    */
   public boolean isHeader(Text row) {
     if (!hasLettersOfHeader(collectLetters(row))) {
@@ -115,7 +120,8 @@ public final class CsvColumns {
     long knownCount = names.stream().filter(knownNames::contains).count();
     return names.containsAll(requiredNames)
         && knownCount > 1
-        && (knownCount == names.size() || format.createParser().findError(addPrefix(row)).isPresent());
+        && (knownCount == names.size()
+            || format.createParser().findError(addPrefix(row)).isPresent());
   }
 
   private boolean hasLettersOfHeader(int rowLetters) {

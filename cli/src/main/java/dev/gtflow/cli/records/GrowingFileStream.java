@@ -3,15 +3,15 @@ package dev.gtflow.cli.records;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.FileInputStream;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -77,7 +77,8 @@ final class GrowingFileStream extends InputStream {
     int addedCount = Math.min(readCount, MAX_TAIL_BYTES);
     int tailEnd = tail.length + addedCount;
     tail = Arrays.copyOfRange(tail, Math.max(0, tailEnd - MAX_TAIL_BYTES), tailEnd);
-    System.arraycopy(buffer, bufferOffset + readCount - addedCount, tail, tail.length - addedCount, addedCount);
+    System.arraycopy(
+        buffer, bufferOffset + readCount - addedCount, tail, tail.length - addedCount, addedCount);
     offset += readCount;
     return readCount;
   }
@@ -117,7 +118,8 @@ final class GrowingFileStream extends InputStream {
   }
 
   private IOException createReplacedError() {
-    return new IOException(path + " was truncated or replaced after " + offset + " bytes were read");
+    return new IOException(
+        path + " was truncated or replaced after " + offset + " bytes were read");
   }
 
   private BasicFileAttributes readAttributes() throws IOException {

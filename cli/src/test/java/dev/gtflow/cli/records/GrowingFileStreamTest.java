@@ -59,7 +59,12 @@ class GrowingFileStreamTest {
   void failsWhenTheFileIsOverwrittenWithALongerOne() throws IOException {
     Path path = Files.writeString(directory.resolve("input"), "alice,1\nbob,12");
     assertThatThrownBy(
-            () -> splitFile(path, Optional.of(Duration.ofMinutes(1)), "carol,1\ndave,1000000\n", StandardOpenOption.TRUNCATE_EXISTING))
+            () ->
+                splitFile(
+                    path,
+                    Optional.of(Duration.ofMinutes(1)),
+                    "carol,1\ndave,1000000\n",
+                    StandardOpenOption.TRUNCATE_EXISTING))
         .hasMessageContaining("truncated or replaced after 14 bytes");
     assertThat(lines).containsExactly("alice,1");
   }
@@ -68,12 +73,14 @@ class GrowingFileStreamTest {
   void truncationAtALineStartIsNotTheEndOfTheFile() throws IOException {
     Path path = Files.writeString(directory.resolve("input"), "alice,1\n".repeat(2000));
     try (GrowingFileStream input =
-        new GrowingFileStream(new FileInputStream(path.toFile()), path, Optional.of(Duration.ZERO))) {
+        new GrowingFileStream(
+            new FileInputStream(path.toFile()), path, Optional.of(Duration.ZERO))) {
       for (int length : new int[] {8, 8000, 8, 8}) {
         assertThat(input.read(new byte[length])).isEqualTo(length);
       }
       Files.writeString(path, "");
-      assertThatThrownBy(input::read).hasMessageContaining("truncated or replaced after 8024 bytes");
+      assertThatThrownBy(input::read)
+          .hasMessageContaining("truncated or replaced after 8024 bytes");
     }
   }
 

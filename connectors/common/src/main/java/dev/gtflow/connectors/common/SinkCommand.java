@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 public abstract class SinkCommand extends ConnectorCommand {
   private static final int MAX_TRANSACTION_BYTES = 2 << 20;
   private static final int MAX_TRANSACTION_RECORD_COUNT = 100_000;
-  private static final Duration POLL_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
 
   /** The fraction of the maximum size that a transaction may have. */
   private volatile double sizeFactor = 1;
@@ -57,19 +57,23 @@ public abstract class SinkCommand extends ConnectorCommand {
   /**
    * Commits the sink's records in order. {@code encoder} gets batches and the cursor after them on
    * another thread, while the previous transaction commits. Transactions grow with the load.
+   *
+   * @param emptyTransaction is committed whenever no record has arrived for a few seconds
    */
   protected final void copyTransactions(
       GtflowClient client,
       Optional<Cursor> start,
+      Transaction emptyTransaction,
       BiFunction<List<SinkBatch>, Cursor, Transaction> encoder) {
     ExecutorService executor = Executors.newSingleThreadExecutor();
     // Closing the reader ends a poll that is in progress.
     try (SinkReader reader =
         client.openReader(jobName, sinkName, new ReaderOptions(!isBounded, start))) {
-      Optional<Transaction> current = readTransaction(reader, encoder);
+      Optional<Transaction> current = readTransaction(reader, emptyTransaction, encoder);
       while (current.isPresent()) {
         CompletableFuture<Optional<Transaction>> next =
-            CompletableFuture.supplyAsync(() -> readTransaction(reader, encoder), executor);
+            CompletableFuture.supplyAsync(
+                () -> readTransaction(reader, emptyTransaction, encoder), executor);
         commitTransaction(current.get());
         current = next.join();
       }
@@ -95,23 +99,25 @@ public abstract class SinkCommand extends ConnectorCommand {
 
   /** Returns the next transaction, or empty at the end of the sink. */
   private Optional<Transaction> readTransaction(
-      SinkReader reader, BiFunction<List<SinkBatch>, Cursor, Transaction> encoder) {
-    while (!reader.isAtEnd()) {
-      List<SinkBatch> batches = pollBatches(reader);
-      if (!batches.isEmpty()) {
-        return Optional.of(encoder.apply(batches, reader.getCursor()));
-      }
+      SinkReader reader,
+      Transaction emptyTransaction,
+      BiFunction<List<SinkBatch>, Cursor, Transaction> encoder) {
+    if (reader.isAtEnd()) {
+      return Optional.empty();
     }
-    return Optional.empty();
+    List<SinkBatch> batches = pollBatches(reader);
+    return Optional.of(
+        batches.isEmpty() ? emptyTransaction : encoder.apply(batches, reader.getCursor()));
   }
 
   private List<SinkBatch> pollBatches(SinkReader reader) {
     List<SinkBatch> batches = new ArrayList<>();
-    long byteCount = 0;
+    int byteCount = 0;
     long recordCount = 0;
-    while (byteCount < MAX_TRANSACTION_BYTES * sizeFactor
-        && recordCount < MAX_TRANSACTION_RECORD_COUNT * sizeFactor) {
-      Optional<SinkBatch> batch = reader.poll(batches.isEmpty() ? POLL_TIMEOUT : Duration.ZERO);
+    int maxBytes = (int) (MAX_TRANSACTION_BYTES * sizeFactor);
+    while (byteCount < maxBytes && recordCount < MAX_TRANSACTION_RECORD_COUNT * sizeFactor) {
+      Optional<SinkBatch> batch =
+          reader.poll(batches.isEmpty() ? POLL_TIMEOUT : Duration.ZERO, maxBytes - byteCount);
       if (batch.isEmpty()) {
         break;
       }

@@ -37,8 +37,14 @@ final class KafkaSinkCommand extends SinkCommand {
       names = "--key-field",
       paramLabel = "FIELD",
       description =
-          "The record field that becomes the Kafka key. Default: no key, and one Kafka partition for each sink partition.")
+          "The record field that becomes the Kafka key. Records without a key go to partition 0.")
   private @Nullable String keyField;
+
+  @Option(
+      names = "--spread-unkeyed",
+      description =
+          "Writes records without a key to one Kafka partition for each sink partition. A repartitioning of the job then breaks each key's order.")
+  private boolean spreadsUnkeyedRecords;
 
   @Override
   protected void copyRecords(GtflowClient client) throws IOException {
@@ -52,6 +58,7 @@ final class KafkaSinkCommand extends SinkCommand {
         session
             .findState(CURSOR_KEY)
             .map(saved -> checkPosition(SinkPosition.decode(saved), target)),
+        () -> {},
         (batches, cursor) -> {
           List<ProducerRecord<String, byte[]>> records =
               batches.stream().flatMap(batch -> convertBatch(batch, session.getTopic())).toList();
@@ -62,19 +69,21 @@ final class KafkaSinkCommand extends SinkCommand {
 
   private Stream<ProducerRecord<String, byte[]>> convertBatch(
       SinkBatch batch, TopicDescription topic) {
+    int unkeyedPartition =
+        spreadsUnkeyedRecords ? batch.partition() % topic.partitions().size() : 0;
     return batch.toJson().stream()
         .map(
             json -> {
-              String key = extractKey(json, batch.schema());
+              String key = extractKey(json, batch.schema(), keyField);
               // Kafka would spread records without a key over partitions, and lose their order.
-              Integer partition =
-                  key == null ? batch.partition() % topic.partitions().size() : null;
+              Integer partition = key == null ? unkeyedPartition : null;
               return new ProducerRecord<>(
                   topic.name(), partition, key, json.getBytes(StandardCharsets.UTF_8));
             });
   }
 
-  private @Nullable String extractKey(String json, Schema schema) {
+  /** Returns null if there is no {@code keyField}, or if it is an empty Optional. */
+  static @Nullable String extractKey(String json, Schema schema, @Nullable String keyField) {
     if (keyField == null) {
       return null;
     }

@@ -7,6 +7,8 @@ import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.connectors.common.ConnectorCommand;
 import dev.gtflow.connectors.common.ConnectorException;
+import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.net.RequestException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -82,6 +84,11 @@ final class KafkaSourceCommand extends ConnectorCommand {
       }
       forwarders.values().forEach(PartitionForwarder::flushRecords);
       saveState(session);
+    } catch (RequestException e) {
+      throw e.getCode().equals(ProducerErrors.INPUT_MISMATCH)
+          ? new ConnectorException(
+              "the job has records after the saved position that Kafka no longer has; a new --name sends all that Kafka has, and the job gets twice those already sent")
+          : e;
     } finally {
       forwarders.values().forEach(PartitionForwarder::abortProducer);
       forwarders.clear();

@@ -34,6 +34,13 @@ final class PartitionForwarder {
   private final Deque<Entry> unacknowledgedEntries = new ArrayDeque<>();
 
   private final List<ConsumerRecord<String, byte[]>> preparedRecords = new ArrayList<>();
+
+  /**
+   * The length of the sequence up to which records that no intent names must be repeated, or 0.
+   * Intents saved before the producer has verified those would pass other records for them.
+   */
+  private long replayEndCount;
+
   private Producer producer;
   private long acknowledgedCount;
   private OffsetAndMetadata acknowledgedOffset;
@@ -57,6 +64,8 @@ final class PartitionForwarder {
     }
     nextOffset = acknowledgedOffset;
     acknowledgedCount = producer.getAcknowledgedCount();
+    long unnamedCount = producer.getPreviouslyStoredCount();
+    replayEndCount = unnamedCount == 0 ? 0 : acknowledgedCount + unnamedCount;
     storedEntries = new HashSet<>(intents.listEntries(true, 0));
   }
 
@@ -70,6 +79,8 @@ final class PartitionForwarder {
       producer.flush();
       removeAcknowledgedEntries();
     }
+    // After a truncation, their offsets belong to other records.
+    intents.removeUnresolvedIntents();
     acknowledgedOffset = offset;
     nextOffset = offset;
   }
@@ -88,7 +99,9 @@ final class PartitionForwarder {
         }
       }
     }
-    intents.addEntries(false, entries);
+    if (replayEndCount == 0) {
+      intents.addEntries(false, entries);
+    }
     unacknowledgedEntries.addAll(entries);
     nextOffset = endOffset;
   }
@@ -96,6 +109,10 @@ final class PartitionForwarder {
   /** Adds the acknowledged position, and the intents after it, to {@code state}. */
   void collectState(Map<String, String> state) {
     ResumeToken token = removeAcknowledgedEntries();
+    if (replayEndCount > 0 && acknowledgedCount >= replayEndCount) {
+      replayEndCount = 0;
+      intents.addEntries(false, List.copyOf(unacknowledgedEntries));
+    }
     state.put(stateKey, new SourcePosition(acknowledgedOffset, token).encode());
     intents.removeIntentsBefore(acknowledgedOffset.offset());
     intents.collectState(state);
@@ -106,6 +123,8 @@ final class PartitionForwarder {
       try {
         producer.send(record.value(), 0, record.value().length);
       } catch (RequestException | IllegalArgumentException e) {
+        // The remedy deletes the earlier records too, so the job must have them.
+        producer.flush();
         throw new ConnectorException(
             "cannot send offset %d of Kafka partition %d: %s"
                 .formatted(record.offset(), record.partition(), e.getMessage()),

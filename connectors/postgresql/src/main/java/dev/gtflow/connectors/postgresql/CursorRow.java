@@ -17,6 +17,9 @@ final class CursorRow {
   /** The {@code previousEpoch} of a new instance, which takes the row from any other. */
   static final long NEW_INSTANCE = Long.MAX_VALUE;
 
+  private static final String UNCHANGED_CONDITION =
+      "name = ? AND epoch = ? AND coalesce(cursor, '') = ?";
+
   private final String name;
   private final long epoch;
   private Optional<String> savedText;
@@ -88,13 +91,17 @@ final class CursorRow {
         """
         WITH claim AS (
           UPDATE gtflow_cursors SET cursor = ?
-          WHERE name = ? AND epoch = ? AND coalesce(cursor, '') = ? AND (%s) = ? AND NOT EXISTS (%s)
+          WHERE %s AND (%s) = ? AND NOT EXISTS (%s)
           RETURNING 1),
         insertion AS (%s WHERE EXISTS (SELECT FROM claim))
         SELECT set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)
         FROM claim\
         """
-            .formatted(TableMapping.TARGET_QUERY, TableMapping.UNLOGGED_QUERY, insert.sql());
+            .formatted(
+                UNCHANGED_CONDITION,
+                TableMapping.TARGET_QUERY,
+                TableMapping.UNLOGGED_QUERY,
+                insert.sql());
     String position = new SinkPosition(cursor, insert.target()).encode();
     String table = insert.table();
     Object[] parameters =
@@ -109,11 +116,29 @@ final class CursorRow {
     savedText = Optional.of(position);
   }
 
+  /**
+   * Detects a failover that lost rows, which would otherwise stay missing until the next record.
+   */
+  void requireUnchanged(Database database) {
+    String query = "SELECT 1 FROM gtflow_cursors WHERE " + UNCHANGED_CONDITION;
+    try {
+      if (database.executeStatement(query, name, epoch, savedText.orElse("")).isEmpty()) {
+        throw explainChangedRow(database);
+      }
+    } catch (SQLException e) {
+      throw Database.convertFailure(e);
+    }
+  }
+
   private ConnectorException explainRefusal(Database database, TableMapping.Insert insert)
       throws SQLException {
     if (!TableMapping.identifyTarget(database, insert.table()).equals(insert.target())) {
       return ConnectorException.createReplacedError("table " + insert.table());
     }
+    return explainChangedRow(database);
+  }
+
+  private ConnectorException explainChangedRow(Database database) throws SQLException {
     String query = "SELECT 1 FROM gtflow_cursors WHERE name = ? AND epoch > ?";
     return database.executeStatement(query, name, epoch).isEmpty()
         ? new ConnectorException(

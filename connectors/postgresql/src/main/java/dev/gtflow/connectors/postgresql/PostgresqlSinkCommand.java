@@ -52,6 +52,12 @@ public final class PostgresqlSinkCommand extends SinkCommand {
   private boolean replacesNul;
 
   @Option(
+      names = "--replace-invalid-utf8",
+      description =
+          "Writes U+FFFD for invalid UTF-8, which can make different texts equal, instead of stopping.")
+  private boolean replacesInvalidUtf8;
+
+  @Option(
       names = "--allow-rounding",
       description = "Rounds numbers and times to their column's precision, instead of stopping.")
   private boolean allowsRounding;
@@ -78,6 +84,7 @@ public final class PostgresqlSinkCommand extends SinkCommand {
       copyTransactions(
           client,
           start.map(saved -> checkPosition(saved, target)),
+          () -> row.requireUnchanged(database),
           (batches, cursor) -> {
             // The writer maps the table at the first record, and it may be replaced until then.
             String mappedTarget = writer.getInsert(batches.get(0).schema()).target();
@@ -93,6 +100,9 @@ public final class PostgresqlSinkCommand extends SinkCommand {
     Set<AllowedChange> changes = EnumSet.noneOf(AllowedChange.class);
     if (replacesNul) {
       changes.add(AllowedChange.REPLACE_NUL);
+    }
+    if (replacesInvalidUtf8) {
+      changes.add(AllowedChange.REPLACE_INVALID_UTF8);
     }
     if (allowsRounding) {
       changes.add(AllowedChange.ROUND);

@@ -17,10 +17,12 @@ record ScalarRule(Predicate<String> condition, String explanation) {
   private static final String DATE = "\\d{4}-?\\d\\d-?\\d\\d";
   private static final String OFFSET = " ?(Z|UTC|[+-]\\d\\d(:?\\d\\d){0,2})";
   private static final Pattern NON_FINITE = Pattern.compile("(?i)NaN|[+-]?Infinity");
-  private static final Pattern RANGE_PUNCTUATION = Pattern.compile("^empty$| *[\\[\\](),\"] *");
+  private static final Pattern RANGE_PUNCTUATION = Pattern.compile("^empty$| *[\\[\\](){},\"] *");
 
   /** A length or numeric type modifier includes the size of a value's header. */
   private static final int HEADER_BYTES = 4;
+
+  private static final int INTERVAL_SECOND_BIT = 1 << 28;
 
   /** Returns the rule of the type with {@code modifier}, which is -1 if the type has none. */
   static ScalarRule forType(String typeName, int modifier, boolean allowsRounding) {
@@ -37,6 +39,9 @@ record ScalarRule(Predicate<String> condition, String explanation) {
               : new ScalarRule(
                   text -> text.codePointCount(0, text.length()) <= modifier - HEADER_BYTES,
                   "value too long");
+      case "interval" -> allowsRounding ? ANY : createIntervalRule(modifier);
+      // The server would interpret backslashes in text, and store nested bytes as their Base64.
+      case "bytea" -> new ScalarRule(text -> false, "bytea takes only a top-level byte[] field");
       case "name" -> createByteLimitRule(63);
       case "char" -> createByteLimitRule(1);
       default -> ANY;
@@ -92,6 +97,15 @@ record ScalarRule(Predicate<String> condition, String explanation) {
             + (hasOffset ? OFFSET : ""),
         "%s needs an ISO 8601 time %s an offset, and keeps %d decimal digits of a second (see --allow-rounding)"
             .formatted(typeName, hasOffset ? "with" : "without", precision));
+  }
+
+  /** The modifier has a mask of the fields that are kept, and the precision in its low 16 bits. */
+  private static ScalarRule createIntervalRule(int modifier) {
+    boolean keepsSeconds = (modifier & INTERVAL_SECOND_BIT) != 0;
+    Pattern excessDigit = Pattern.compile("\\.\\d{" + Math.min(modifier & 0xFFFF, 6) + "}0*[1-9]");
+    return new ScalarRule(
+        text -> keepsSeconds && !excessDigit.matcher(text).find(),
+        "it may be rounded" + ROUNDING_REMEDY);
   }
 
   private static ScalarRule createPatternRule(String pattern, String explanation) {

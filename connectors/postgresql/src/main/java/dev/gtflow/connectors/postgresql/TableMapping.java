@@ -73,7 +73,8 @@ final class TableMapping {
       values.add(value);
       inputs.add("unnest(?::%s[]) AS %s".formatted(inputType, input));
       ValueCheck check = Objects.requireNonNull(checks.get(column));
-      boolean isExact = check.acceptsAllValues() || type.name().equals(selectType(field.schema()));
+      boolean isExact =
+          isBinary || check.acceptsAllValues() || type.name().equals(selectType(field.schema()));
       columns.add(new ColumnArray.Column(type.encoding(), isExact ? null : check));
     }
     return new Insert(

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.connectors.common.RecordJson;
 import dev.gtflow.connectors.common.SinkCommand;
 import java.io.ByteArrayOutputStream;
@@ -27,6 +28,7 @@ final class TableWriter {
   /** The changes of values that the operator has accepted. */
   enum AllowedChange {
     REPLACE_NUL,
+    REPLACE_INVALID_UTF8,
     ROUND
   }
 
@@ -97,6 +99,12 @@ final class TableWriter {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     batch.writeJsonLines(output);
     String json = output.toString(StandardCharsets.UTF_8);
+    if (!allowedChanges.contains(AllowedChange.REPLACE_INVALID_UTF8)
+        && json.indexOf('\uFFFD') >= 0
+        && batch.hasInvalidText()) {
+      throw new ConnectorException(
+          "a record contains invalid UTF-8, which PostgreSQL cannot store; use --replace-invalid-utf8");
+    }
     return allowedChanges.contains(AllowedChange.REPLACE_NUL)
         ? NUL_ESCAPE.matcher(json).replaceAll(match -> match.group(1) == null ? "$0" : "\uFFFD")
         : json;

@@ -16,12 +16,17 @@ import java.util.TreeMap;
  * @param attributes of a composite type, or of an array's composite elements; otherwise empty
  */
 record ValueCheck(String subject, ScalarRule rule, Map<String, ValueCheck> attributes) {
-  /** Describes a type. Domains, arrays and ranges name the type that they are built on. */
+  /**
+   * Describes a type. Domains, arrays and ranges name the type that they are built on. The column
+   * rngmultitypid exists only from PostgreSQL 14 on.
+   */
   private static final String TYPE_QUERY =
       """
       SELECT typname, typrelid, coalesce(nullif(typbasetype, 0), rngsubtype,
         CASE WHEN typcategory = 'A' THEN typelem END), typtypmod, rngsubtype
-      FROM pg_type LEFT JOIN pg_range ON rngtypid = oid WHERE oid = ?::oid\
+      FROM pg_type LEFT JOIN pg_range
+        ON oid IN (rngtypid, (to_jsonb(pg_range) ->> 'rngmultitypid')::oid)
+      WHERE oid = ?::oid\
       """;
 
   /** Returns the checks of the columns of a table, or the attributes of a composite, by name. */
@@ -61,7 +66,9 @@ record ValueCheck(String subject, ScalarRule rule, Map<String, ValueCheck> attri
 
   /** Checks the value that starts at the parser's current token, and moves to its last token. */
   void checkValue(JsonParser parser) throws IOException {
-    if (parser.hasToken(JsonToken.START_ARRAY)) {
+    if (acceptsAllValues() || parser.hasToken(JsonToken.VALUE_NULL)) {
+      parser.skipChildren();
+    } else if (parser.hasToken(JsonToken.START_ARRAY)) {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         checkValue(parser);
       }
@@ -75,7 +82,10 @@ record ValueCheck(String subject, ScalarRule rule, Map<String, ValueCheck> attri
         }
         attribute.checkValue(parser);
       }
-    } else if (!parser.hasToken(JsonToken.VALUE_NULL) && !rule.acceptsValue(parser.getText())) {
+    } else if (!attributes.isEmpty()) {
+      throw new ConnectorException(
+          "column " + subject + " has a composite type, which takes only a nested record");
+    } else if (!rule.acceptsValue(parser.getText())) {
       throw new ConnectorException(
           "column %s cannot store \"%.100s\" unchanged: %s"
               .formatted(subject, parser.getText(), rule.explanation()));

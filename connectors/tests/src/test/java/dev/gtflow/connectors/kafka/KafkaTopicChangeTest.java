@@ -3,6 +3,8 @@ package dev.gtflow.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.Producer;
+import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkReader;
 import dev.gtflow.connectors.ChildProcess;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -132,6 +135,53 @@ class KafkaTopicChangeTest {
   }
 
   @Test
+  void sourceWithoutItsStateNeverTakesNewRecordsForStoredOnes() throws Exception {
+    Uuid topicId = createTopic("stateless", 1);
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer =
+            client.openProducer(
+                "words",
+                "lines",
+                ProducerOptions.DEFAULT.withProducerId("stateless/" + topicId + "/0"))) {
+      producer.sendLine("sl0");
+    }
+    sendValues("stateless", 0, "sl0", "sl1", "sl2");
+    deleteRecords("stateless", 0, 1);
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      assertThat(
+              startConnector(
+                      "kafka-source words lines --name=stateless --topic=stateless --until-end")
+                  .awaitExit(1))
+          .contains("records after the saved position that Kafka no longer has");
+    }
+  }
+
+  @Test
+  void sourceStoresTheRecordsBeforeAnOversizedOne() throws Exception {
+    createTopic("oversized", 1);
+    sendValues("oversized", 0, "ov0", "x".repeat((1 << 20) + 1));
+    assertThat(
+            startConnector("kafka-source words lines --name=oversized --topic=oversized")
+                .awaitExit(1))
+        .contains("cannot send offset 1");
+    cluster.flushJob();
+    assertThat(readCounts("ov")).isEqualTo(formatCounts("ov0"));
+  }
+
+  @Test
+  void sinkWritesRecordsWithoutAKeyToOnePartition() throws Exception {
+    createTopic("unkeyed", 3);
+    List<String> words = IntStream.range(0, 10).mapToObj(index -> "un" + index).toList();
+    cluster.sendLine(String.join(" ", words));
+    try (ChildProcess connector =
+        startConnector("kafka-sink words counts --name=unkeyed --topic=unkeyed")) {
+      String[] expectedWords = words.toArray(String[]::new);
+      assertThat(readTopicUntil(connector, "unkeyed", expectedWords))
+          .containsOnlyOnceElementsOf(formatCounts(expectedWords));
+    }
+  }
+
+  @Test
   void sourceStopsAtATruncatedLog() throws Exception {
     createTopic("truncated", 1);
     String source = "kafka-source words lines --name=truncated --topic=truncated --until-end";
@@ -237,15 +287,18 @@ class KafkaTopicChangeTest {
   }
 
   private static void sendValues(String topic, int partition, String... values) throws Exception {
+    // Compression lets a value above 1 MiB pass the broker's limit.
+    Map<String, Object> producerConfig = new HashMap<>(config);
+    producerConfig.putAll(Map.of("compression.type", "gzip", "max.request.size", 2 << 20));
     try (KafkaProducer<String, String> producer =
-        new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+        new KafkaProducer<>(producerConfig, new StringSerializer(), new StringSerializer())) {
       for (String value : values) {
         producer.send(new ProducerRecord<>(topic, partition, null, value)).get();
       }
     }
   }
 
-  private static List<String> readTopicUntil(ChildProcess connector, String topic, String word)
+  private static List<String> readTopicUntil(ChildProcess connector, String topic, String... words)
       throws Exception {
     List<String> values = new ArrayList<>();
     try (KafkaConsumer<String, String> consumer =
@@ -254,7 +307,7 @@ class KafkaTopicChangeTest {
       connector.waitUntil(
           () -> {
             consumer.poll(Duration.ofMillis(50)).forEach(record -> values.add(record.value()));
-            return values.containsAll(formatCounts(word));
+            return values.containsAll(formatCounts(words));
           });
     }
     return values;

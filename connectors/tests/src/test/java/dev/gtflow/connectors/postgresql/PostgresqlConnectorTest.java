@@ -88,6 +88,34 @@ class PostgresqlConnectorTest extends PostgresqlTestBase {
                   "SELECT count(*), count(DISTINCT count), max(count) FROM counts GROUP BY word"))
           .hasSize(WordCountCluster.WORD_COUNT)
           .containsOnly(Collections.nCopies(3, Integer.toString(roundCount)));
+
+      // A failover to an asynchronous replica loses the last row, and no further record arrives.
+      server.executeStatement(
+          "CREATE TABLE replicated AS SELECT cursor FROM gtflow_cursors WHERE name = 'counts'");
+      cluster.sendLine("last");
+      ChildProcess idle = cluster.startConnector(PostgresqlSinkCommand.class, sink);
+      String query = "SELECT count FROM counts WHERE word = 'last'";
+      idle.waitUntil(() -> !server.executeStatement(query).isEmpty());
+      server.executeStatement(
+          "DELETE FROM counts WHERE word = 'last'; UPDATE gtflow_cursors SET cursor = (TABLE replicated) WHERE name = 'counts'");
+      idle.waitUntil(() -> !server.executeStatement(query).isEmpty());
+      assertThat(server.executeStatement(query)).containsExactly(List.of("1"));
+
+      // A statement of more than 200 rows fails as at statement_timeout; one batch has more.
+      server.executeStatement(
+          """
+          CREATE FUNCTION limit_rows() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF (SELECT count(*) FROM added) > 200 THEN RAISE query_canceled; END IF;
+            RETURN NULL;
+          END $$;
+          CREATE TRIGGER limit_rows AFTER INSERT ON counts REFERENCING NEW TABLE AS added
+            EXECUTE FUNCTION limit_rows()\
+          """);
+      cluster.sendLine(("x".repeat(1000) + " ").repeat(1000));
+      String longWordQuery =
+          "SELECT count(*), count(DISTINCT count) FROM counts WHERE word LIKE 'x%'";
+      idle.waitUntil(
+          () -> server.executeStatement(longWordQuery).contains(List.of("1000", "1000")));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.connectors.postgresql.TableWriter.AllowedChange;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -41,6 +42,8 @@ class ValueCheckTest extends PostgresqlTestBase {
           numeric(8, 2)    | 1.500                      | 1.505
           cents            | 0                          | 0.009
           money            | 12.34                      | 12.345
+          interval         | PT1.123456S                | PT1.1234567S
+          interval(0)      | 1 day 02:00:00.0           | 1 day 02:00:00.5
           varchar(2)       | 'a '                       | 'a  '
           """)
   void storesOnlyValuesThatStayUnchanged(String type, String exactValue, String changedValue)
@@ -78,6 +81,50 @@ class ValueCheckTest extends PostgresqlTestBase {
                 writeRecord(
                     "trips", false, Codecs.ofRecord(Trip.class), new Trip(new Stop("Gary"))))
         .hasMessageContaining("no attribute for the field \"cityName\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          interval day   | 1 day 02:00
+          bytea          | \\x41
+          price          | (1.005)
+          """)
+  void refusesTextThatItsColumnWouldReinterpret(String type, String value) throws SQLException {
+    server.executeStatement(
+        """
+        DROP TABLE IF EXISTS literals; DROP TYPE IF EXISTS price;
+        CREATE TYPE price AS (amount numeric(8, 2)); CREATE TABLE literals (value %s)\
+        """
+            .formatted(type));
+    assertThatThrownBy(() -> writeRecord("literals", false, Codecs.STRING, value))
+        .hasMessageStartingWith("column value ");
+  }
+
+  @Test
+  void refusesNestedBytesInAByteaColumn() throws SQLException {
+    server.executeStatement("CREATE TABLE digests (value bytea[])");
+    assertThatThrownBy(
+            () ->
+                writeRecord("digests", false, Codecs.ofList(Codecs.BYTES), List.of(new byte[] {1})))
+        .hasMessageContaining("top-level byte[]");
+  }
+
+  @Test
+  void replacesInvalidUtf8OnlyOnRequest() throws SQLException {
+    Text latin1 = Text.wrap(new byte[] {'M', (byte) 0xFC}, 0, 2);
+    assertThatThrownBy(() -> writeRecord("names", false, Codecs.TEXT, latin1))
+        .hasMessageContaining("--replace-invalid-utf8");
+    writeRecord("names", false, Codecs.STRING, "\uFFFD");
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
+      openWriter(connection, "names", Set.of(AllowedChange.REPLACE_INVALID_UTF8))
+          .prepareTransaction(createBatches(Codecs.TEXT, List.of(latin1)), CURSOR)
+          .commit();
+    }
+    assertThat(server.executeStatement("SELECT value FROM names"))
+        .containsExactly(List.of("\uFFFD"), List.of("M\uFFFD"));
   }
 
   @Test
