@@ -52,7 +52,7 @@ class HotStandbyTest {
   void standbysYieldTheirMemoryToRunningTasks() {
     AdminCluster cluster =
         new AdminCluster(
-            1, /* hasHotStandbys= */ true, TaskSettings.DEFAULT.limitToHeap(1_400_000));
+            1, /* hasHotStandbys= */ true, TaskSettings.DEFAULT.limitToHeap(1_200_000));
     cluster.awaitResult(cluster.deployJob(Map.of()));
     cluster.getProcess("a").kill();
 
