@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 
 /** Creates a job's records from the values of a {@link RecordParser}. */
 final class RecordBinder {
+  private static final UnaryOperator<Object> IDENTITY = value -> value;
+
   private final Class<?> type;
   private final List<UnaryOperator<Object>> converters;
 
@@ -159,14 +161,14 @@ final class RecordBinder {
       Object[] constants = valueClass.getEnumConstants();
       return ordinal -> constants[(Integer) ordinal];
     }
-    return valueClass == String.class ? Object::toString : UnaryOperator.identity();
+    return valueClass == String.class ? Object::toString : IDENTITY;
   }
 
   private static UnaryOperator<Object> createContainerConverter(ParameterizedType type) {
     Type[] arguments = type.getActualTypeArguments();
     UnaryOperator<Object> element = createConverter(arguments[arguments.length - 1]);
     if (type.getRawType().equals(Optional.class)) {
-      return optional -> ((Optional<?>) optional).map(element);
+      return element.equals(IDENTITY) ? IDENTITY : optional -> ((Optional<?>) optional).map(element);
     }
     if (type.getRawType().equals(List.class)) {
       return list -> {
