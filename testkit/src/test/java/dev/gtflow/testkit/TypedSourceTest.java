@@ -1,19 +1,30 @@
 package dev.gtflow.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Job;
+import dev.gtflow.api.Jobs;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.format.RecordFormat;
+import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.operator.DeadLetter;
+import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.plan.PlanOptions;
+import dev.gtflow.api.plan.Planner;
+import dev.gtflow.api.plan.UpgradeChecker;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class TypedSourceTest {
   record Payment(long account, String payer, long seq) {}
+
+  record ExtendedPayment(Optional<String> note, String payer, long account, long seq) {}
 
   private static final Key<Long> ACCOUNT = new Key<>("account", Codecs.LONG);
   private static final Key<String> PAYER = Key.ofString("payer");
@@ -59,6 +70,29 @@ class TypedSourceTest {
                 new DeadLetter("payments", "field \"seq\": \"x\" is not a number", "x,A,70"));
           });
     }
+  }
+
+  @Test
+  void upgradeMayChangeJsonFieldsButNotCsvColumns() {
+    UpgradeChecker.checkUpgrade(
+        createPlan(RecordFormat.ofJson(Payment.class)),
+        createPlan(RecordFormat.ofJson(ExtendedPayment.class)).graph());
+
+    ExecutionPlan running = createPlan(RecordFormat.ofCsv(Payment.class));
+    JobGraph reordered = createPlan(RecordFormat.ofCsv(ExtendedPayment.class)).graph();
+    assertThatThrownBy(() -> UpgradeChecker.checkUpgrade(running, reordered))
+        .hasMessageContaining("columns [account, payer, seq]");
+  }
+
+  private static ExecutionPlan createPlan(RecordFormat<?> format) {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readRecords("payments", format, PAYER, "payer")
+                .map("format", Codecs.STRING, Object::toString)
+                .writeTo("output", Guarantee.orderedBy(PAYER).exactlyOnce());
+    return Planner.createPlan(
+        Jobs.build(job, Map.of()).graph(), new PlanOptions(2, Map.of(), true, 0));
   }
 
   private static void checkOutput(JobTester tester, DeadLetter expectedDeadLetter) {

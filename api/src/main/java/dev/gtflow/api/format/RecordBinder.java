@@ -168,7 +168,9 @@ final class RecordBinder {
     Type[] arguments = type.getActualTypeArguments();
     UnaryOperator<Object> element = createConverter(arguments[arguments.length - 1]);
     if (type.getRawType().equals(Optional.class)) {
-      return element.equals(IDENTITY) ? IDENTITY : optional -> ((Optional<?>) optional).map(element);
+      return element.equals(IDENTITY)
+          ? IDENTITY
+          : optional -> ((Optional<?>) optional).map(element);
     }
     if (type.getRawType().equals(List.class)) {
       return list -> {

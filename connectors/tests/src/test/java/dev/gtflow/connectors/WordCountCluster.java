@@ -41,14 +41,16 @@ public final class WordCountCluster implements AutoCloseable {
 
   public void deployJob() throws IOException, InterruptedException {
     cluster.start();
-    Path jar =
-        Path.of(
-            System.getProperty("gtflow.projectDirectory"),
-            "examples/word-count/target/word-count.jar");
-    assertThat(
-            Main.createCommandLine()
-                .execute("deploy", jar.toString(), "--name=words", getConfigOption()))
-        .isZero();
+    deployJar("examples/word-count/target/word-count.jar", "--name=words");
+  }
+
+  /** Deploys a jar of this project. */
+  public void deployJar(String relativePath, String... options) {
+    Path jar = Path.of(System.getProperty("gtflow.projectDirectory"), relativePath);
+    String[] arguments =
+        Stream.concat(Stream.of("deploy", jar.toString(), getConfigOption()), Stream.of(options))
+            .toArray(String[]::new);
+    assertThat(Main.createCommandLine().execute(arguments)).isZero();
   }
 
   /** Sends one line, and waits until its output is committed. */

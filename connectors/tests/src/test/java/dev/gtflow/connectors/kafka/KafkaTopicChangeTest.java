@@ -111,6 +111,31 @@ class KafkaTopicChangeTest {
   }
 
   @Test
+  void sourceKeysJsonValuesByTheirMember() throws Exception {
+    cluster.deployJar("examples/fleet/target/fleet.jar", "--name=fleet", "--param=format=json");
+    createTopic("telemetry", 1);
+    String members =
+        """
+        "timeMs": 0, "lat": 0, "lon": 0, "odometerM": 0,
+        "fuelMl": 0, "speedKph": 0, "planId": 0
+        """;
+    sendValues(
+        "telemetry",
+        0,
+        "{\"truckId\":\"T1\",\"seq\":1,\"ignition\":1," + members + "}",
+        "not JSON",
+        "{" + members + ",\"ignition\":0,\"seq\":2,\"truckId\":\"T\\u0031\"}\n");
+
+    startConnector("kafka-source fleet telemetry --name=json --topic=telemetry --until-end")
+        .awaitExit(0);
+
+    assertThat(readSink("fleet", "segments"))
+        .singleElement()
+        .asString()
+        .contains("\"firstSeq\":1,\"lastSeq\":2,\"eventCount\":2");
+  }
+
+  @Test
   void sourceSkipsOnlyDeletedRecordsOnRequest() throws Exception {
     Uuid topicId = createTopic("expiring", 3);
     String source = "kafka-source words lines --name=expiring --topic=expiring --until-end";
@@ -314,14 +339,21 @@ class KafkaTopicChangeTest {
   }
 
   private static List<String> readCounts(String wordPrefix) throws IOException {
+    return readSink("words", "counts").stream()
+        .filter(json -> json.contains(":\"" + wordPrefix))
+        .sorted()
+        .toList();
+  }
+
+  private static List<String> readSink(String jobName, String sinkName) throws IOException {
     List<String> records = new ArrayList<>();
     try (GtflowClient client = cluster.connectClient();
-        SinkReader reader = client.openReader("words", "counts", ReaderOptions.TO_END)) {
+        SinkReader reader = client.openReader(jobName, sinkName, ReaderOptions.TO_END)) {
       while (!reader.isAtEnd()) {
         reader.poll(Duration.ofSeconds(1)).ifPresent(batch -> records.addAll(batch.toJson()));
       }
     }
-    return records.stream().filter(json -> json.contains(":\"" + wordPrefix)).sorted().toList();
+    return records;
   }
 
   private static List<String> formatCounts(String... words) {
