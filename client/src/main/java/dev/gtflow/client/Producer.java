@@ -6,8 +6,10 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.format.LineEncoder;
 import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.graph.KeyExtractor;
+import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.client.producer.RecordBuffer;
@@ -38,6 +40,7 @@ public final class Producer implements AutoCloseable {
   private final JobEndpoints.Endpoint source;
   private final SourceTypeChecker typeChecker;
   private final KeyExtractor keyExtractor;
+  private final @Nullable ThreadLocal<LineEncoder> lineEncoders;
   private final boolean isWide;
   private final int handoverBytes;
   private final long previouslyStoredCount;
@@ -65,6 +68,11 @@ public final class Producer implements AutoCloseable {
     source = producer.getSource();
     typeChecker = new SourceTypeChecker(source);
     keyExtractor = source.keyRule().createKeyExtractor();
+    SourceKeyRule rule = source.keyRule();
+    lineEncoders =
+        rule.isParsedByProducers()
+            ? ThreadLocal.withInitial(() -> rule.createLineEncoder().orElseThrow())
+            : null;
     previouslyStoredCount = producer.getOverlapCount();
     isWide = producer.hasWideFanOut();
     int maxHandoverBytes = isWide ? MAX_WIDE_HANDOVER_BYTES : MAX_HANDOVER_BYTES;
@@ -152,7 +160,18 @@ public final class Producer implements AutoCloseable {
       typeChecker.checkFirstRecord(Text.wrap(record, offset, length));
       hasCheckedFirstRecord = true;
     }
-    addRecord(keyExtractor.computeRoutingHash(record, offset, length), record, offset, length);
+    if (lineEncoders == null) {
+      addRecord(keyExtractor.computeRoutingHash(record, offset, length), record, offset, length);
+      return;
+    }
+    LineEncoder encoder = lineEncoders.get();
+    Text encoded = encoder.encodeLine(Text.wrap(record, offset, length));
+    Text key = encoder.getKey();
+    addRecord(
+        Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength()),
+        encoded.getArray(),
+        encoded.getOffset(),
+        encoded.getLength());
   }
 
   /** Sends one value to a source whose producers supply the key. */

@@ -13,6 +13,7 @@ import dev.gtflow.api.codec.TextBatch;
 import dev.gtflow.api.format.Decimal;
 import dev.gtflow.api.format.FieldName;
 import dev.gtflow.api.format.InvalidRecordException;
+import dev.gtflow.api.format.LineEncoder;
 import dev.gtflow.api.format.LineValidator;
 import dev.gtflow.api.format.RecordDecoder;
 import dev.gtflow.api.format.RecordFormat;
@@ -68,7 +69,8 @@ class JsonDifferentialTest {
 
   @Test
   void agreesWithJackson() {
-    RecordFormat<Line> format = RecordFormat.ofJson(Line.class);
+    RecordFormat<Line> format = RecordFormat.ofJson(Line.class).withProducerParsing();
+    LineEncoder encoder = new LineEncoder(format.getSourceFormat(), 0);
     RecordDecoder<Line> decoder = format.createDecoder();
     LineValidator validator = new LineValidator(format.getSourceFormat());
     RecordParser parser = format.getSourceFormat().createParser();
@@ -88,7 +90,11 @@ class JsonDifferentialTest {
 
       assertThat(actual).as(json).isEqualTo(expected);
       assertThat(validator.findError(line).isEmpty()).as(json).isEqualTo(expected.isPresent());
+      Text encoded = encoder.encodeLine(line);
+      assertThat(encoder.getKey()).as(json).isEqualTo(textKey);
+      assertThat(encoded.equals(line)).as(json).isEqualTo(expected.isEmpty());
       if (expected.isPresent()) {
+        assertThat(decoder.decodeLine(encoded)).as(json).isEqualTo(expected.get());
         validCount++;
         assertThat(textKey.toString()).as(json).isEqualTo(expected.get().key());
         assertThat(numberKey.toByteArray())

@@ -17,7 +17,7 @@ public final class PaymentJob implements Job {
 
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
-    copyPayments(pipeline, "json", RecordFormat.ofJson(Payment.class));
+    copyPayments(pipeline, "json", RecordFormat.ofJson(Payment.class).withProducerParsing());
     copyPayments(pipeline, "csv", RecordFormat.ofCsv(Payment.class));
   }
 

@@ -299,6 +299,23 @@ class RecordInterfacesTest {
         .isEqualTo("400 invalid_header");
   }
 
+  @Test
+  void lineThatLooksLikeAnEncodingIsInvalid() throws Exception {
+    Files.write(product.resolvePath("payments.jar"), JobJars.buildJar(PaymentJob.class).toArray());
+    product.runCommand("deploy --name binary payments.jar");
+    byte[] line = {(byte) 0xFE, 0, 1, 'a', 2, 2, 0};
+    Files.write(product.resolvePath("input"), line);
+
+    product.runCommand("send binary json input");
+    assertThat(callApi("binary/sources/json/records?producer=web&sequence=0", line).describe())
+        .isEqualTo("200 1");
+
+    assertThat(
+            callApi("binary/sinks/json-dead-letters/records", "").body().findValuesAsText("error"))
+        .hasSize(2)
+        .containsOnly("expected an object at byte 1, got 0xFE");
+  }
+
   /** Sends each input twice, through the command, HTTP and the Java client. */
   private void checkTypedSource(String source, String file, String body, String stream)
       throws Exception {
@@ -353,13 +370,17 @@ class RecordInterfacesTest {
     return selectLines(records, prefix);
   }
 
-  /** Sends a POST, or a GET if {@code body} is empty, to each node in turn. */
   private Reply callApi(String path, String body) throws Exception {
+    return callApi(path, body.getBytes(UTF_8));
+  }
+
+  /** Sends a POST, or a GET if {@code body} is empty, to each node in turn. */
+  private Reply callApi(String path, byte[] body) throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(
                 URI.create(httpUrls.get(requestCount++ % httpUrls.size()) + "/v1/jobs/" + path))
             .header("Authorization", "Bearer " + ClientConfig.load(configFile).token())
-            .method(body.isEmpty() ? "GET" : "POST", HttpRequest.BodyPublishers.ofString(body))
+            .method(body.length == 0 ? "GET" : "POST", HttpRequest.BodyPublishers.ofByteArray(body))
             .build();
     HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
     return new Reply(response.statusCode(), JSON.readTree(response.body()));

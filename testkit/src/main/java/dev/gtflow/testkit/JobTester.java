@@ -7,6 +7,7 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.format.CsvColumns;
+import dev.gtflow.api.format.LineEncoder;
 import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.graph.JobRejectedException;
@@ -19,6 +20,7 @@ import dev.gtflow.api.plan.PlanOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,12 +127,14 @@ public final class JobTester {
 
   private void queueLines(String sourceName, SourceKeyRule rule, List<Text> lines) {
     KeyExtractor extractor = rule.createKeyExtractor();
+    Optional<LineEncoder> encoder = rule.createLineEncoder();
     for (Text line : lines) {
+      Text record = encoder.isPresent() ? encoder.get().encodeLine(line) : line;
       switch (rule.kind()) {
-        case NONE, PRODUCER_SUPPLIED -> sendRecord(sourceName, Codecs.TEXT, line);
+        case NONE, PRODUCER_SUPPLIED -> sendRecord(sourceName, Codecs.TEXT, record);
         case DELIMITED_FIELD, DECODED_FIELD ->
             execution.addSourceRecord(
-                sourceName, extractor.extractKey(line).toByteArray(), line.toByteArray());
+                sourceName, extractor.extractKey(line).toByteArray(), record.toByteArray());
       }
     }
   }

@@ -78,6 +78,12 @@ class TypedSourceTest {
         createPlan(RecordFormat.ofJson(Payment.class)),
         createPlan(RecordFormat.ofJson(ExtendedPayment.class)).graph());
 
+    ExecutionPlan parsing = createPlan(RecordFormat.ofJson(Payment.class).withProducerParsing());
+    JobGraph extended =
+        createPlan(RecordFormat.ofJson(ExtendedPayment.class).withProducerParsing()).graph();
+    assertThatThrownBy(() -> UpgradeChecker.checkUpgrade(parsing, extended))
+        .hasMessageContaining("that producers parse");
+
     ExecutionPlan running = createPlan(RecordFormat.ofCsv(Payment.class));
     JobGraph reordered = createPlan(RecordFormat.ofCsv(ExtendedPayment.class)).graph();
     assertThatThrownBy(() -> UpgradeChecker.checkUpgrade(running, reordered))

@@ -26,10 +26,13 @@ abstract sealed class FieldIndex permits JsonFieldIndex, CsvFieldIndex {
 
   byte[] array = {};
   private final boolean allowsLeadingZeros;
+  private final ValueLimits[] limits;
 
   FieldIndex(List<FieldSpec> fields, boolean allowsLeadingZeros) {
     this.fields = fields.toArray(FieldSpec[]::new);
     this.allowsLeadingZeros = allowsLeadingZeros;
+    limits =
+        fields.stream().map(field -> field.unwrapOptional().limits()).toArray(ValueLimits[]::new);
     starts = new int[fields.size()];
     ends = new int[fields.size()];
   }
@@ -67,14 +70,15 @@ abstract sealed class FieldIndex permits JsonFieldIndex, CsvFieldIndex {
 
   final Text readText(int index) {
     Text text = findPlainText(index);
-    return text != null ? text : (Text) readValue(index);
+    return text != null ? limits[index].checkText(text) : (Text) readValue(index);
   }
 
   /** Like {@link #readValue}, for a field that is {@code element} or an optional one. */
   final Object readObject(int index, FieldSpec element, boolean isOptional) {
     Object value = null;
     if (element.kind() == Schema.Kind.STRING) {
-      value = findPlainText(index);
+      Text text = findPlainText(index);
+      value = text != null ? limits[index].checkText(text) : null;
     } else if (element.kind() == Schema.Kind.LONG) {
       long number = parsePlainNumber(index, element.scale());
       value = number != PlainNumbers.NOT_PLAIN ? number : null;
@@ -100,6 +104,8 @@ abstract sealed class FieldIndex permits JsonFieldIndex, CsvFieldIndex {
   }
 
   private long parsePlainNumber(int index, int scale) {
-    return PlainNumbers.parseNumber(array, starts[index], ends[index], scale, allowsLeadingZeros);
+    long value =
+        PlainNumbers.parseNumber(array, starts[index], ends[index], scale, allowsLeadingZeros);
+    return limits[index].containsValue(value) ? value : PlainNumbers.NOT_PLAIN;
   }
 }

@@ -7,7 +7,6 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The name and type of a value as plain data, so that a producer parses a line as the job does.
@@ -21,6 +20,7 @@ public record FieldSpec(
     Schema.Kind kind,
     int scale,
     boolean isTruncated,
+    ValueLimits limits,
     List<FieldSpec> children,
     List<String> constants) {
   public FieldSpec {
@@ -33,8 +33,27 @@ public record FieldSpec(
     constants = List.copyOf(constants);
   }
 
-  /** Describes a type that {@link Codecs#ofRecord} supports. */
-  static FieldSpec describeType(String name, Type type, Schema schema, @Nullable Decimal decimal) {
+  /** Describes the components of a record that {@link Codecs#ofRecord} supports. */
+  static List<FieldSpec> describeFields(Class<?> type, Schema schema) {
+    List<FieldSpec> fields = new ArrayList<>();
+    for (RecordComponent component : type.getRecordComponents()) {
+      FieldName fieldName = component.getAnnotation(FieldName.class);
+      fields.add(
+          describeType(
+              fieldName == null ? component.getName() : fieldName.value(),
+              component.getGenericType(),
+              schema.fields().get(fields.size()).schema(),
+              component));
+    }
+    if (fields.stream().map(FieldSpec::name).distinct().count() < fields.size()) {
+      throw new IllegalArgumentException(
+          "record " + schema.name() + " has two fields with the same @FieldName");
+    }
+    return fields;
+  }
+
+  private static FieldSpec describeType(
+      String name, Type type, Schema schema, RecordComponent component) {
     Schema.Kind kind = schema.kind();
     List<FieldSpec> children = new ArrayList<>();
     if (type instanceof ParameterizedType container) {
@@ -48,29 +67,21 @@ public record FieldSpec(
               name,
               container.getActualTypeArguments()[index],
               schema.fields().get(index).schema(),
-              decimal));
-    } else if (decimal != null) {
-      if (kind != Schema.Kind.LONG && kind != Schema.Kind.INT) {
-        throw new IllegalArgumentException(
-            "field \"" + name + "\" has @Decimal, so it must be a long or an int");
-      }
-      return new FieldSpec(name, kind, decimal.scale(), decimal.truncate(), children, List.of());
-    } else if (kind == Schema.Kind.RECORD) {
-      for (RecordComponent component : ((Class<?>) type).getRecordComponents()) {
-        FieldName fieldName = component.getAnnotation(FieldName.class);
-        children.add(
-            describeType(
-                fieldName == null ? component.getName() : fieldName.value(),
-                component.getGenericType(),
-                schema.fields().get(children.size()).schema(),
-                component.getAnnotation(Decimal.class)));
-      }
-      if (children.stream().map(FieldSpec::name).distinct().count() < children.size()) {
-        throw new IllegalArgumentException(
-            "record " + schema.name() + " has two fields with the same @FieldName");
-      }
+              component));
+      return new FieldSpec(name, kind, 0, false, ValueLimits.NONE, children, List.of());
     }
-    return new FieldSpec(name, kind, 0, false, children, schema.constants());
+    if (kind == Schema.Kind.RECORD) {
+      children.addAll(describeFields((Class<?>) type, schema));
+    }
+    Decimal decimal = component.getAnnotation(Decimal.class);
+    return new FieldSpec(
+        name,
+        kind,
+        decimal == null ? 0 : decimal.scale(),
+        decimal != null && decimal.truncate(),
+        ValueLimits.readAnnotations(component, kind),
+        children,
+        schema.constants());
   }
 
   boolean isOptional() {

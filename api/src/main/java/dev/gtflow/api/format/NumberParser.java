@@ -34,6 +34,10 @@ final class NumberParser {
   }
 
   static long parseLong(Text text, FieldSpec field) {
+    return field.limits().checkNumber(parseScaled(text, field), text, field.scale());
+  }
+
+  private static long parseScaled(Text text, FieldSpec field) {
     NumberParser number = new NumberParser(text);
     if (!number.scanPlainForm()
         || number.integerDigitCount + field.scale() > MAX_DIGITS

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** Creates a job's records from the values of a {@link RecordParser}. */
 final class RecordBinder {
-  private static final UnaryOperator<Object> IDENTITY = value -> value;
+  private static final UnaryOperator<Object> IDENTITY = UnaryOperator.identity();
 
   private final Class<?> type;
   private final List<UnaryOperator<Object>> converters;

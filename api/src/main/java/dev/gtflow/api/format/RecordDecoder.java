@@ -1,5 +1,8 @@
 package dev.gtflow.api.format;
 
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Text;
 import java.lang.invoke.MethodHandle;
 
@@ -8,14 +11,24 @@ import java.lang.invoke.MethodHandle;
  */
 public final class RecordDecoder<T> {
   private final Class<T> type;
+  private final Codec<T> codec;
+  private final boolean acceptsEncodings;
+  private final Decoder decoder = new Decoder();
   private final RecordParser parser;
   private final RecordBinder binder;
   private final FieldIndex fieldIndex;
   private final MethodHandle indexReader;
 
-  RecordDecoder(Class<T> type, SourceFormat format, RecordBinder binder, MethodHandle indexReader) {
+  RecordDecoder(
+      Class<T> type,
+      Codec<T> codec,
+      SourceFormat format,
+      RecordBinder binder,
+      MethodHandle indexReader) {
     this.indexReader = indexReader;
     this.type = type;
+    this.codec = codec;
+    acceptsEncodings = format.isParsedByProducers();
     this.binder = binder;
     parser = format.createParser();
     fieldIndex = parser.createFieldIndex();
@@ -28,6 +41,10 @@ public final class RecordDecoder<T> {
    *     the record's constructor throws
    */
   public T decodeLine(Text line) {
+    return isEncoded(line) ? decodeEncoding(line) : parseLine(line);
+  }
+
+  private T parseLine(Text line) {
     try {
       fieldIndex.locateFields(line);
       return readIndexedRecord();
@@ -37,9 +54,32 @@ public final class RecordDecoder<T> {
     }
   }
 
-  /** Returns a line as its producer was given it, without what that added for the decoder. */
+  /** Returns a line as its producer was given it; in hexadecimal if the producer has encoded it. */
   public Text getOriginalLine(Text line) {
-    return parser instanceof CsvParser ? CsvColumns.removePrefix(line) : line;
+    if (isEncoded(line)) {
+      return Text.of(Encodings.formatBytes(line.toByteArray()));
+    }
+    Text unescaped = acceptsEncodings ? LineEncoder.unescapeLine(line) : line;
+    return parser instanceof CsvParser ? CsvColumns.removePrefix(unescaped) : unescaped;
+  }
+
+  private boolean isEncoded(Text line) {
+    return acceptsEncodings && LineEncoder.isEncoded(line);
+  }
+
+  private T decodeEncoding(Text line) {
+    try {
+      T record =
+          codec.readRecord(
+              decoder.reset(
+                  line.getArray(),
+                  line.getOffset() + LineEncoder.MARKER_LENGTH,
+                  line.getLength() - LineEncoder.MARKER_LENGTH));
+      decoder.requireEnd();
+      return record;
+    } catch (RuntimeException e) {
+      throw new InvalidRecordException("decoding " + type.getSimpleName() + " threw " + e);
+    }
   }
 
   private T readIndexedRecord() {

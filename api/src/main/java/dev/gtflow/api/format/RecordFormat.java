@@ -28,8 +28,7 @@ public final class RecordFormat<T extends Record> {
   private final SourceFormat sourceFormat;
   private final MethodHandle indexReader;
 
-  private RecordFormat(
-      Class<T> type, SourceFormat.Syntax syntax, int delimiter, boolean hasHeader) {
+  private RecordFormat(Class<T> type, SourceFormat.Syntax syntax, int delimiter) {
     this.type = type;
     codec = Codecs.ofRecord(type);
     binder = new RecordBinder(type);
@@ -37,20 +36,35 @@ public final class RecordFormat<T extends Record> {
         new SourceFormat(
             syntax,
             delimiter,
-            hasHeader,
-            FieldSpec.describeType("", type, codec.getSchema(), null).children());
+            syntax == SourceFormat.Syntax.CSV,
+            /* isParsedByProducers= */ false,
+            FieldSpec.describeFields(type, codec.getSchema()));
     indexReader = binder.createIndexReader(sourceFormat.fields());
+  }
+
+  private RecordFormat(
+      RecordFormat<T> base, int delimiter, boolean hasHeader, boolean isParsedByProducers) {
+    type = base.type;
+    codec = base.codec;
+    binder = base.binder;
+    indexReader = base.indexReader;
+    sourceFormat =
+        new SourceFormat(
+            base.sourceFormat.syntax(),
+            delimiter,
+            hasHeader,
+            isParsedByProducers,
+            base.sourceFormat.fields());
   }
 
   /** Returns the format of one JSON object for each line, with members in any order. */
   public static <T extends Record> RecordFormat<T> ofJson(Class<T> type) {
-    return new RecordFormat<>(type, SourceFormat.Syntax.JSON, 0, /* hasHeader= */ false);
+    return new RecordFormat<>(type, SourceFormat.Syntax.JSON, 0);
   }
 
   /** Returns RFC 4180 CSV with commas, whose header row names the columns in any order. */
   public static <T extends Record> RecordFormat<T> ofCsv(Class<T> type) {
-    RecordFormat<T> format =
-        new RecordFormat<>(type, SourceFormat.Syntax.CSV, ',', /* hasHeader= */ true);
+    RecordFormat<T> format = new RecordFormat<>(type, SourceFormat.Syntax.CSV, ',');
     for (FieldSpec field : format.sourceFormat.fields()) {
       if (!field.unwrapOptional().children().isEmpty()) {
         throw new IllegalArgumentException(
@@ -76,8 +90,19 @@ public final class RecordFormat<T extends Record> {
     return deriveCsvFormat(sourceFormat.delimiter(), /* hasHeader= */ false);
   }
 
+  /**
+   * Lets {@code send} and the Java client parse valid lines, and send their binary encoding. That
+   * about halves the cluster's CPU time on JSON (journal/typed-sources.md). It is off by default
+   * because no upgrade can then change the record, and the job never sees a valid line's text. Use
+   * it for a busy source with a stable record.
+   */
+  public RecordFormat<T> withProducerParsing() {
+    return new RecordFormat<>(
+        this, sourceFormat.delimiter(), sourceFormat.hasHeader(), /* isParsedByProducers= */ true);
+  }
+
   public RecordDecoder<T> createDecoder() {
-    return new RecordDecoder<>(type, sourceFormat, binder, indexReader);
+    return new RecordDecoder<>(type, codec, sourceFormat, binder, indexReader);
   }
 
   public Codec<T> getCodec() {
@@ -122,6 +147,6 @@ public final class RecordFormat<T extends Record> {
     if (sourceFormat.syntax() != SourceFormat.Syntax.CSV) {
       throw new IllegalArgumentException("only a CSV format has a delimiter and a header");
     }
-    return new RecordFormat<>(type, SourceFormat.Syntax.CSV, delimiter, hasHeader);
+    return new RecordFormat<>(this, delimiter, hasHeader, sourceFormat.isParsedByProducers());
   }
 }

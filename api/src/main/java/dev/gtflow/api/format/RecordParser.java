@@ -29,16 +29,19 @@ public abstract sealed class RecordParser permits JsonParser, CsvParser {
    */
   public final Text extractKey(Text line, int fieldIndex) {
     try {
-      Object value = parseField(line, fieldIndex);
-      if (value instanceof Text text) {
-        return text;
-      }
-      // An int has the encoding of the equal long.
-      byte[] key = Codecs.LONG.encode(((Number) value).longValue());
-      return Text.wrap(key, 0, key.length);
+      return encodeKey(parseField(line, fieldIndex));
     } catch (InvalidRecordException e) {
       return EMPTY_KEY;
     }
+  }
+
+  static Text encodeKey(Object value) {
+    if (value instanceof Text text) {
+      return text;
+    }
+    // An int has the encoding of the equal long.
+    byte[] key = Codecs.LONG.encode(((Number) value).longValue());
+    return Text.wrap(key, 0, key.length);
   }
 
   /**

@@ -13,7 +13,7 @@ final class ScalarParser {
 
   static Object parseScalar(Text text, FieldSpec field) {
     return switch (field.kind()) {
-      case STRING -> text;
+      case STRING -> field.limits().checkText(text);
       case LONG -> NumberParser.parseLong(text, field);
       case INT -> NumberParser.parseInt(text, field);
       case DOUBLE -> NumberParser.parseDouble(text);

@@ -9,9 +9,14 @@ import java.util.stream.IntStream;
  *
  * @param delimiter for CSV, the ASCII character between fields
  * @param hasHeader for CSV, whether each file or HTTP body begins with a header row
+ * @param isParsedByProducers see {@link RecordFormat#withProducerParsing}
  */
 public record SourceFormat(
-    Syntax syntax, int delimiter, boolean hasHeader, List<FieldSpec> fields) {
+    Syntax syntax,
+    int delimiter,
+    boolean hasHeader,
+    boolean isParsedByProducers,
+    List<FieldSpec> fields) {
   /** How a record is written. */
   public enum Syntax {
     JSON,
@@ -39,10 +44,12 @@ public record SourceFormat(
 
   /** Returns what running producers and queued lines depend on, so an upgrade must not change. */
   public String describeLayout() {
-    return syntax == Syntax.JSON
-        ? "JSON"
-        : "CSV %s a header, with delimiter '%c' and columns %s"
-            .formatted(hasHeader ? "with" : "without", delimiter, listFieldNames());
+    String layout =
+        syntax == Syntax.JSON
+            ? "JSON"
+            : "CSV %s a header, with delimiter '%c' and columns %s"
+                .formatted(hasHeader ? "with" : "without", delimiter, listFieldNames());
+    return isParsedByProducers ? layout + " that producers parse into " + fields : layout;
   }
 
   List<String> listFieldNames() {

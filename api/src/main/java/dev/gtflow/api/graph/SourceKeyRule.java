@@ -3,6 +3,7 @@ package dev.gtflow.api.graph;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.format.FieldSpec;
+import dev.gtflow.api.format.LineEncoder;
 import dev.gtflow.api.format.RecordParser;
 import dev.gtflow.api.format.SourceFormat;
 import java.util.Optional;
@@ -66,6 +67,17 @@ public record SourceKeyRule(
                 "this source needs a key with every record; use Producer.sendKeyed");
           };
     };
+  }
+
+  public boolean isParsedByProducers() {
+    return format.isPresent() && format.get().isParsedByProducers();
+  }
+
+  /** Returns a new encoder, if the source's producers parse its lines. */
+  public Optional<LineEncoder> createLineEncoder() {
+    return format
+        .filter(SourceFormat::isParsedByProducers)
+        .map(lines -> new LineEncoder(lines, kind == Kind.NONE ? -1 : fieldIndex));
   }
 
   /** Returns what running producers and queued lines depend on, so an upgrade must not change. */

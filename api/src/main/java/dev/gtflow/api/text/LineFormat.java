@@ -1,5 +1,6 @@
 package dev.gtflow.api.text;
 
+import dev.gtflow.api.codec.Text;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,6 +33,11 @@ public final class LineFormat {
           "delimiter '" + delimiter + "' must be ASCII and none of A-Z a-z 0-9 _ - .");
     }
     this.delimiter = delimiter;
+  }
+
+  /** Returns whether {@link #addIdentifier} would accept {@code text}, which is not trimmed. */
+  public static boolean isIdentifier(Text text, int maxLength) {
+    return new IdentifierSyntax(maxLength).parseScalar(text) != FieldSyntax.INVALID;
   }
 
   /** Adds a field of any bytes, which may be empty. */

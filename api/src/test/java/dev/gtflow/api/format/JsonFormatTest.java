@@ -42,6 +42,10 @@ class JsonFormatTest {
     }
   }
 
+  record Limited(
+      @Identifier(maxLength = 3) String id,
+      @Range(max = 25) @Decimal(scale = 1) Optional<Integer> rate) {}
+
   record Numbers(
       Optional<Long> integer,
       @Decimal(scale = 2) Optional<Long> exact,
@@ -162,6 +166,16 @@ class JsonFormatTest {
   }
 
   @Test
+  void enforcesDeclaredLimits() {
+    assertThat(decodeLine(Limited.class, "{\"id\":\"a-1\",\"rate\":2.5}"))
+        .isEqualTo(new Limited("a-1", Optional.of(25)));
+    assertThatThrownBy(() -> decodeLine(Limited.class, "{\"rate\":2.6,\"id\":\"a\",\"padding\":0}"))
+        .hasMessage("field \"rate\": \"2.6\" is above 2.5");
+    assertThatThrownBy(() -> decodeLine(Limited.class, "{\"id\":\"a b\",\"padding\":0}"))
+        .hasMessageContaining("1 to 3 characters");
+  }
+
+  @Test
   void constructorExceptionInvalidatesTheLine() {
     assertThatThrownBy(() -> decodeLine(Flat.class, "{\"key\":\"a\",\"count\":-13}"))
         .isInstanceOf(InvalidRecordException.class)
@@ -195,6 +209,11 @@ class JsonFormatTest {
   }
 
   private static <T extends Record> T decodeLine(Class<T> type, String line) {
-    return RecordFormat.ofJson(type).createDecoder().decodeLine(Text.of(line));
+    RecordFormat<T> format = RecordFormat.ofJson(type).withProducerParsing();
+    T record = format.createDecoder().decodeLine(Text.of(line));
+    Text encoded = new LineEncoder(format.getSourceFormat(), -1).encodeLine(Text.of(line));
+    assertThat(encoded.slice(LineEncoder.MARKER_LENGTH, encoded.getLength()).toByteArray())
+        .isEqualTo(format.getCodec().encode(record));
+    return record;
   }
 }

@@ -1,6 +1,8 @@
 package dev.gtflow.client.producer;
 
 import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.format.LineEncoder;
 import dev.gtflow.api.graph.KeyExtractor;
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.protocol.wire.Bytes;
@@ -25,9 +27,12 @@ public final class RecordBuffer {
   /** Copies length-prefixed records that carry their keys, if they have any. */
   public void addRecords(SourceKeyRule rule, Bytes records) {
     KeyExtractor extractor = rule.createKeyExtractor();
+    boolean needsEscapes = rule.isParsedByProducers();
     ensureCapacity(records.length() + MAX_PREFIX_BYTES);
     for (RecordCursor cursor = new RecordCursor(records); cursor.advance(); ) {
-      addRecord(extractor, cursor.getArray(), cursor.getOffset(), cursor.getLength());
+      Text line = Text.wrap(cursor.getArray(), cursor.getOffset(), cursor.getLength());
+      Text record = needsEscapes ? LineEncoder.escapeLine(line) : line;
+      addRecord(extractor, record.getArray(), record.getOffset(), record.getLength());
     }
   }
 

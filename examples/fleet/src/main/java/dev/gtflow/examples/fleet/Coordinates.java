@@ -4,6 +4,9 @@ import dev.gtflow.api.text.LineFormat;
 
 /** Latitudes and longitudes in microdegrees. */
 final class Coordinates {
+  static final long MAX_LAT = 90_000_000;
+  static final long MAX_LON = 180_000_000;
+
   private Coordinates() {}
 
   static LineFormat.NumberField addField(LineFormat format) {
@@ -11,6 +14,6 @@ final class Coordinates {
   }
 
   static boolean isValidPosition(long lat, long lon) {
-    return Math.abs(lat) <= 90_000_000 && Math.abs(lon) <= 180_000_000;
+    return Math.abs(lat) <= MAX_LAT && Math.abs(lon) <= MAX_LON;
   }
 }

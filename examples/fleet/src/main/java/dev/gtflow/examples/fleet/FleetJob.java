@@ -42,12 +42,17 @@ public final class FleetJob implements Job {
     var byCustomer = orderedBy(CUSTOMER).exactlyOnce();
 
     boolean isJson = isJsonFormat(parameters);
-    var telemetryLines = addSource(pipeline, "telemetry", isJson, JsonTelemetryParser.FORMAT);
+    boolean hasArchive = parameters.getBoolean("archive", false);
+    var telemetryFormat =
+        hasArchive ? JsonTelemetryParser.FORMAT : JsonTelemetryParser.FORMAT.withProducerParsing();
+    var telemetryLines = addSource(pipeline, "telemetry", isJson, telemetryFormat);
     var planLines = addSource(pipeline, "plans", isJson, JsonPlanParser.FORMAT);
     var parse =
         telemetryLines.process(
             "parse",
-            isJson ? JsonTelemetryParser::new : TelemetryParser::new,
+            isJson
+                ? context -> new JsonTelemetryParser(context, telemetryFormat)
+                : TelemetryParser::new,
             Event.OUTPUT,
             Alert.OUTPUT,
             Reject.OUTPUT);
@@ -89,7 +94,7 @@ public final class FleetJob implements Job {
     parse.get(Alert.OUTPUT).writeTo("alerts", unordered().atLeastOnce());
     var rejects = parse.get(Reject.OUTPUT).merge(parsePlans.get(Reject.OUTPUT));
     rejects.writeTo("rejects", unordered().exactlyOnce());
-    if (parameters.getBoolean("archive", false)) {
+    if (hasArchive) {
       telemetryLines.writeTo("archive", orderedBy(TRUCK).exactlyOnce());
     }
   }

@@ -2,7 +2,9 @@ package dev.gtflow.examples.fleet;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.format.Decimal;
+import dev.gtflow.api.format.Identifier;
 import dev.gtflow.api.format.InvalidRecordException;
+import dev.gtflow.api.format.Range;
 import dev.gtflow.api.format.RecordDecoder;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.operator.Emitter;
@@ -13,27 +15,25 @@ import dev.gtflow.api.operator.StageContext;
 final class JsonPlanParser implements OneInputOperator<Text> {
   static final RecordFormat<Line> FORMAT = RecordFormat.ofJson(Line.class);
 
-  private static final long MAX_RATE_CENTS_PER_KM = 99_999;
+  static final long MAX_RATE_CENTS_PER_KM = 99_999;
 
   record Line(
-      Text truckId,
-      long planId,
-      Text customerId,
-      long rateCentsPerKm,
-      @Decimal(scale = 6, truncate = true) int minLat,
-      @Decimal(scale = 6, truncate = true) int minLon,
-      @Decimal(scale = 6, truncate = true) int maxLat,
-      @Decimal(scale = 6, truncate = true) int maxLon) {
-
-    boolean isValid() {
-      return JsonFields.isIdentifier(truckId)
-          && planId != 0
-          && JsonFields.isUnsigned(planId, JsonFields.MAX_18_DIGITS)
-          && JsonFields.isIdentifier(customerId)
-          && JsonFields.isUnsigned(rateCentsPerKm, MAX_RATE_CENTS_PER_KM)
-          && Coordinates.isValidPosition(minLat, minLon)
-          && Coordinates.isValidPosition(maxLat, maxLon);
-    }
+      @Identifier(maxLength = 32) Text truckId,
+      @Range(min = 1, max = JsonTelemetryParser.MAX_18_DIGITS) long planId,
+      @Identifier(maxLength = 32) Text customerId,
+      @Range(min = 0, max = MAX_RATE_CENTS_PER_KM) long rateCentsPerKm,
+      @Range(min = -Coordinates.MAX_LAT, max = Coordinates.MAX_LAT)
+          @Decimal(scale = 6, truncate = true)
+          int minLat,
+      @Range(min = -Coordinates.MAX_LON, max = Coordinates.MAX_LON)
+          @Decimal(scale = 6, truncate = true)
+          int minLon,
+      @Range(min = -Coordinates.MAX_LAT, max = Coordinates.MAX_LAT)
+          @Decimal(scale = 6, truncate = true)
+          int maxLat,
+      @Range(min = -Coordinates.MAX_LON, max = Coordinates.MAX_LON)
+          @Decimal(scale = 6, truncate = true)
+          int maxLon) {
 
     Plan toPlan() {
       Tariff tariff = new Tariff(customerId.toString(), rateCentsPerKm);
@@ -56,12 +56,9 @@ final class JsonPlanParser implements OneInputOperator<Text> {
     try {
       line = decoder.decodeLine(text);
     } catch (InvalidRecordException e) {
-      line = null;
-    }
-    if (line == null || !line.isValid()) {
       rejects.emit(Reject.of("plans", text));
-    } else {
-      plans.emit(line.toPlan());
+      return;
     }
+    plans.emit(line.toPlan());
   }
 }

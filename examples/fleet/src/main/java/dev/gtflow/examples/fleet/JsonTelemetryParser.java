@@ -3,7 +3,9 @@ package dev.gtflow.examples.fleet;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.format.Decimal;
 import dev.gtflow.api.format.FieldName;
+import dev.gtflow.api.format.Identifier;
 import dev.gtflow.api.format.InvalidRecordException;
+import dev.gtflow.api.format.Range;
 import dev.gtflow.api.format.RecordDecoder;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.operator.Emitter;
@@ -14,48 +16,46 @@ import java.util.Optional;
 /** Like {@link TelemetryParser}, for JSON lines. */
 final class JsonTelemetryParser implements OneInputOperator<Text> {
   static final RecordFormat<Line> FORMAT = RecordFormat.ofJson(Line.class);
+  static final long MAX_18_DIGITS = 999_999_999_999_999_999L;
 
-  private static final long MAX_COUNTER = 999_999_999_999L;
-  private static final long MAX_TENTHS = 99_999;
+  static final long MAX_COUNTER = 999_999_999_999L;
+  static final long MAX_TENTHS = 99_999;
 
   record Line(
-      Text truckId,
-      long seq,
-      long timeMs,
-      @Decimal(scale = 6, truncate = true) int lat,
-      @Decimal(scale = 6, truncate = true) int lon,
-      long odometerM,
-      long fuelMl,
-      @FieldName("speedKph") @Decimal(scale = 1, truncate = true) int speedTenths,
-      long ignition,
-      @FieldName("cargoTempC") @Decimal(scale = 1, truncate = true)
+      @Identifier(maxLength = 32) Text truckId,
+      @Range(min = 0, max = MAX_18_DIGITS) long seq,
+      @Range(min = 0, max = MAX_18_DIGITS) long timeMs,
+      @Range(min = -Coordinates.MAX_LAT, max = Coordinates.MAX_LAT)
+          @Decimal(scale = 6, truncate = true)
+          int lat,
+      @Range(min = -Coordinates.MAX_LON, max = Coordinates.MAX_LON)
+          @Decimal(scale = 6, truncate = true)
+          int lon,
+      @Range(min = 0, max = MAX_COUNTER) long odometerM,
+      @Range(min = 0, max = MAX_COUNTER) long fuelMl,
+      @Range(min = -MAX_TENTHS, max = MAX_TENTHS)
+          @FieldName("speedKph")
+          @Decimal(scale = 1, truncate = true)
+          int speedTenths,
+      @Range(min = 0, max = 1) long ignition,
+      @Range(min = -MAX_TENTHS, max = MAX_TENTHS)
+          @FieldName("cargoTempC")
+          @Decimal(scale = 1, truncate = true)
           Optional<Integer> temperatureTenths,
-      long planId) {
-
-    boolean isValid() {
-      return JsonFields.isIdentifier(truckId)
-          && JsonFields.isUnsigned(seq, JsonFields.MAX_18_DIGITS)
-          && JsonFields.isUnsigned(timeMs, JsonFields.MAX_18_DIGITS)
-          && Coordinates.isValidPosition(lat, lon)
-          && JsonFields.isUnsigned(odometerM, MAX_COUNTER)
-          && JsonFields.isUnsigned(fuelMl, MAX_COUNTER)
-          && Math.abs((long) speedTenths) <= MAX_TENTHS
-          && JsonFields.isUnsigned(ignition, 1)
-          && Math.abs((long) temperatureTenths.orElse(0)) <= MAX_TENTHS
-          && JsonFields.isUnsigned(planId, JsonFields.MAX_18_DIGITS);
-    }
+      @Range(min = 0, max = MAX_18_DIGITS) long planId) {
 
     Event toEvent() {
       return new Event(truckId, seq, timeMs, lat, lon, odometerM, fuelMl, ignition == 1, planId);
     }
   }
 
-  private final RecordDecoder<Line> decoder = FORMAT.createDecoder();
+  private final RecordDecoder<Line> decoder;
   private final Emitter<Event> events;
   private final Emitter<Alert> alerts;
   private final Emitter<Reject> rejects;
 
-  JsonTelemetryParser(StageContext context) {
+  JsonTelemetryParser(StageContext context, RecordFormat<Line> format) {
+    decoder = format.createDecoder();
     events = context.getEmitter(Event.OUTPUT);
     alerts = context.getEmitter(Alert.OUTPUT);
     rejects = context.getEmitter(Reject.OUTPUT);
@@ -67,10 +67,7 @@ final class JsonTelemetryParser implements OneInputOperator<Text> {
     try {
       line = decoder.decodeLine(text);
     } catch (InvalidRecordException e) {
-      line = null;
-    }
-    if (line == null || !line.isValid()) {
-      rejects.emit(Reject.of("telemetry", text));
+      rejects.emit(Reject.of("telemetry", decoder.getOriginalLine(text)));
       return;
     }
     if (line.speedTenths() > TelemetryParser.MAX_SPEED_TENTHS) {
