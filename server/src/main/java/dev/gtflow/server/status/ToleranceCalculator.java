@@ -1,5 +1,6 @@
 package dev.gtflow.server.status;
 
+import java.util.Comparator;
 import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.admin.ClusterStatus.FaultTolerance;
 import dev.gtflow.protocol.cluster.NodeInfo;
@@ -54,13 +55,31 @@ final class ToleranceCalculator {
               .formatted(present, logs.configured()));
     }
     StateCapacity capacity = new StateCapacity(control.getClusterView());
-    int stateTolerance = capacity.countToleratedFailures(Math.max(0, present));
-    if (stateTolerance < present) {
+    int machineTolerance = countToleratedMachines(healthyServers, present);
+    int stateTolerance = capacity.countToleratedFailures(machineTolerance);
+    if (stateTolerance < machineTolerance) {
       warnings.accept(
           "fault tolerance is %d instead of %d, because the other nodes could not hold or restore the keyed state; add nodes or raise the heap size"
               .formatted(stateTolerance, logs.configured()));
     }
     capacity.listWarnings().forEach(warnings);
     return new FaultTolerance(logs.configured(), stateTolerance);
+  }
+
+  /** Returns how many machines, whichever they are, run at most {@code spareServerCount} servers. */
+  private static int countToleratedMachines(List<NodeInfo> servers, int spareServerCount) {
+    List<Long> serverCounts =
+        servers.stream()
+            .collect(Collectors.groupingBy(NodeInfo::machine, Collectors.counting()))
+            .values().stream().sorted(Comparator.reverseOrder()).toList();
+    int machineCount = 0;
+    long failedServerCount = 0;
+    for (long serverCount : serverCounts) {
+      failedServerCount += serverCount;
+      if (failedServerCount <= spareServerCount) {
+        machineCount++;
+      }
+    }
+    return machineCount;
   }
 }
