@@ -402,7 +402,8 @@ public final class RouteWatcher {
             loop.execute(
                 () -> {
                   if (cause == null) {
-                    refusingServers.remove(server);
+                    // An empty response at once does not show that the server has caught up.
+if (waitMillis > 0 || response.routes().isPresent()) { refusingServers.remove(server); }
                     if (proxySelector != null) {
                       proxySelector.recordResponse(server);
                     }

@@ -14,6 +14,9 @@ public record RouteRequest(String jobName, RouteVersion knownVersion, int waitMi
   /** Error code: the node knows no job of that name. Its metadata may lag. */
   public static final String UNKNOWN_JOB = "unknown_job";
 
+  /** Error code: the client has routes from a history that a restore of the servers discarded. */
+  public static final String RESTORED_CLUSTER = "restored_cluster";
+
   /**
    * The answer.
    *

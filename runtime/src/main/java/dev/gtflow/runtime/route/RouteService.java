@@ -39,6 +39,7 @@ import java.util.function.BooleanSupplier;
 public final class RouteService {
   private static final int MAX_WAIT_MILLIS = 60_000;
   private static final long VIEW_CHECK_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_VIEW_LAG_MILLIS = 5_000;
   private static final int MAX_WAITER_COUNT = 100_000;
 
   private static final class Waiter {
@@ -102,11 +103,29 @@ public final class RouteService {
       waiter.timeout =
           loop.schedule(
               MILLISECONDS.toNanos(waitMillis),
-              () ->
-                  removeWaiter(waiter)
-                      .complete(new RouteRequest.Response(Optional.empty(), clientCount)));
+              () -> expireWaiter(waiter));
     }
     return waiter.response;
+  }
+
+  /** A client with later routes than the cluster's would reject every owner's epoch for ever. */
+  private void expireWaiter(Waiter waiter) {
+    RouteVersion known = waiter.request.knownVersion();
+    if (waiter.request.waitMillis() >= MAX_VIEW_LAG_MILLIS
+        && isViewCurrent.getAsBoolean()
+        && cluster
+            .findJob(waiter.request.jobName())
+            .map(job -> cachedRoutes.get(job.id()))
+            .filter(routes -> known.isSameJob(routes.version()) && known.isNewerThan(routes.version()))
+            .isPresent()) {
+      removeWaiter(waiter)
+          .completeExceptionally(
+              new RequestException(
+                  RouteRequest.RESTORED_CLUSTER,
+                  "this client has seen later metadata than the servers have, so they were restored from older copies; start the client again"));
+    } else {
+      removeWaiter(waiter).complete(new RouteRequest.Response(Optional.empty(), clientCount));
+    }
   }
 
   private void scheduleViewCheck() {
