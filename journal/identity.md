@@ -66,6 +66,24 @@ A connection from a new process used to replace the session of the old one, so a
 - **A relayed position under an old token** (one run of 1,000 servers). A witness heard a restarted server's position through a Raft
   relay before its handshake, recorded it for the previous start, and then refused the intact disk. Raft positions now name their run.
 
+## A worker that outlives a restore
+
+Three real servers were restored from copies while a worker kept running. The worker's metadata was ahead of theirs, so it took each
+restored server for a superseded process, and ended them 10 times in 45 s. Once their Raft index had passed its own, it applied entries
+of the new history to the old one. Afterwards one task never started, and another could not read its checkpoint log. With copies of
+running servers, the worker's tasks simply continued on the older journals: 7,000 further records were acknowledged, and none could be
+read. The simulation had missed both, because its restore also restarts the workers.
+
+| Option | Why not |
+|---|---|
+| A hash chain over the metadata | A copy of running servers can have the same metadata and older journals |
+| The worker only refuses the servers that contradict it | It never gets metadata again |
+| The worker witnesses in memory, and exits at the first contradiction | Built first. In seed 16, one zeroed sector on one server ended a worker |
+| **It refuses such a server until it learns of its registration, and exits when they exceed the tolerance** | Chosen. Without the refusal, it would send trim marks to the first restored servers |
+
+That was not enough for a worker without tasks, which sees no write counts. With one lost Raft entry, it skipped the restored
+cluster's first entry and continued. That entry always begins a term, so the metadata feed now states its index and term.
+
 ## Leaving a cluster without a supervisor
 
 Empty servers cannot know that an unreachable cluster exists, so they found one, and leave it later. Resetting Raft, the

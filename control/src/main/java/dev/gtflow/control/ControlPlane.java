@@ -31,6 +31,7 @@ import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.RaftPositionWitness;
 import dev.gtflow.protocol.cluster.TaskLoad;
@@ -167,6 +168,15 @@ public final class ControlPlane {
   /** Returns the Raft index of the view. */
   public long getMetadataIndex() {
     return replica.getMetadata().getIndex();
+  }
+
+  /** See {@link Replica#findLaterRun}. */
+  public Optional<NodeInfo> findLaterRun(String nodeId, long startId, long registeredIndex) {
+    return replica.findLaterRun(nodeId, startId, registeredIndex);
+  }
+
+  public NodeRole getRole() {
+    return settings.role();
   }
 
   /** Returns whether the view shows that a job was ever created. */

@@ -57,7 +57,17 @@ final class TestNode {
   }
 
   void startProcess() {
-    process = simulator.startNode(address, disk);
+    startControlPlane(simulator.startNode(address, disk));
+  }
+
+  /** Continues on a copy of the disk, without ending the present process. */
+  void startClone() {
+    disk = disk.copy();
+    startControlPlane(simulator.startDuplicateNode(address, disk));
+  }
+
+  private void startControlPlane(SimulatedProcess started) {
+    process = started;
     metrics = new Metrics();
     Messenger messenger = new Messenger(process);
     messenger.serve(PrepareMove.class, Permission.NODE, (peer, request) -> preparation);

@@ -72,8 +72,12 @@ final class SimulatedCluster {
       addServer();
     }
     for (int index = 0; index < shape.workerCount(); index++) {
-      startNode("worker-" + index, index % machineCount, NodeRole.WORKER, serverAddresses);
+      addWorker(index);
     }
+  }
+
+  SimulatedNode addWorker(int index) {
+    return startNode("worker-" + index, index % machineCount, NodeRole.WORKER, serverAddresses);
   }
 
   SimulatedNode addServer() {

@@ -1,12 +1,19 @@
 package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.cluster.Member;
+import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.identity.SupersededException;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
@@ -243,6 +250,133 @@ class IdentityScenarioTest {
 
     workload.finishInput(TIMEOUT);
     assertThat(second.getView().getServers()).hasSize(1);
+  }
+
+  /** A copy of running servers has the worker's metadata, so only the journals show the restore. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workerThatOutlivesARestoreExitsAndLeavesTheServersIntact(boolean isRestartedAfterCopy) {
+    startCluster(3);
+    SimulatedNode worker = cluster.addWorker(0);
+    workload.waitUntil("the worker's start", worker::isConnected, TIMEOUT);
+    for (SimulatedNode server : servers) {
+      workload.awaitOperation(
+          "the drain",
+          workload.getAdmin().changeNode(server.getId(), ChangeNode.Action.DRAIN, TIMEOUT));
+    }
+    workload.runFor(Duration.ofSeconds(3));
+    List<SimulatedDisk> copies = servers.stream().map(server -> server.getDisk().copy()).toList();
+    if (isRestartedAfterCopy) {
+      servers.forEach(SimulatedNode::restartProcess);
+    }
+    workload.runFor(Duration.ofSeconds(4));
+
+    restoreServersAndExpectExit(copies, worker);
+  }
+
+  /** The worker owns no log and no server restarts, so only the metadata shows the restore. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void idleWorkerWithLaterMetadataExitsAfterARestore(int lostChangeCount) {
+    startCluster(3);
+    SimulatedNode worker = cluster.addWorker(0);
+    workload.waitUntil("the worker's start", worker::isConnected, TIMEOUT);
+    NodeCatalog catalog = worker.getNode().getControl().getNodeCatalog();
+    simulator.await(catalog.drainNode(worker.getId()), TIMEOUT);
+    workload.runFor(Duration.ofSeconds(1));
+    List<SimulatedDisk> copies = servers.stream().map(server -> server.getDisk().copy()).toList();
+    for (int count = 0; count < lostChangeCount; count++) {
+      simulator.await(catalog.drainNode(worker.getId()), TIMEOUT);
+    }
+
+    restoreServersAndExpectExit(copies, worker);
+  }
+
+  @Test
+  void clientWithRoutesFromBeforeARestoreFails() {
+    startCluster(3);
+    workload.stopClients();
+    List<SimulatedDisk> copies = servers.stream().map(server -> server.getDisk().copy()).toList();
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      servers.forEach(SimulatedNode::restartProcess);
+      simulator.runFor(Duration.ofSeconds(5));
+    }
+    AsyncProducer producer =
+        new AsyncProducer(
+            cluster.connect(cluster.startClient(Permission.PRODUCE)),
+            ChannelTypesJob.NAME,
+            ChannelTypesJob.SOURCE,
+            ProducerOptions.DEFAULT.withProducerId("late"));
+    simulator.await(producer.whenOpen(), TIMEOUT);
+
+    for (int index = 0; index < servers.size(); index++) {
+      mountDisk(index, copies.get(index));
+    }
+    producer.append(List.of(Bytes.encodeUtf8("late,1,")));
+
+    assertThatThrownBy(() -> simulator.await(producer.flush(), TIMEOUT))
+        .hasMessageContaining("restored from older copies");
+  }
+
+  @Test
+  void statusNamesTheSuccessorsOfAMajorityOfReturnedVolumes() {
+    startCluster(3);
+    List<SimulatedDisk> volumes = servers.stream().map(SimulatedNode::getDisk).toList();
+    for (int index = 0; index < 2; index++) {
+      mountDisk(index, simulator.createDisk());
+      workload.waitUntil("repair", cluster::isRepaired, TIMEOUT);
+    }
+    SimulatedDisk successor = servers.get(0).getDisk();
+    long incarnation = servers.get(0).getView().getServers().get(0).voterIncarnation();
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      mountDisk(0, volumes.get(0));
+      mountDisk(1, volumes.get(1));
+      workload.runFor(Duration.ofSeconds(6));
+
+      assertThat(simulator.await(cluster.startAdminClient().getStatus(), TIMEOUT).warnings())
+          .anyMatch(warning -> warning.matches("server-0: .*incarnation " + incarnation + ".*"));
+    }
+    mountDisk(0, successor);
+    verifyOutput();
+  }
+
+  @Test
+  void workerRestartsAsServerAndToleranceCountsItsMachineOnce() {
+    startCluster(3);
+    SimulatedNode worker = cluster.addWorker(0);
+    workload.waitUntil("the worker's start", worker::isConnected, TIMEOUT);
+    assertThat(fetchPresentTolerance()).isEqualTo(1);
+
+    worker.changeConfiguration(NodeRole.SERVER, cluster.getSeedServers());
+    worker.restartProcess();
+    workload.runFor(Duration.ofSeconds(5));
+
+    assertThat(worker.getNode().getControl().isVoter()).isTrue();
+    assertThat(fetchPresentTolerance()).as("with two of four voters on one machine").isZero();
+  }
+
+  private void restoreServersAndExpectExit(List<SimulatedDisk> copies, SimulatedNode worker) {
+    workload.stopClients();
+    servers.forEach(server -> server.getProcess().kill());
+    simulator.runFor(Duration.ofSeconds(5));
+    List<Throwable> haltCauses = new ArrayList<>();
+    worker.getProcess().setHaltHandler(haltCauses::add);
+
+    for (int index = 0; index < servers.size(); index++) {
+      mountDisk(index, copies.get(index));
+    }
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(haltCauses).singleElement().asString().contains("restored from older copies");
+    worker.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getNodes()).allMatch(SimulatedNode::isConnected);
+    simulator.await(cluster.startAdminClient().flushJob(ChannelTypesJob.NAME, TIMEOUT), TIMEOUT);
+  }
+
+  private int fetchPresentTolerance() {
+    return simulator.await(cluster.startAdminClient().getStatus(), TIMEOUT).tolerance().present();
   }
 
   private void startCluster(int serverCount) {

@@ -86,6 +86,11 @@ public final class ClientDirectory implements ServerDirectory, PeerPolicy {
     return servers;
   }
 
+  @Override
+  public boolean isEstablished() {
+    return membership.isEstablished();
+  }
+
   /** Returns the configured addresses that answered, which may be tunnels or workers. */
   public List<Peer> getFirstContacts() {
     return firstContacts;

@@ -11,6 +11,9 @@ public interface ServerDirectory {
   /** Returns the cluster's present servers in random order; none before the first contact. */
   List<Peer> getServers();
 
+  /** Returns whether the cluster is known to have had a job. */
+  boolean isEstablished();
+
   /** Makes one attempt at the first contact, unless the cluster is known for good. */
   default CompletableFuture<Void> findCluster() {
     return CompletableFuture.completedFuture(null);

@@ -403,7 +403,9 @@ public final class RouteWatcher {
                 () -> {
                   if (cause == null) {
                     // An empty response at once does not show that the server has caught up.
-if (waitMillis > 0 || response.routes().isPresent()) { refusingServers.remove(server); }
+                    if (waitMillis > 0 || response.routes().isPresent()) {
+                      refusingServers.remove(server);
+                    }
                     if (proxySelector != null) {
                       proxySelector.recordResponse(server);
                     }

@@ -24,8 +24,13 @@ public final class MetadataFeed {
   @MessageType(id = 111, urgent = true)
   record Fetch(String nodeId, long appliedIndex, long holdNanos) implements Message {}
 
-  /** Without {@code hasLeader}, another server may have newer metadata. */
-  record FetchResult(long clusterId, MetadataUpdate update, boolean hasLeader) {}
+  /**
+   * Without {@code hasLeader}, another server may have newer metadata.
+   *
+   * @param index the index of this server's metadata, whose latest term is {@code term}
+   */
+  record FetchResult(
+      long clusterId, long index, long term, MetadataUpdate update, boolean hasLeader) {}
 
   private record HeldFetch(
       long appliedIndex, CompletableFuture<FetchResult> result, Cancellable timer) {}
@@ -90,6 +95,8 @@ public final class MetadataFeed {
   private FetchResult createResult(long appliedIndex) {
     return new FetchResult(
         replica.getMetadata().getClusterId(),
+        replica.getMetadata().getIndex(),
+        replica.getMetadata().getTerm(),
         replica.createUpdate(appliedIndex),
         hasLeader.getAsBoolean());
   }

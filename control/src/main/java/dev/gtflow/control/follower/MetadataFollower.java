@@ -8,6 +8,7 @@ import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.identity.SupersededException;
 import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import java.util.LinkedHashSet;
@@ -102,11 +103,23 @@ public final class MetadataFollower {
     if (result.hasLeader() || clusterId.getAsLong() != 0) {
       replica.applyUpdate(result.update());
     }
+    // Restored servers begin a term at an index for which this replica has another entry.
+    if (result.index() <= replica.getMetadata().getIndex()
+        && result.term() > replica.getMetadata().getTerm()) {
+      context
+          .environment()
+          .halt(
+              new SupersededException(
+                  "the metadata of %s at index %d contradicts this node's, as when the servers are restored from older copies; start this node again"
+                      .formatted(source, result.index()),
+                  /* isRestartable= */ false));
+      return;
+    }
     if (!result.hasLeader() && fetch.holdNanos() > 0) {
       switchSource();
       return;
     }
-    if (result.hasLeader()) {
+    if (result.hasLeader() && result.index() >= fetch.appliedIndex()) {
       currentNanos = loop.nowNanos();
     }
     hasSourceAnswered = true;

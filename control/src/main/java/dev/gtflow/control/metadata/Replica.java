@@ -62,6 +62,17 @@ public final class Replica implements ClusterView {
     return metadata.getNodeTable().isRunning(localNodeId, localStartId);
   }
 
+  /**
+   * Returns the run that has replaced {@code startId}.
+   *
+   * @param registeredIndex an index at which the metadata showed {@code startId}, or 0 if none did
+   */
+  public Optional<NodeInfo> findLaterRun(String nodeId, long startId, long registeredIndex) {
+    return registeredIndex == 0 || metadata.getIndex() < registeredIndex
+        ? Optional.empty()
+        : findNode(nodeId).filter(node -> node.startId() != startId);
+  }
+
   /** Returns the server that watches a worker: its machine's, or while that is down, the next. */
   public Optional<NodeInfo> findWatcher(NodeInfo worker) {
     if (cachedServersByMachine == null) {

@@ -24,6 +24,7 @@ public final class RaftGroup {
   private final Voter local;
   private final RaftPositionWitness witness;
   private final RaftNode node;
+  private long registeredIndex;
 
   /** Starts the voter. The replica's listeners also run when the leader or the voters change. */
   public RaftGroup(
@@ -56,6 +57,9 @@ public final class RaftGroup {
                 context.getLoop(), context.messenger(), this::createSender, this::acceptSender),
             new ReplicaStateMachine(context));
     node.start();
+    replica
+        .waitUntil(replica::isRegistered)
+        .thenRun(() -> registeredIndex = replica.getMetadata().getIndex());
     replica.waitUntil(() -> getClusterId() != 0).thenRun(() -> store.setClusterId(getClusterId()));
   }
 
@@ -140,12 +144,20 @@ public final class RaftGroup {
   }
 
   private Sender createSender() {
-    return new Sender(getClusterId(), local, replica.getLocalStartId(), store.getPosition());
+    return new Sender(
+        getClusterId(), local, replica.getLocalStartId(), registeredIndex, store.getPosition());
   }
 
   private boolean acceptSender(Sender sender, RaftMessage message) {
     boolean isFromLeader = message instanceof RaftMessage.Append;
     if (ControlContext.isForeignCluster(getClusterId(), sender.clusterId())) {
+      return false;
+    }
+    // A relayed message has passed no handshake between its sender and this server.
+    if (replica
+        .findLaterRun(sender.voter().nodeId(), sender.startId(), sender.registeredIndex())
+        .isPresent()) {
+      context.metrics().countStaleEpochRejection(ControlContext.COMPONENT);
       return false;
     }
     witness.observeRaftPosition(sender.voter().toMember(), sender.startId(), sender.position());

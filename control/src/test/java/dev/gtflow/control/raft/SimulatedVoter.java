@@ -60,7 +60,7 @@ final class SimulatedVoter implements StateMachine {
         new RaftNetwork(
             getProcess().getMainLoop(),
             new Messenger(getProcess()),
-            () -> new Sender(0, voter, 0, 0),
+            () -> new Sender(0, voter, 0, 0, 0),
             (sender, message) -> {
               invariants.verifyMessage(sender.voter(), voter, message);
               return true;

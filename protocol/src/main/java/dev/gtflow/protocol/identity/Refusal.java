@@ -14,7 +14,11 @@ public record Refusal(Kind kind, String reason) {
     /** Another process is connected under its address. The address is being probed. */
     ADDRESS_IN_USE,
     /** Another process answers at its address. */
-    DUPLICATE
+    DUPLICATE,
+    /**
+     * It lacks something that the refusing worker has seen. That worker may be the outdated one.
+     */
+    OTHER_HISTORY
   }
 
   public static Refusal createDuplicate(Peer address) {

@@ -100,10 +100,7 @@ public final class RouteService {
       waiters.add(waiter);
       scheduleViewCheck();
       long waitMillis = Math.max(0, Math.min(request.waitMillis(), MAX_WAIT_MILLIS));
-      waiter.timeout =
-          loop.schedule(
-              MILLISECONDS.toNanos(waitMillis),
-              () -> expireWaiter(waiter));
+      waiter.timeout = loop.schedule(MILLISECONDS.toNanos(waitMillis), () -> expireWaiter(waiter));
     }
     return waiter.response;
   }
@@ -116,7 +113,8 @@ public final class RouteService {
         && cluster
             .findJob(waiter.request.jobName())
             .map(job -> cachedRoutes.get(job.id()))
-            .filter(routes -> known.isSameJob(routes.version()) && known.isNewerThan(routes.version()))
+            .filter(
+                routes -> known.isSameJob(routes.version()) && known.isNewerThan(routes.version()))
             .isPresent()) {
       removeWaiter(waiter)
           .completeExceptionally(

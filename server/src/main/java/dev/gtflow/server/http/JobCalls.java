@@ -45,6 +45,15 @@ record JobCalls(ClusterConnection connection) {
         .exceptionally(
             cause -> {
               RequestException failure = RequestException.from(cause);
+              if (failure.getCode().equals(RouteRequest.UNKNOWN_JOB)
+                  && !connection.getDirectory().isEstablished()) {
+                // After a 404, a gateway may drop records that the real cluster would accept.
+                throw new HttpException(
+                    503,
+                    RequestException.UNAVAILABLE,
+                    failure.getMessage()
+                        + ", and this cluster never had a job; deploy it, or check that the servers' volumes are mounted");
+              }
               Integer status = STATUS_BY_CODE.get(failure.getCode());
               throw status == null
                   ? failure

@@ -110,6 +110,7 @@ public final class IdentityService implements ServerDirectory {
   /** Completes once the worker is registered. */
   public CompletableFuture<Void> startWorker() {
     CompletableFuture<Void> hasCluster = new CompletableFuture<>();
+    witness.recordAllServers();
     return monitorStart(
         identity
             .readFile()
@@ -137,6 +138,11 @@ public final class IdentityService implements ServerDirectory {
   @Override
   public List<Peer> getServers() {
     return routeServers;
+  }
+
+  @Override
+  public boolean isEstablished() {
+    return identity.getMembership().isEstablished();
   }
 
   /** Describes what the start is waiting for, or afterwards the lost data that awaits repair. */

@@ -3,6 +3,8 @@ package dev.gtflow.server.identity;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.control.ControlPlane;
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.identity.Membership;
@@ -11,7 +13,9 @@ import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.Refusal;
 import dev.gtflow.protocol.identity.SupersededException;
 import dev.gtflow.protocol.net.Peer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -33,6 +37,7 @@ final class NodePeerPolicy implements PeerPolicy {
   private final List<ServerAddress> configuredServers;
   private final BooleanSupplier isReady;
   private final Consumer<ProcessIdentity> peerListener;
+  private final Map<String, Long> contradictionNanosByServerId = new HashMap<>();
   private boolean isProbing;
   private Optional<String> recentRefusal = Optional.empty();
 
@@ -77,23 +82,41 @@ final class NodePeerPolicy implements PeerPolicy {
           new Refusal(
               Refusal.Kind.WRONG_NODE, "the process at " + address + " has this node's node.id"));
     }
-    return findLaterRun(remote)
-        .or(() -> witness.findLoss(remote))
-        .map(
-            cause ->
-                new Refusal(
-                    Refusal.Kind.SUPERSEDED,
-                    "node " + remote.nodeId() + " is superseded: " + cause));
+    Optional<String> laterRun = findLaterRun(remote);
+    Optional<String> conflict = laterRun.or(() -> witness.findLoss(remote));
+    // A worker can outlive a restore of all servers, so it trusts only metadata that is current.
+    if (control.getRole() == NodeRole.WORKER
+        && !remote.claim().starts().isEmpty()
+        && !(laterRun.isPresent() && control.isConnected())) {
+      return conflict
+          .filter(cause -> !isLossTolerated(remote))
+          .map(
+              cause ->
+                  new Refusal(
+                      Refusal.Kind.OTHER_HISTORY,
+                      "server %s contradicts what this worker has seen, as when the servers are restored from older copies: %s"
+                          .formatted(remote.nodeId(), cause)));
+    }
+    return conflict.map(
+        cause ->
+            new Refusal(
+                Refusal.Kind.SUPERSEDED, "node " + remote.nodeId() + " is superseded: " + cause));
   }
 
   @Override
   public void onPeerAccepted(Peer address, ProcessIdentity remote) {
+    if (control.getRole() == NodeRole.WORKER && witness.findLoss(remote).isPresent()) {
+      contradictionNanosByServerId.put(remote.nodeId(), environment.getMainLoop().nowNanos());
+    }
     witness.trackPeer(remote);
     peerListener.accept(remote);
   }
 
   @Override
   public void onPeerRefused(Peer address, ProcessIdentity remote, Refusal refusal) {
+    if (refusal.kind() == Refusal.Kind.OTHER_HISTORY) {
+      recordContradiction(remote.nodeId(), refusal);
+    }
     // A misconfigured peer keeps retrying.
     if (recentRefusal.isEmpty()) {
       recentRefusal = Optional.of(refusal.reason());
@@ -136,17 +159,43 @@ final class NodePeerPolicy implements PeerPolicy {
 
   /** Describes the run that the controller has registered in place of {@code process}, if any. */
   Optional<String> findLaterRun(ProcessIdentity process) {
-    if (process.registeredIndex() == 0 || control.getMetadataIndex() < process.registeredIndex()) {
-      return Optional.empty();
-    }
     return control
-        .getClusterView()
-        .findNode(process.nodeId())
-        .filter(node -> node.startId() != process.startId())
+        .findLaterRun(process.nodeId(), process.startId(), process.registeredIndex())
         .map(
             node ->
                 "the cluster has since registered process %d at %s under its node.id"
                     .formatted(node.pid(), node.address()));
+  }
+
+  private void recordContradiction(String serverId, Refusal refusal) {
+    contradictionNanosByServerId.put(serverId, environment.getMainLoop().nowNanos());
+    if (exceedsTolerance(serverId)) {
+      // This worker's tasks would append to and trim the restored logs.
+      environment.halt(
+          new SupersededException(
+              refusal.reason() + "; start this worker again", /* isRestartable= */ false));
+    }
+  }
+
+  /** Audits repair a minority's lost writes, once another server has shown it to be registered. */
+  private boolean isLossTolerated(ProcessIdentity server) {
+    return control
+            .getClusterView()
+            .findNode(server.nodeId())
+            .filter(node -> node.startId() == server.startId())
+            .isPresent()
+        && !exceedsTolerance(server.nodeId());
+  }
+
+  /** Counts {@code serverId} and the other servers that have just contradicted this worker. */
+  private boolean exceedsTolerance(String serverId) {
+    long oldestNanos = environment.getMainLoop().nowNanos() - REFUSAL_LIFETIME_NANOS;
+    long otherCount =
+        contradictionNanosByServerId.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(serverId) && entry.getValue() > oldestNanos)
+            .count();
+    ClusterView view = control.getClusterView();
+    return otherCount + 1 > view.getStripeGroups().computeTolerance(view.getServers().size());
   }
 
   /** The configured list may name a server by another host name than the server's own. */

@@ -90,7 +90,10 @@ final class ServerStartup {
     return Optional.ofNullable(check)
         .flatMap(
             running ->
-                running.findStallCause().or(() -> suspicion.map(running::describeAdmissionWait)));
+                running
+                    .findStallCause()
+                    .or(() -> suspicion.map(running::describeAdmissionWait))
+                    .or(running::describeOtherDisk));
   }
 
   /** Returns why this run has a new incarnation, until repair has replaced the earlier one. */

@@ -108,6 +108,19 @@ final class StartupCheck {
         + expectedDisk;
   }
 
+  /** Names the last other Raft store that the server ran with, which may have replaced this one. */
+  Optional<String> describeOtherDisk() {
+    long voterIncarnation = identity.getStoredClaim().incarnations().voter();
+    return listReplies().stream()
+        .flatMap(reply -> reply.observations().stream())
+        .filter(seen -> seen.incarnations().voter() != voterIncarnation)
+        .reduce((earlier, later) -> later)
+        .map(
+            seen ->
+                "waiting for a majority of the servers with their current disks; if most servers are running, this one may need its other data directory, which has "
+                    + seen.describeDisk());
+  }
+
   /** Returns what the check is waiting for, while it runs. */
   Optional<String> findStallCause() {
     return result.isDone() ? Optional.empty() : Optional.of(progress);

@@ -60,6 +60,7 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
   private List<ServerAddress> witnesses = List.of();
   private CompletableFuture<Void> lastClaimSave = CompletableFuture.completedFuture(null);
   private boolean isRecording;
+  private boolean isRecordingAll;
   private boolean isPersistent;
   private boolean isDirty;
   private boolean isTimerScheduled;
@@ -113,6 +114,11 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
             exitedNodeIds.add(nodeId);
           }
         });
+  }
+
+  /** Makes a worker record, in memory only, every server that it connects to. */
+  void recordAllServers() {
+    isRecordingAll = true;
   }
 
   void startAnswering(Function<String, Registration> registrations) {
@@ -187,6 +193,9 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
   }
 
   private boolean isWitnessOf(String nodeId) {
+    if (isRecordingAll) {
+      return true;
+    }
     Membership membership = identity.getMembership();
     int serverCount = membership.servers().size() + membership.leavingServers().size();
     return isRecording

@@ -1,11 +1,11 @@
 package dev.gtflow.server.status;
 
-import java.util.Comparator;
 import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.admin.ClusterStatus.FaultTolerance;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.storage.Storage;
 import dev.gtflow.storage.Tolerance;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -66,12 +66,17 @@ final class ToleranceCalculator {
     return new FaultTolerance(logs.configured(), stateTolerance);
   }
 
-  /** Returns how many machines, whichever they are, run at most {@code spareServerCount} servers. */
+  /**
+   * Returns how many machines, whichever they are, run at most {@code spareServerCount} servers.
+   */
   private static int countToleratedMachines(List<NodeInfo> servers, int spareServerCount) {
     List<Long> serverCounts =
         servers.stream()
             .collect(Collectors.groupingBy(NodeInfo::machine, Collectors.counting()))
-            .values().stream().sorted(Comparator.reverseOrder()).toList();
+            .values()
+            .stream()
+            .sorted(Comparator.reverseOrder())
+            .toList();
     int machineCount = 0;
     long failedServerCount = 0;
     for (long serverCount : serverCounts) {
