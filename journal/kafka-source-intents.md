@@ -23,6 +23,9 @@ and hash. That assumes that Kafka replays the same records, which three ordinary
 What a source has stored is a prefix for each of its partitions, not of the producer's sequence. The routing hashes and the partitions' counts
 therefore identify the stored records exactly. The cost is 8 bytes a record in the state topic, and one Kafka transaction for each poll.
 
+Copying 6,000,000 lines of 80 bytes from three partitions with `--until-end` took 8.1 to 8.8 s, against 6.5 to 7.5 s for release 0.1.0. Those are three
+alternating runs each, start-up included, each version with its own cluster, on a busy 32-core machine. The transaction does not overlap with the next poll, which probably explains the difference.
+
 The first version failed its test on a source without keys, which routes by sequence number instead of content.
 
 ## Intents during a replay

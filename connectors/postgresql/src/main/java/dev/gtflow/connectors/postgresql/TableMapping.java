@@ -19,11 +19,20 @@ final class TableMapping {
   static final String TARGET_QUERY =
       "SELECT concat(relnamespace::regnamespace, '.', relname, ':', oid) FROM pg_class WHERE oid = to_regclass(?)";
 
-  /** Selects those of a table, its partitions and the cursor table that a crash would empty. */
+  /**
+   * Selects the tables that a crash would empty among the cursor table, a table, and those to which
+   * it passes rows: its partitions, its children, and the tables of a view or rule.
+   */
   static final String UNLOGGED_QUERY =
       """
-      SELECT oid::regclass FROM to_regclass(?) AS target, pg_class WHERE relpersistence <> 'p' AND oid = ANY (
-        ARRAY[target, to_regclass('gtflow_cursors')] || ARRAY(SELECT relid FROM pg_partition_tree(target)))\
+      WITH RECURSIVE target(id) AS (
+        VALUES (to_regclass(?)::oid), (to_regclass('gtflow_cursors'))
+        UNION SELECT child_id FROM target, LATERAL (
+          SELECT inhrelid FROM pg_inherits WHERE inhparent = id
+          UNION ALL SELECT refobjid FROM pg_rewrite JOIN pg_depend ON objid = pg_rewrite.oid
+          WHERE ev_class = id AND classid = 'pg_rewrite'::regclass AND refclassid = 'pg_class'::regclass
+        ) AS child(child_id))
+      SELECT oid::regclass FROM pg_class WHERE relpersistence <> 'p' AND oid = ANY (ARRAY(TABLE target))\
       """;
 
   private static final ColumnType BASE64 = new ColumnType("text", "text", Encoding.TEXT);

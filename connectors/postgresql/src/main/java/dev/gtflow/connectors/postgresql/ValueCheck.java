@@ -49,7 +49,12 @@ record ValueCheck(String subject, ScalarRule rule, Map<String, ValueCheck> attri
         isRange |= type.get(4) != null;
         type = database.executeStatement(TYPE_QUERY, type.get(2)).get(0);
       }
-      ScalarRule rule = ScalarRule.forType(type.get(0), modifier, allowsRounding);
+      ScalarRule rule =
+          type.get(0).equals("money") && !parsesDecimalMoney(database)
+              ? new ScalarRule(
+                  text -> false,
+                  "lc_monetary does not read 1.25 as that amount; change its type to numeric")
+              : ScalarRule.forType(type.get(0), modifier, allowsRounding);
       checks.put(
           column.get(0),
           new ValueCheck(
@@ -58,6 +63,11 @@ record ValueCheck(String subject, ScalarRule rule, Map<String, ValueCheck> attri
               loadChecks(database, type.get(1), subject + ".", allowsRounding)));
     }
     return checks;
+  }
+
+  /** A locale with a decimal comma takes the point for a group separator, and ignores it. */
+  private static boolean parsesDecimalMoney(Database database) throws SQLException {
+    return !database.executeStatement("SELECT 1 WHERE 1.25::money::text LIKE '%1.25%'").isEmpty();
   }
 
   boolean acceptsAllValues() {

@@ -244,6 +244,9 @@ class PostgresqlConnectorTest extends PostgresqlTestBase {
 
     assertThatThrownBy(() -> writeRecord("parent", false, Codecs.STRING, "abc"))
         .hasMessageContaining("table child is unlogged");
+    server.executeStatement("CREATE VIEW parent_view AS TABLE parent");
+    assertThatThrownBy(() -> writeRecord("parent_view", false, Codecs.STRING, "abc"))
+        .hasMessageContaining("table child is unlogged");
   }
 
   @Test
