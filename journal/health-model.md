@@ -24,6 +24,7 @@ Each fault includes the controller. The figures are seconds until every key has 
 
 **The simulation did not reproduce the 27 and 40 s.** It has no backlog to replay and no cold JVM, and loses no links under load. The gains of the relays and of the detector were not measured singly.
 
+- A failover prefers hosts in the same stripe group, and a planned move connects to the logs' servers first. At 3 ms, the three faults went from 9.1, 7.2 and 11.5 s to 7.0, 8.1 and 10.5 s, which one seed does not separate from noise.
 - A suspect whose observers had all failed too waited for its whole probe. Suspecting an observer now ends its probes.
 - At 20 ms, dialing 100 peers blocks a node for a whole timeout, and running nodes were declared down during the deploy. The timeout is now longer for 10 s after a mass start.
   That passed once. A later run again had false failovers, when the first records opened their connections after that period. Pacing the handshakes between nodes would fix the cause.
@@ -52,6 +53,7 @@ A slow node commits and answers in time, so the signals are its timers' delay, i
 | Pauses of 0.95 s cost 6.4 s | A late timer is followed by an early one; the pause counts toward the confirmation; a takeover does not wait for a slow member | 5.4 s after the first, 4.3 s after all |
 | Pauses of 0.15 s were never noticed, and latency stayed at 1 s | Three timers' delays are summed | Normal again after 5 s |
 | A zone was lost with `archive=true`. Survivors with two tasks lagged, and were evacuated in turn | No confirmation while a moved task is late elsewhere | See below |
+| Among 250 real servers, healthy ones were taken for slow about every 15 s. Producers send once a tick there, so a batch reports a lag of either 0 or 250 ms | A lag counts as at least one checkpoint interval | Not repeated on real servers |
 | 68 of 391 equally starved workers were taken for slow | At most one while the median machine is busy | `LoadTest` |
 
 **Wrong guess:** that `w = 6` on six survivors would halve their writes by itself. They still wrote 84 MB/s instead of 19, and latency reached 18 s. A checkpoint that has waited 100 ms

@@ -164,7 +164,10 @@ final class SlowNodeTracker {
         hasLateCommits(load)
             || loads
                 .findGroupLoad(load)
-                .filter(group -> isOutlier(load.inputLagMillis(), group.inputLagMillis()))
+                .filter(
+                    group ->
+                        load.inputBytesPerSecond() > 0
+                            && isOutlier(load.inputLagMillis(), group.inputLagMillis()))
                 .isPresent();
     boolean hasHadTime = now - catchUp.startNanos >= CATCH_UP_NANOS;
     catchUp.isComplete |= hasHadTime && !isLate;

@@ -133,7 +133,8 @@ final class TaskHandle {
   Optional<TaskLoad> sampleLoad() {
     return isStopped()
         ? Optional.empty()
-        : task.getMonitor().sampleLoad(services.getMainLoop().nowNanos());
+        : task.getMonitor()
+            .sampleLoad(services.getMainLoop().nowNanos(), mailbox.getTickIntervalNanos());
   }
 
   boolean isStopped() {

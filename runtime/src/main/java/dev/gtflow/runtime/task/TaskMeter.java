@@ -3,6 +3,7 @@ package dev.gtflow.runtime.task;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.net.Network;
 
@@ -57,9 +58,11 @@ final class TaskMeter {
 
   /**
    * Ends a sampling period. A task that {@code isStalled} is behind for a cause other than its
-   * node.
+   * node. A lag below {@code intervalNanos} is raised to it, since it shows only the phase of the
+   * batches.
    */
-  TaskLoad takeSample(TaskSpec spec, long nowNanos, boolean isStalled) {
+  TaskLoad takeSample(
+      TaskId task, long epoch, long nowNanos, long intervalNanos, boolean isStalled) {
     double periodNanos = (double) Math.max(1, nowNanos - sampleNanos);
     long totalBusyNanos = busyNanos;
     busyShare +=
@@ -75,9 +78,9 @@ final class TaskMeter {
     inputBytes = 0;
     inputByteNanos = 0;
     return new TaskLoad(
-        spec.id(),
-        spec.epoch(),
-        isStalled ? 0 : getInputLagMillis(nowNanos),
+        task,
+        epoch,
+        isStalled ? 0 : Math.max(getInputLagMillis(nowNanos), NANOSECONDS.toMillis(intervalNanos)),
         (long) inputBytesPerSecond,
         computeCommitMillis(nowNanos),
         getBusyPermille(),

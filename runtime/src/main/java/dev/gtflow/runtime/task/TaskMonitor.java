@@ -92,12 +92,12 @@ final class TaskMonitor {
     return spillFile.isAccessingDisk() && getUserCodeNanos(nowNanos) >= DISK_TIMEOUT_NANOS;
   }
 
-  Optional<TaskLoad> sampleLoad(long nowNanos) {
+  Optional<TaskLoad> sampleLoad(long nowNanos, long intervalNanos) {
     Progress current = progress;
     boolean isStalled = current.stallCause().isPresent();
     // A task in a long call of job code cannot finish commits, which says nothing about its node.
     return current.state() == TaskState.RUNNING && getUserCodeNanos(nowNanos) < DISK_TIMEOUT_NANOS
-        ? Optional.of(meter.takeSample(spec, nowNanos, isStalled))
+        ? Optional.of(meter.takeSample(spec.id(), spec.epoch(), nowNanos, intervalNanos, isStalled))
         : Optional.empty();
   }
 
