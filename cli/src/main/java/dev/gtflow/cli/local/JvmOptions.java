@@ -73,7 +73,7 @@ final class JvmOptions {
       }
     }
     if (role == NodeRole.WORKER && nodeCount > MAX_UNCOALESCED_NODES) {
-      options.add("-Dgtflow.socketPollIntervalMillis=30");
+      options.add("-Dgtflow.socketPollIntervalMillis=90");
     }
     // The JVM refuses to start with two collectors.
     if (overrides.stream().noneMatch(JvmOptions::selectsCollector)) {

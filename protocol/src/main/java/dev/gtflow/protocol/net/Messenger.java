@@ -76,6 +76,11 @@ public final class Messenger {
     return network.expectInput();
   }
 
+  /** Reads the next input without delay, even if the process polls its sockets. */
+  public void expectReply() {
+    network.expectInput().cancel();
+  }
+
   public Cancellable addDisconnectListener(DisconnectListener listener) {
     disconnectListeners.add(listener);
     return () -> disconnectListeners.remove(listener);

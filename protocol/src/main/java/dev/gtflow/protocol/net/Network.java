@@ -54,7 +54,10 @@ public interface Network {
   /** Queues one frame, the concatenation of {@code parts}. */
   void send(Peer peer, List<Bytes> parts, boolean isUrgent);
 
-  /** Reads the sockets promptly until the result is cancelled, even if the process polls them. */
+  /**
+   * Even if the process polls its sockets, reads the next input at once, and further input promptly
+   * until the result is cancelled. Cancel it only once.
+   */
   default Cancellable expectInput() {
     return Cancellable.NONE;
   }

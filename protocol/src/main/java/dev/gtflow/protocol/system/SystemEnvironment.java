@@ -52,7 +52,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     this.disk = disk;
     this.haltHandler = haltHandler;
     ownsSocketLoop = sharedLoop == null;
-    socketLoop = sharedLoop == null ? Sockets.createLoop("gtflow-main") : sharedLoop;
+    socketLoop = sharedLoop == null ? Sockets.createMainLoop() : sharedLoop;
     mainLoop = new ExecutorLoop(socketLoop.next(), this::close, haltHandler);
     try {
       network = new SocketNetwork(settings, socketLoop, mainLoop, memoryBudget, haltHandler);

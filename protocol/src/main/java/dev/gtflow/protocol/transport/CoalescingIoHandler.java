@@ -20,7 +20,7 @@ final class CoalescingIoHandler implements IoHandler {
   private static final int UNDELAYED_POLL_COUNT = 4;
 
   /** A silence of this many intervals ends an exchange. */
-  private static final int IDLE_INTERVAL_COUNT = 8;
+  private static final int IDLE_INTERVAL_COUNT = 4;
 
   private static final long EXPECTED_INPUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final IoHandlerContext NON_BLOCKING_CONTEXT = new NonBlockingContext();
@@ -32,6 +32,7 @@ final class CoalescingIoHandler implements IoHandler {
   private long lastInputNanos = System.nanoTime();
   private int recentPollCount;
   private int expectationCount;
+  private boolean isReplyExpected;
   private boolean mayHaveMoreEvents;
 
   CoalescingIoHandler(IoHandler delegate, long intervalNanos) {
@@ -46,8 +47,13 @@ final class CoalescingIoHandler implements IoHandler {
       return Cancellable.NONE;
     }
     handler.expectationCount++;
-    handler.recentPollCount = Math.min(handler.recentPollCount, UNDELAYED_POLL_COUNT - 1);
+    handler.isReplyExpected = true;
     return () -> handler.expectationCount--;
+  }
+
+  /** Lets the caller's loop read its next input without delay. */
+  static void expectReply() {
+    expectInput().cancel();
   }
 
   @Override
@@ -66,7 +72,7 @@ final class CoalescingIoHandler implements IoHandler {
     long nowNanos = System.nanoTime();
     long gapNanos = expectationCount > 0 ? EXPECTED_INPUT_INTERVAL_NANOS : intervalNanos;
     long remainingNanos = lastInputNanos + gapNanos - nowNanos;
-    if (recentPollCount == UNDELAYED_POLL_COUNT && remainingNanos > 0) {
+    if (recentPollCount == UNDELAYED_POLL_COUNT && !isReplyExpected && remainingNanos > 0) {
       if (context.canBlock()) {
         LockSupport.parkNanos(Math.min(remainingNanos, context.delayNanos(nowNanos)));
       }
@@ -103,7 +109,10 @@ final class CoalescingIoHandler implements IoHandler {
   }
 
   private int pollSockets(IoHandlerContext context) {
+    boolean wasReplyExpected = isReplyExpected;
+    isReplyExpected = false;
     int count = delegate.run(context);
+    isReplyExpected |= wasReplyExpected && (count == 0 || mayHaveMoreEvents);
     if (count > 0 && !mayHaveMoreEvents) {
       long nowNanos = System.nanoTime();
       boolean wasIdle = nowNanos - lastInputNanos > IDLE_INTERVAL_COUNT * intervalNanos;

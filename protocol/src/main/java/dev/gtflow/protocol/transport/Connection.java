@@ -48,6 +48,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.dialedSession = dialedSession;
     decoder = new FrameDecoder(network.getMemory()::getPreallocationBytes);
     startNanos = network.getLoop().nowNanos();
+    CoalescingIoHandler.expectReply();
   }
 
   boolean isInbound() {
@@ -66,6 +67,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       ByteBuf buffer = WriteBuffers.acquireBuffer(length);
       source.getQueue().drainTo(buffer, length);
       writtenBytes += length;
+      if (length == Sockets.TRANSFER_BYTES) {
+        CoalescingIoHandler.expectReply();
+      }
       // BoringSSL reports a corrupt inbound record by failing the next write.
       channel.writeAndFlush(buffer).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
     }
@@ -102,6 +106,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ByteBuf input = (ByteBuf) message;
     hasNewInput = true;
     network.countReceivedBytes(input.readableBytes());
+    if (input.readableBytes() == Sockets.TRANSFER_BYTES) {
+      CoalescingIoHandler.expectReply();
+    }
     try {
       while (input.isReadable() && !isClosed && (session == null || !session.isClosed())) {
         PeerSession receivingSession = session;
@@ -258,6 +265,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void writeHandshakeStep(Bytes step) {
+    CoalescingIoHandler.expectReply();
     channel.writeAndFlush(
         Unpooled.copiedBuffer(FrameQueue.createHeader(List.of(step)).toArray(), step.toArray()));
   }

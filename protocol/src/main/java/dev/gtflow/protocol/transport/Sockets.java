@@ -42,8 +42,8 @@ public final class Sockets {
       new PooledByteBufAllocator(true, 1, 1, 8192, 7, 16, 4, false);
 
   /**
-   * Off by default, because it adds up to this delay to every message. The launcher sets it for
-   * workers that share a machine by the hundred; journal/many-processes.md has the gain.
+   * Off by default, because it adds up to this delay to most messages. The launcher sets it for
+   * workers that share a machine by the hundred; journal/forwarding.md has the gain.
    */
   private static final long POLL_INTERVAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Long.getLong("gtflow.socketPollIntervalMillis", 0));
@@ -59,7 +59,12 @@ public final class Sockets {
 
   /** Creates a loop with one daemon thread. */
   public static EventLoopGroup createLoop(String threadName) {
-    return createLoop(threadName, POLL_INTERVAL_NANOS);
+    return createLoop(threadName, 0);
+  }
+
+  /** Creates the loop of a process's {@link SocketNetwork}. */
+  public static EventLoopGroup createMainLoop() {
+    return createLoop("gtflow-main", POLL_INTERVAL_NANOS);
   }
 
   static EventLoopGroup createLoop(String threadName, long pollIntervalNanos) {

@@ -166,7 +166,12 @@ public final class OperatorChain {
   }
 
   public boolean hasResumptions() {
-    return runnersByStage.values().stream().anyMatch(StageRunner::hasResumptions);
+    for (StageRunner runner : runnersByStage.values()) {
+      if (runner.hasResumptions()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Runs a bounded number of due timers, and returns whether it ran any. */

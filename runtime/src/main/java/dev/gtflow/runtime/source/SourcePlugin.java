@@ -142,6 +142,9 @@ public final class SourcePlugin implements TaskPlugin {
         Math.max(message.batch().records().length(), message.batch().uncompressedBytes());
     router.recordInput(task, byteCount, message.lagNanos());
     router.recordProducerBacklog(task.jobId(), byteCount, message.backlogNanos());
+    if (message.isWindowFull()) {
+      messenger.expectReply();
+    }
     boolean isAccepted =
         (byteCount == 0 || message.isFlush() || message.isWindowFull())
             ? router.execute(task, Sources.class, action)

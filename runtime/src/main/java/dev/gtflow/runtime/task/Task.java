@@ -101,7 +101,7 @@ final class Task implements TaskContext, ChannelContext {
                 // A partly restored task would show readers and peers less than was committed.
                 closeComponents();
               }
-              executeOnMainLoop(() -> handle.getMailbox().open());
+              executeOnMainLoop(handle::finishRestore);
             });
   }
 
@@ -255,7 +255,11 @@ final class Task implements TaskContext, ChannelContext {
 
   @Override
   public void send(Peer peer, Message message) {
-    executeOnMainLoop(() -> services.messenger().send(peer, message));
+    executeOnMainLoop(
+        () -> {
+          services.messenger().send(peer, message);
+          services.messenger().expectReply();
+        });
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
+import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
@@ -46,6 +47,7 @@ final class TaskHandle {
   private final @Nullable LogFollower follower;
 
   private @Nullable Log checkpointLog;
+  private Cancellable restoreInput = Cancellable.NONE;
   private long nextCallId;
   private TaskPhase phase;
   private @Nullable String stopReason;
@@ -154,6 +156,14 @@ final class TaskHandle {
   void activate() {
     LOG.info("starting task {} of job {} in epoch {}", spec.id(), spec.job().name(), spec.epoch());
     gauges.addStatusGauges(this::getStatus);
+    if (!mailbox.isOpen() && !isStopped()) {
+      restoreInput = services.messenger().expectInput();
+    }
+  }
+
+  void finishRestore() {
+    stopExpectingInput();
+    mailbox.open();
   }
 
   void stop(String reason) {
@@ -163,6 +173,7 @@ final class TaskHandle {
     LOG.info("stopping task {} in epoch {}: {}", spec.id(), spec.epoch(), reason);
     stopReason = reason;
     task.stop();
+    stopExpectingInput();
     openLogs.forEach(Log::close);
     gauges.removeGauges();
     RequestException failure = LocalTasks.createUnavailableError(spec.id(), "stopped: " + reason);
@@ -279,6 +290,11 @@ final class TaskHandle {
             .findFirst();
     return task.getMonitor()
         .createStatus(services.getMainLoop().nowNanos(), stopReason, logStallCause);
+  }
+
+  private void stopExpectingInput() {
+    restoreInput.cancel();
+    restoreInput = Cancellable.NONE;
   }
 
   private <R> void completeCall(

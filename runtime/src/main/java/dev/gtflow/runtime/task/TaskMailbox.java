@@ -16,6 +16,9 @@ final class TaskMailbox {
   /** Input is processed after this much is admitted, while admission has left it in the cache. */
   private static final int BYTES_PER_DELIVERY = 256 << 10;
 
+  /** A loop that polls its sockets rarely may find the next input only when this timer fires. */
+  private static final int MAX_IDLE_TICK_COUNT = 4;
+
   private record HeldAction(Runnable action, int byteCount) {}
 
   private final EventLoop mainLoop;
@@ -33,6 +36,8 @@ final class TaskMailbox {
   private boolean isOpen;
   private long openNanos;
   private boolean isTickScheduled;
+  private boolean isTickRequested;
+  private int idleTickCount;
   private boolean isDeliveryScheduled;
 
   TaskMailbox(
@@ -83,7 +88,16 @@ final class TaskMailbox {
     return tickIntervalNanos;
   }
 
+  boolean isOpen() {
+    return isOpen;
+  }
+
   void scheduleTick() {
+    isTickRequested = isOpen;
+    startTickTimer();
+  }
+
+  private void startTickTimer() {
     if (isOpen && !isTickScheduled) {
       isTickScheduled = true;
       tickIntervalNanos = ticks.getExtendedIntervalNanos();
@@ -94,9 +108,14 @@ final class TaskMailbox {
 
   private void deliverTick() {
     isTickScheduled = false;
-    if (isOpen) {
+    if (isTickRequested) {
+      isTickRequested = false;
+      idleTickCount = 0;
       heldActions.add(new HeldAction(onTick, 0));
       deliverHeldActions();
+    }
+    if (idleTickCount++ < MAX_IDLE_TICK_COUNT) {
+      startTickTimer();
     }
   }
 
