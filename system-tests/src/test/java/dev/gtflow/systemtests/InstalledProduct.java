@@ -63,7 +63,7 @@ final class InstalledProduct {
     return builder;
   }
 
-  private Result runProcess(List<String> command) throws IOException, InterruptedException {
+  Result runProcess(List<String> command) throws IOException, InterruptedException {
     Path output = resolvePath("stdout");
     Path errors = resolvePath("stderr");
     Process process =
