@@ -167,14 +167,16 @@ class RecordInterfacesTest {
   }
 
   @Test
-void argumentsInThePosixLocaleAreUtf8OrRefused() throws Exception {
-String command = "LC_ALL=C gtflow/bin/gtflow check \"$(printf 'M%sller')\"";
+  void argumentsInThePosixLocaleAreUtf8OrRefused() throws Exception {
+    String command = "LC_ALL=C gtflow/bin/gtflow check \"$(printf 'M%sller')\"";
 
-assertThat(product.runProcess(List.of("sh", "-c", command.formatted("\\303\\274"))).errors()).contains("no such file: Müller");
-assertThat(product.runProcess(List.of("sh", "-c", command.formatted("\\374"))).errors()).contains("is not valid in the locale's encoding");
-}
+    assertThat(product.runProcess(List.of("sh", "-c", command.formatted("\\303\\274"))).errors())
+        .contains("no such file: Müller");
+    assertThat(product.runProcess(List.of("sh", "-c", command.formatted("\\374"))).errors())
+        .contains("is not valid in the locale's encoding");
+  }
 
-@Test
+  @Test
   void javaExampleOfTheManualWorks() throws Exception {
     List<String> lines = List.of("java,1", "java,2");
     List<String> records = new ArrayList<>();
