@@ -84,6 +84,9 @@ read. The simulation had missed both, because its restore also restarts the work
 That was not enough for a worker without tasks, which sees no write counts. With one lost Raft entry, it skipped the restored
 cluster's first entry and continued. That entry always begins a term, so the metadata feed now states its index and term.
 
+Workers then exited needlessly in 6 of 850 seeds, even after a plain restart. They had received a restarted server's journal position
+through their machine's server, and recorded it for the previous start. Journal positions now carry their start token.
+
 ## Leaving a cluster without a supervisor
 
 Empty servers cannot know that an unreachable cluster exists, so they found one, and leave it later. Resetting Raft, the

@@ -59,6 +59,11 @@ final class ObservationTable {
     return previous.startToken() != claim.getStartToken();
   }
 
+  boolean isLatestStart(String nodeId, long startToken) {
+    List<Observation> list = observations.getOrDefault(nodeId, List.of());
+    return !list.isEmpty() && list.get(list.size() - 1).startToken() == startToken;
+  }
+
   void stopTracking(String nodeId) {
     trackedNodeIds.remove(nodeId);
   }

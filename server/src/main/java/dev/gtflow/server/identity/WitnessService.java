@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Records the starts and writes of the servers that this one witnesses, and reports its own. A
@@ -56,6 +57,7 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
   private final FileSaver<WitnessFile> saver;
   private final Map<Peer, String> connectedNodeIds = new HashMap<>();
   private final Map<String, Long> acceptedStartIds = new HashMap<>();
+  private final Map<String, Observation> relayedObservations = new HashMap<>();
   private final Set<String> exitedNodeIds = new HashSet<>();
   private List<ServerAddress> witnesses = List.of();
   private CompletableFuture<Void> lastClaimSave = CompletableFuture.completedFuture(null);
@@ -86,10 +88,23 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
   @Override
   public void observePosition(ServerPosition position) {
     JournalPositions journals = position.journals();
-    raiseCounts(
-        position.server(),
-        Incarnations::journal,
-        new WriteCounts(journals.checkpoint(), journals.output(), 0));
+    WriteCounts counts = new WriteCounts(journals.checkpoint(), journals.output(), 0);
+    Member server = position.server();
+    if (table.isLatestStart(server.nodeId(), position.startToken())) {
+      raiseCounts(server, Incarnations::journal, counts);
+    } else if (isRecordingAll) {
+      relayedObservations.put(
+          server.nodeId(),
+          new Observation(
+              new Incarnations(server.incarnation(), Incarnations.UNASSIGNED),
+              position.startToken(),
+              counts));
+    }
+  }
+
+  @Override
+  public long getLocalStartToken() {
+    return identity.getProcess().claim().getStartToken();
   }
 
   @Override
@@ -116,7 +131,7 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
         });
   }
 
-  /** Makes a worker record, in memory only, every server that it connects to. */
+  /** Makes a worker record, in memory only, every server that it hears from. */
   void recordAllServers() {
     isRecordingAll = true;
   }
@@ -168,7 +183,9 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
       return Optional.empty();
     }
     DiskClaim claim = remote.claim();
-    return table.listObservations(remote.nodeId()).stream()
+    return Stream.concat(
+            table.listObservations(remote.nodeId()).stream(),
+            Stream.ofNullable(relayedObservations.get(remote.nodeId())))
         .flatMap(seen -> claim.findVoterLoss(seen).or(() -> claim.findJournalLoss(seen)).stream())
         .findFirst();
   }
@@ -184,6 +201,7 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
     }
     connectedNodeIds.put(remote.address(), nodeId);
     exitedNodeIds.remove(nodeId);
+    relayedObservations.remove(nodeId);
     acceptedStartIds.put(nodeId, remote.startId());
     if (table.trackClaim(nodeId, remote.claim()) && isPersistent) {
       lastClaimSave = saver.saveState();

@@ -12,6 +12,8 @@ import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.storage.witness.JournalPositions;
+import dev.gtflow.storage.witness.ServerPosition;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,26 +22,49 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WitnessServiceTest {
   private static final Member SERVER = new Member("server", 1);
 
+  private final DiskClaim first =
+      DiskClaim.NONE.withIncarnations(new Incarnations(1, 1)).withStart(WriteCounts.ZERO, 0);
+  private final WitnessService witness = createWitness();
+
   /** The second run found 66 writes, and a relayed message may precede its handshake. */
   @ParameterizedTest
   @CsvSource({"1, true", "2, false"})
   void laterPositionShowsALossOnlyIfTheEarlierRunSentIt(
       long senderStartId, boolean isLossExpected) {
-    Simulator simulator = new Simulator(1);
-    SimulatedProcess process = simulator.startNode(new Peer("witness", 1), simulator.createDisk());
-    LocalIdentity identity = new LocalIdentity(process, process.getMainLoop(), "witness", 9);
-    WitnessService witness =
-        new WitnessService(process, new Messenger(process), process.getMainLoop(), identity);
     witness.startRecording(Map.of());
-    identity.adoptMembership(new Membership(7, true, 1, List.of(), List.of()));
-    DiskClaim first =
-        DiskClaim.NONE.withIncarnations(new Incarnations(1, 1)).withStart(WriteCounts.ZERO, 0);
     witness.trackPeer(describeRun(1, first));
 
     witness.observeRaftPosition(SERVER, senderStartId, 71);
 
     DiskClaim second = first.withStart(new WriteCounts(0, 0, 66), 0);
     assertThat(witness.findLoss(describeRun(2, second)).isPresent()).isEqualTo(isLossExpected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void workerAttributesRelayedJournalPositionsToTheirStart(
+      boolean hasHandshake, boolean isFromFirstRun) {
+    witness.recordAllServers();
+    if (hasHandshake) {
+      witness.trackPeer(describeRun(1, first));
+    }
+    DiskClaim second = first.withStart(new WriteCounts(66, 0, 0), 0);
+
+    witness.observePosition(
+        new ServerPosition(
+            SERVER,
+            (isFromFirstRun ? first : second).getStartToken(),
+            new JournalPositions(71, 0)));
+
+    assertThat(witness.findLoss(describeRun(2, second)).isPresent()).isEqualTo(isFromFirstRun);
+  }
+
+  private static WitnessService createWitness() {
+    Simulator simulator = new Simulator(1);
+    SimulatedProcess process = simulator.startNode(new Peer("witness", 1), simulator.createDisk());
+    LocalIdentity identity = new LocalIdentity(process, process.getMainLoop(), "witness", 9);
+    identity.adoptMembership(new Membership(7, true, 1, List.of(), List.of()));
+    return new WitnessService(process, new Messenger(process), process.getMainLoop(), identity);
   }
 
   private static ProcessIdentity describeRun(long startId, DiskClaim claim) {

@@ -281,7 +281,8 @@ public final class ShardServer {
 
   private ServerPosition publishPosition() {
     ServerPosition position =
-        new ServerPosition(Objects.requireNonNull(identity), getJournalPositions());
+        new ServerPosition(
+            Objects.requireNonNull(identity), witness.getLocalStartToken(), getJournalPositions());
     witness.observePosition(position);
     return position;
   }

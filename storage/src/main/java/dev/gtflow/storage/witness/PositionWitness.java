@@ -7,4 +7,9 @@ package dev.gtflow.storage.witness;
 @FunctionalInterface
 public interface PositionWitness {
   void observePosition(ServerPosition position);
+
+  /** Returns the token of this server's present start, or 0 if starts are not recorded. */
+  default long getLocalStartToken() {
+    return 0;
+  }
 }
