@@ -73,6 +73,27 @@ class TypedSourceTest {
   }
 
   @Test
+  void readsSourceWithoutKey() {
+    RecordFormat<Payment> format =
+        RecordFormat.ofCsv(Payment.class).withDelimiter('\t').withoutHeader().withProducerParsing();
+    JobTester.forEachSeed(
+        (pipeline, parameters) ->
+            pipeline
+                .readRecords("payments", format)
+                .writeTo("output", Guarantee.unordered().exactlyOnce()),
+        tester -> {
+          tester.sendLines("payments", "1\t\"a\"\"\tb\"\t2", "3\t\t4", "5");
+          tester.flush();
+
+          assertThat(tester.readSink("output", Payment.class))
+              .containsExactlyInAnyOrder(new Payment(1, "a\"\tb", 2), new Payment(3, "", 4));
+          assertThat(tester.readSink("payments-dead-letters", DeadLetter.class))
+              .extracting(DeadLetter::record)
+              .containsExactly("5");
+        });
+  }
+
+  @Test
   void upgradeMayChangeJsonFieldsButNotCsvColumns() {
     UpgradeChecker.checkUpgrade(
         createPlan(RecordFormat.ofJson(Payment.class)),

@@ -92,9 +92,9 @@ public final class RecordFormat<T extends Record> {
 
   /**
    * Lets {@code send} and the Java client parse valid lines, and send their binary encoding. That
-   * about halves the cluster's CPU time on JSON (journal/typed-sources.md). It is off by default
-   * because no upgrade can then change the record, and the job never sees a valid line's text. Use
-   * it for a busy source with a stable record.
+   * saves about 40% of the cluster's CPU time on JSON (journal/typed-sources.md). It is off by
+   * default because no upgrade can then change the record, and the job never sees a valid line's
+   * text. Use it for a busy source with a stable record.
    */
   public RecordFormat<T> withProducerParsing() {
     return new RecordFormat<>(
