@@ -105,8 +105,8 @@ final class NodePeerPolicy implements PeerPolicy {
 
   @Override
   public void onPeerAccepted(Peer address, ProcessIdentity remote) {
-    if (control.getRole() == NodeRole.WORKER && witness.findLoss(remote).isPresent()) {
-      contradictionNanosByServerId.put(remote.nodeId(), environment.getMainLoop().nowNanos());
+    if (!remote.claim().starts().isEmpty()) {
+      contradictionNanosByServerId.remove(remote.nodeId());
     }
     witness.trackPeer(remote);
     peerListener.accept(remote);
