@@ -44,10 +44,10 @@ public final class TextBatch {
   public TextBatch(byte[] array, int offset, int length, int maxStartBytes) {
     Objects.checkFromIndexSize(offset, length, array.length);
     this.array = array;
-    starts = new int[Math.min(MAX_SIZE, length)];
-    ends = new int[starts.length];
     int end = offset + length;
     int startLimit = offset + Math.min(length, maxStartBytes);
+    starts = new int[Math.min(MAX_SIZE, startLimit - offset)];
+    ends = new int[starts.length];
     int count = 0;
     for (int position = offset; count < starts.length && position < startLimit; count++) {
       int recordLength = array[position++];

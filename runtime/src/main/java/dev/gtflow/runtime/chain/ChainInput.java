@@ -10,16 +10,10 @@ import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.HexFormat;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** A source or inbound channel of a chain. It pauses only for the outputs that it can reach. */
 public final class ChainInput {
-  private static final int MAX_SLICE_BYTES = 64 << 10;
-
-  /** How long one call works, unless a single record takes longer. */
-  private static final long TARGET_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
   /** Above the node's limit, each input may still add this fraction, so none can block another. */
   private static final int STATE_RESERVE_DIVISOR = 128;
 
@@ -34,10 +28,9 @@ public final class ChainInput {
   private final Emitter<Object> target;
   private final BooleanSupplier hasOutputCapacity;
   private final Decoder decoder = new Decoder();
+  private final SliceSizer sliceSizer = new SliceSizer();
   private long usedReserveBytes;
-
-  /** Follows the speed of the job's code, which is unknown at first. */
-  private int sliceBytes = 1;
+  private int sliceBytes;
 
   ChainInput(
       String stageName,
@@ -79,10 +72,11 @@ public final class ChainInput {
     int position = offset;
     int end = offset + length;
     long nowNanos = environment.nowNanos();
-    long deadlineNanos = nowNanos + TARGET_DURATION_NANOS;
+    long deadlineNanos = nowNanos + SliceSizer.TARGET_DURATION_NANOS;
     while (position < end && nowNanos < deadlineNanos && isReady()) {
       int sliceStart = position;
       long sliceStartNanos = nowNanos;
+      sliceBytes = sliceSizer.computeSliceBytes(nowNanos);
       invocation.sliceTimeMillis = environment.getCurrentTimeMillis();
       long previousBytes = store.getUsedBytes();
 
@@ -91,21 +85,13 @@ public final class ChainInput {
       invocation.flushInputs();
       invocation.throwIfFailed();
       nowNanos = environment.nowNanos();
-      adjustSliceBytes(position - sliceStart, nowNanos - sliceStartNanos);
+      sliceSizer.recordSlice(position - sliceStart, nowNanos - sliceStartNanos);
       usedReserveBytes =
           store.getNodeMemory().isShareExhausted()
               ? usedReserveBytes + store.getUsedBytes() - previousBytes
               : 0;
     }
     return position - offset;
-  }
-
-  private void adjustSliceBytes(int byteCount, long elapsedNanos) {
-    if (elapsedNanos > TARGET_DURATION_NANOS) {
-      sliceBytes = (int) Math.max(1, byteCount * TARGET_DURATION_NANOS / elapsedNanos);
-    } else if (byteCount >= sliceBytes && elapsedNanos < TARGET_DURATION_NANOS / 2) {
-      sliceBytes = (int) Math.min(MAX_SLICE_BYTES, 2L * byteCount);
-    }
   }
 
   private int processSlice(byte[] batch, int start, int end) {

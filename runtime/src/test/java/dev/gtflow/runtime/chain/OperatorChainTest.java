@@ -52,6 +52,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a fused chain that splits the lines of two sources into words and counts each word. */
@@ -116,6 +117,30 @@ class OperatorChainTest {
       sendLines(input, Collections.nCopies(2000, "line"));
       assertThat(sink.timeMillis - startMillis).isBetween(2L, 30L);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 0", "50000, 2000"})
+  void codeThatTurnsSlowReturnsWithinASecond(int linesPerBatch, int pauseMillis) {
+    long[] recordMillis = {0};
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("first")
+                .filter("wait", line -> (sink.timeMillis += recordMillis[0]) < 0)
+                .writeTo("lines", ANY_ORDER);
+    ChainInput input = createChain(job, createStore()).getSourceInput("first");
+    for (int batch = 0; batch < 8; batch++) {
+      sink.timeMillis += 250;
+      sendLines(input, Collections.nCopies(linesPerBatch, "line"));
+    }
+    sink.timeMillis += pauseMillis;
+
+    recordMillis[0] = 100;
+    long startMillis = sink.timeMillis;
+    sendLines(input, Collections.nCopies(2000, "line"));
+
+    assertThat(sink.timeMillis - startMillis).isBetween(100L, 1000L);
   }
 
   @Test
