@@ -229,9 +229,13 @@ final class Upgrade {
   }
 
   private void requireUnchanged(JobInfo job) {
-    if (job.definition().computeChecksum() != request.job().definitionChecksum()
-        || !AdminContext.isSettled(job)) {
+    if (!AdminContext.isSettled(job)) {
       throw AdminContext.createConcurrentChangeError(job);
+    }
+    if (job.definition().computeChecksum() != request.job().definitionChecksum()) {
+      throw new RequestException(
+          AdminErrors.CONCURRENT_CHANGE,
+          "another request has changed job \"%s\" or aborted this upgrade".formatted(job.name()));
     }
   }
 

@@ -136,6 +136,25 @@ class ReconfigurationTest {
     assertThat(cluster.getJob().tasks()).hasSize(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortCancelsAnUpgradeWhoseJarIsBeingChecked(boolean hasEarlierFailure) {
+    deployAndSend(Map.of());
+    if (hasEarlierFailure) {
+      cluster.awaitResult(cluster.upgradeJob(Map.of("version", "0")).exceptionally(cause -> null));
+    }
+    CompletableFuture<Void> upgrade =
+        cluster.upgradeJob(Map.of("version", "2", "defineMillis", "5000"));
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+
+    CompletableFuture<Void> abort = cluster.admin.changeJob(JOB, ChangeJob.Action.ABORT);
+
+    assertThatThrownBy(() -> cluster.awaitResult(upgrade)).hasMessageContaining("aborted");
+    assertThat(abort.isCompletedExceptionally()).isEqualTo(!hasEarlierFailure);
+    sendLines(LINE_COUNT);
+    assertThat(readCharges(2 * LINE_COUNT)).allMatch(charge -> charge.billVersion() == 1);
+  }
+
   @Test
   void shorterRetentionNeedsConsentAndRestartsNoTask() {
     deployAndSend(Map.of());
@@ -204,6 +223,7 @@ class ReconfigurationTest {
 
   private static Job createJob(Simulator simulator) {
     return (pipeline, parameters) -> {
+      simulator.chargeTime(MILLISECONDS.toNanos(parameters.getLong("defineMillis", 0)));
       long version = parameters.getLong("version", 1);
       long delayMillis = parameters.getLong("delayMillis", 0);
       long startMillis = parameters.getLong("startMillis", 0);
