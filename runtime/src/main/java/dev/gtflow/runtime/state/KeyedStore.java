@@ -45,6 +45,7 @@ public final class KeyedStore implements CheckpointParticipant {
   int currentSlot = -1;
 
   private final StateMemory memory;
+  private final UncommittedChanges changes;
   private final long hashSeed;
   private final int snapshotSliceBytes;
   private final ColumnSet columns = new ColumnSet();
@@ -54,7 +55,6 @@ public final class KeyedStore implements CheckpointParticipant {
   private final List<IdleTimerColumn> idleTimers = new ArrayList<>();
   private int rowLength = KeyTable.KEY_WORD_COUNT;
   private Supplier<@Nullable String> stringKeySource = () -> null;
-  private long changedCollectionBytes;
   private KeyTable table;
   private SectionWriter writer;
   private SectionReader reader;
@@ -71,6 +71,7 @@ public final class KeyedStore implements CheckpointParticipant {
     this.spillFile = spillFile;
     this.hashSeed = hashSeed;
     this.snapshotSliceBytes = snapshotSliceBytes;
+    changes = new UncommittedChanges(memory);
     account = new MemoryAccount(memory);
     strings = new StringCache(this, hashSeed);
     createTable();
@@ -182,6 +183,11 @@ public final class KeyedStore implements CheckpointParticipant {
     return account.getUsedBytes();
   }
 
+  /** Returns whether further changes must wait until a checkpoint of this store is durable. */
+  public boolean isCheckpointNeeded() {
+    return changes.isAtLimit();
+  }
+
   public int getKeyCount() {
     return table.getKeyCount();
   }
@@ -208,8 +214,7 @@ public final class KeyedStore implements CheckpointParticipant {
       throw new IllegalStateException("writeSection was called before finishReplay");
     }
     Bytes section = writer.writeSection(snapshotSliceBytes);
-    changedCollectionBytes = 0;
-    return new CheckpointSection(section);
+    return new CheckpointSection(section, changes.finishSection());
   }
 
   @Override
@@ -277,6 +282,7 @@ public final class KeyedStore implements CheckpointParticipant {
   /** Returns the memory to the node, and deletes the spill file. */
   public void close() {
     account.addBytes(-account.getUsedBytes());
+    changes.close();
     spillFile.delete();
   }
 
@@ -313,7 +319,7 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   void countChangedBytes(int byteCount) {
-    changedCollectionBytes += byteCount;
+    changes.addBytes(byteCount);
   }
 
   /** Returns a large list's or map's slice, which must outpace the changes to bound the log. */
@@ -321,7 +327,7 @@ public final class KeyedStore implements CheckpointParticipant {
     return (int)
         Math.max(
             snapshotSliceBytes,
-            Math.min(changedCollectionBytes, (long) MAX_SLICE_GROWTH * snapshotSliceBytes));
+            Math.min(changes.getChangedBytes(), (long) MAX_SLICE_GROWTH * snapshotSliceBytes));
   }
 
   void continueSnapshotWith(Runnable continuation) {

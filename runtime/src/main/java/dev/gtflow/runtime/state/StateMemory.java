@@ -14,24 +14,26 @@ public final class StateMemory {
 
   private final long limitBytes;
   private final AtomicLong usedBytes;
+  private final AtomicLong uncommittedBytes;
   private final Map<String, Long> bytesByJob;
   private final String jobName;
 
   public StateMemory(long limitBytes) {
-    this(limitBytes, new AtomicLong(), new ConcurrentSkipListMap<>(), "");
+    this(limitBytes, new AtomicLong(), new AtomicLong(), new ConcurrentSkipListMap<>(), "");
   }
 
   private StateMemory(
-      long limitBytes, AtomicLong usedBytes, Map<String, Long> bytesByJob, String jobName) {
+      long limitBytes, AtomicLong usedBytes, AtomicLong uncommittedBytes, Map<String, Long> bytesByJob, String jobName) {
     this.limitBytes = limitBytes;
     this.usedBytes = usedBytes;
+    this.uncommittedBytes = uncommittedBytes;
     this.bytesByJob = bytesByJob;
     this.jobName = jobName;
   }
 
   /** Returns a view of the same memory whose use counts toward the share of a job. */
   public StateMemory forJob(String name) {
-    return new StateMemory(limitBytes, usedBytes, bytesByJob, name);
+    return new StateMemory(limitBytes, usedBytes, uncommittedBytes, bytesByJob, name);
   }
 
   public long getLimitBytes() {
@@ -67,6 +69,11 @@ public final class StateMemory {
             .map(job -> ", and job \"%s\" has %d of them".formatted(job.getKey(), job.getValue()))
             .orElse("")
         + "; add nodes or raise the heap size";
+  }
+
+  /** Returns the sum of all {@link UncommittedChanges} of the node. */
+  AtomicLong getUncommittedBytes() {
+    return uncommittedBytes;
   }
 
   public void addBytes(long byteCount) {

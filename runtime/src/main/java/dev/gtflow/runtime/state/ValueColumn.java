@@ -46,6 +46,9 @@ final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
     Text encoded = codec.encode(value);
     boolean wasCached = cache != null && cache.find(store.currentSlot) != null;
     byte[] cell = findCurrentCell();
+    // Only a key's last value reaches the checkpoint.
+    store.countChangedBytes(
+        encoded.getLength() - (cell != null && hasChanges(store.currentSlot) ? cell.length : 0));
     if (cell == null || cell.length != encoded.getLength() || store.isInTransaction()) {
       update(encoded.toByteArray());
     } else {

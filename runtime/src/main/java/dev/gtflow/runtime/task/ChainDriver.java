@@ -121,13 +121,17 @@ final class ChainDriver implements TaskComponent {
       return;
     }
     long deadlineNanos = loop.nowNanos() + TIME_SLICE_NANOS;
-    for (int round = 1; runRound(); round++) {
+    // The completion of the checkpoint is an action on the loop, so it resumes the work.
+    for (int round = 1; !store.isCheckpointNeeded(); round++) {
+      if (!runRound()) {
+        scheduleWakeUp();
+        return;
+      }
       if (round == MAX_ROUNDS_PER_SLICE || loop.nowNanos() >= deadlineNanos) {
         scheduleContinuation();
         return;
       }
     }
-    scheduleWakeUp();
   }
 
   /** Completes when no operator has work left over from the input processed so far. */

@@ -412,7 +412,7 @@ final class Task implements TaskContext, ChannelContext {
     if (drain != null) {
       drain.makeProgress(scheduler, checkpointLog != null);
     }
-    if (checkpointLog == null || channels.isCheckpointNeeded()) {
+    if (checkpointLog == null || channels.isCheckpointNeeded() || (chain != null && chain.getStore().isCheckpointNeeded())) {
       scheduler.requestCommit();
     }
     if (mayCommit()) {

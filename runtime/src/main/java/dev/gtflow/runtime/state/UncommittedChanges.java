@@ -1,0 +1,63 @@
+package dev.gtflow.runtime.state;
+
+/**
+ * Bounds the changed values, list elements and map entries of one store that are not durable. A
+ * checkpoint needs several times their size in heap while it is encoded and replicated.
+ */
+final class UncommittedChanges {
+  /** All stores of a node together may have this fraction of the state limit uncommitted. */
+  private static final int NODE_LIMIT_DIVISOR = 16;
+
+  /** A store may always have this much, so that no task can block another. */
+  private static final long RESERVED_BYTES = 256 << 10;
+
+  /** Copying a larger section delays safepoints, and with them the node's heartbeats. */
+  private static final long MAX_CHANGED_BYTES = 64 << 20;
+
+  private final StateMemory memory;
+  private long changedBytes;
+  private long inFlightBytes;
+  private long publishedBytes;
+
+  UncommittedChanges(StateMemory memory) {
+    this.memory = memory;
+  }
+
+  /** Returns the bytes that have changed since the last section. */
+  long getChangedBytes() {
+    return changedBytes;
+  }
+
+  void addBytes(int byteCount) {
+    changedBytes += byteCount;
+  }
+
+  /** Marks the changes as written, and returns the action to run when they are durable. */
+  Runnable finishSection() {
+    long sectionBytes = changedBytes;
+    changedBytes = 0;
+    inFlightBytes += sectionBytes;
+    return () -> {
+      inFlightBytes -= sectionBytes;
+      publishBytes(changedBytes + inFlightBytes);
+    };
+  }
+
+  boolean isAtLimit() {
+    publishBytes(changedBytes + inFlightBytes);
+    return changedBytes > MAX_CHANGED_BYTES
+        || (publishedBytes > RESERVED_BYTES
+            && memory.getUncommittedBytes().get() > memory.getLimitBytes() / NODE_LIMIT_DIVISOR);
+  }
+
+  void close() {
+    publishBytes(0);
+  }
+
+  private void publishBytes(long byteCount) {
+    if (byteCount != publishedBytes) {
+      memory.getUncommittedBytes().addAndGet(byteCount - publishedBytes);
+      publishedBytes = byteCount;
+    }
+  }
+}
