@@ -18,6 +18,7 @@ import dev.gtflow.api.plan.LoadedJob;
 import dev.gtflow.api.plan.StageCode;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.guard.LeakDetector;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,6 +50,8 @@ public final class OperatorChain {
   private final LoadedJob job;
   private final ChainEnvironment environment;
   private final Invocation invocation;
+  private final LeakDetector leakDetector;
+  private final Map<String, Object> operatorsByStage = new LinkedHashMap<>();
   private final Map<String, StageRunner> runnersByStage = new LinkedHashMap<>();
   private final Map<String, Set<ChainOutput>> reachableOutputsByStage = new HashMap<>();
   private final Map<String, ChainOutput> sinkOutputs = new HashMap<>();
@@ -74,6 +77,7 @@ public final class OperatorChain {
     this.environment = environment;
     chain = plan.findChain(groupId).orElseThrow();
     invocation = new Invocation(store, partition, chain.partitionCount());
+    leakDetector = new LeakDetector(environment::nowNanos);
     // Downstream first, because an operator receives its emitters when it is created.
     for (int index = chain.stages().size() - 1; index >= 0; index--) {
       addStage(chain.stages().get(index));
@@ -163,6 +167,12 @@ public final class OperatorChain {
     pausedStageNames.clear();
     pausedStageNames.addAll(stageNames);
     stageNames.forEach(name -> pausedStageNames.addAll(getUpstreamNames(name)));
+  }
+
+  /** Throws a {@link StageFailure} if the objects of an operator are about to fill the heap. */
+  public void checkOperatorMemory() {
+    leakDetector.checkOperators(
+        operatorsByStage, (stageName, error) -> new StageFailure(stageName, "(none)", error));
   }
 
   public boolean hasResumptions() {
@@ -295,7 +305,9 @@ public final class OperatorChain {
     } else if (stage.kind() == StageKind.SINK) {
       getReachableOutputs(name).add(sinkOutputs.computeIfAbsent(name, environment::getSinkOutput));
     } else {
-      runnersByStage.put(name, new StageRunner(stage, code, invocation, environment, outputs));
+      StageRunner runner = new StageRunner(stage, code, invocation, environment, outputs);
+      runnersByStage.put(name, runner);
+      operatorsByStage.put(name, runner.getOperator());
     }
   }
 

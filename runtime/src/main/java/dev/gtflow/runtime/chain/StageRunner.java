@@ -103,6 +103,10 @@ final class StageRunner implements KeyedContext<Object> {
     return guard == null ? emitter : guard.wrapInput(invocation, code, inputIndex, emitter);
   }
 
+  Operator getOperator() {
+    return operator;
+  }
+
   StageTimers getTimers() {
     return timers;
   }

@@ -31,6 +31,7 @@ public final class HeapWatchdog {
   private final long maxHeapBytes;
   private final ToLongFunction<Thread> allocatedBytesOf;
   private Map<JobThread, Baseline> baselines = Map.of();
+  private long collectionCount;
 
   HeapWatchdog(long maxHeapBytes, ToLongFunction<Thread> allocatedBytesOf) {
     this.maxHeapBytes = maxHeapBytes;
@@ -95,6 +96,14 @@ public final class HeapWatchdog {
     baselines = current;
   }
 
+  /** An operator may hold as much as is free. After a young collection, garbage hides some of it. */
+  void publishLimit(long usedBytes, boolean isFullCollection) {
+    long freeBytes = maxHeapBytes - usedBytes;
+    long limitBytes = isFullCollection ? freeBytes : Math.max(3 * freeBytes, maxHeapBytes / 8);
+    LeakDetector.currentLimit =
+        limitBytes < usedBytes ? new LeakDetector.Limit(collectionCount++, limitBytes) : null;
+  }
+
   private void handleCollection(
       Notification notification, List<String> heapPools, Consumer<Throwable> haltHandler) {
     GarbageCollectionNotificationInfo collection =
@@ -104,13 +113,15 @@ public final class HeapWatchdog {
             .filter(pool -> heapPools.contains(pool.getKey()))
             .mapToLong(pool -> pool.getValue().getUsed())
             .sum();
-    if (collection.getGcAction().contains("major")
+    boolean isFullCollection = collection.getGcAction().contains("major");
+    if (isFullCollection
         && usedBytes > EXHAUSTED_FRACTION * (double) maxHeapBytes) {
       haltHandler.accept(
           new OutOfMemoryError("the heap of " + (maxHeapBytes >> 20) + " MiB is full"));
     } else if (usedBytes > 0) {
       // The pauses of a concurrent collector report no usage.
       checkThreads(usedBytes);
+      publishLimit(usedBytes, isFullCollection);
     }
   }
 }

@@ -120,6 +120,7 @@ final class ChainDriver implements TaskComponent {
       // Otherwise each waiting action, such as a checkpoint's completion, would add a time slice.
       return;
     }
+    chain.checkOperatorMemory();
     long deadlineNanos = loop.nowNanos() + TIME_SLICE_NANOS;
     // The completion of the checkpoint is an action on the loop, so it resumes the work.
     for (int round = 1; !store.isCheckpointNeeded(); round++) {

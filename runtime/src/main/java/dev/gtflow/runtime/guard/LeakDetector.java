@@ -1,0 +1,53 @@
+package dev.gtflow.runtime.guard;
+
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds an operator of one task that fills the heap over many calls. It measures only after {@link
+ * HeapWatchdog} has seen a collection leave little free. See journal/job-code-limits.md.
+ */
+public final class LeakDetector {
+  /** Keeps the measurements of a large, legitimate table to a fifth of a task's time. */
+  private static final int DELAY_FACTOR = 4;
+
+  /** The heap that one operator may refer to, as of one collection. */
+  record Limit(long collectionIndex, long byteCount) {}
+
+  /** Null while the heap has room. */
+  static volatile @Nullable Limit currentLimit;
+
+  private final LongSupplier nanoClock;
+  private @Nullable Limit checkedLimit;
+  private long nextCheckNanos = Long.MIN_VALUE;
+
+  public LeakDetector(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  /** Throws what {@code failureFactory} returns for a stage whose operator exceeds the limit. */
+  public void checkOperators(
+      Map<String, ?> operatorsByStage,
+      BiFunction<String, JobLimitError, RuntimeException> failureFactory) {
+    Limit limit = currentLimit;
+    if (limit == null || limit.equals(checkedLimit) || nanoClock.getAsLong() < nextCheckNanos) {
+      return;
+    }
+    checkedLimit = limit;
+    long startNanos = nanoClock.getAsLong();
+    operatorsByStage.forEach(
+        (stageName, operator) -> {
+          if (ObjectSizer.exceedsLimit(operator, limit.byteCount())) {
+            throw failureFactory.apply(
+                stageName,
+                new JobLimitError(
+                    "the fields of job code refer to over %d MiB, more than the heap has free"
+                        .formatted(limit.byteCount() >> 20)));
+          }
+        });
+    long endNanos = nanoClock.getAsLong();
+    nextCheckNanos = endNanos + DELAY_FACTOR * (endNanos - startNanos);
+  }
+}
