@@ -78,6 +78,7 @@ public final class ChainInput {
       long sliceStartNanos = nowNanos;
       sliceBytes = sliceSizer.computeSliceBytes(nowNanos);
       invocation.sliceTimeMillis = environment.getCurrentTimeMillis();
+      long previousRecordCount = invocation.processedRecordCount;
       long previousBytes = store.getUsedBytes();
 
       RecordCursor.prefetchBytes(batch, position, Math.min(end - position, sliceBytes));
@@ -85,7 +86,7 @@ public final class ChainInput {
       invocation.flushInputs();
       invocation.throwIfFailed();
       nowNanos = environment.nowNanos();
-      sliceSizer.recordSlice(position - sliceStart, nowNanos - sliceStartNanos);
+      sliceSizer.recordSlice(position - sliceStart, invocation.processedRecordCount - previousRecordCount, nowNanos - sliceStartNanos);
       usedReserveBytes =
           store.getNodeMemory().isShareExhausted()
               ? usedReserveBytes + store.getUsedBytes() - previousBytes

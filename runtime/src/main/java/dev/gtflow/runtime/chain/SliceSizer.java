@@ -4,34 +4,50 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses how many bytes an input processes between two readings of the clock. A slice cannot be
- * interrupted, so it delays checkpoints and timers if the job's code turns slow within it. It is
- * therefore only as large as the input's rate needs for efficiency. See journal/timers.md.
+ * interrupted, so it delays checkpoints and timers if the job's code turns slow within it. Only an
+ * input with a high rate therefore gets large slices. See journal/timers.md.
  */
 final class SliceSizer {
   /** The longest duration of a slice at the last measured speed of the job's code. */
   static final long TARGET_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final int MAX_SLICE_BYTES = 64 << 10;
-  private static final long HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** With that half-life, a slice is 0.5 to 1 ms of steady input. */
-  private static final int RECENT_BYTES_DIVISOR = 512;
+  /** The rate is low if records arrive further apart than this on average. */
+  private static final long LOW_RATE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
+  private static final int LOW_RATE_SLICE_RECORD_COUNT = 7;
 
   /** Follows the speed of the job's code, which is unknown at first. */
   private int speedLimitBytes = 1;
 
-  private long recentBytes;
-  private long halfLifeIndex;
+  private long rateLimitBytes = MAX_SLICE_BYTES;
+  private long windowStartNanos;
+  private long windowBytes;
+  private long windowRecordCount;
 
   int computeSliceBytes(long nowNanos) {
-    long index = nowNanos / HALF_LIFE_NANOS;
-    recentBytes >>= Math.min(Long.SIZE - 1, index - halfLifeIndex);
-    halfLifeIndex = index;
-    return (int) Math.min(speedLimitBytes, 1 + recentBytes / RECENT_BYTES_DIVISOR);
+    if (windowRecordCount > 0 && nowNanos - windowStartNanos >= RATE_WINDOW_NANOS) {
+      // A window of several times its length has ended with an idle period.
+      boolean isLowRate = nowNanos - windowStartNanos > Math.min(3 * RATE_WINDOW_NANOS, windowRecordCount * LOW_RATE_INTERVAL_NANOS);
+      rateLimitBytes =
+          isLowRate ? LOW_RATE_SLICE_RECORD_COUNT * windowBytes / windowRecordCount : MAX_SLICE_BYTES;
+      windowBytes = 0;
+      windowRecordCount = 0;
+    }
+    if (windowRecordCount == 0) {
+      windowStartNanos = nowNanos;
+    }
+    return (int) Math.min(speedLimitBytes, rateLimitBytes);
   }
 
-  void recordSlice(int byteCount, long elapsedNanos) {
-    recentBytes += byteCount;
+  void recordSlice(int byteCount, long recordCount, long elapsedNanos) {
+    windowBytes += byteCount;
+    windowRecordCount += recordCount;
+    if (windowRecordCount * LOW_RATE_INTERVAL_NANOS > 2 * RATE_WINDOW_NANOS) {
+      rateLimitBytes = MAX_SLICE_BYTES;
+    }
     if (elapsedNanos > TARGET_DURATION_NANOS) {
       speedLimitBytes = (int) Math.max(1, byteCount * TARGET_DURATION_NANOS / elapsedNanos);
     } else if (byteCount >= speedLimitBytes && elapsedNanos < TARGET_DURATION_NANOS / 2) {
