@@ -35,7 +35,17 @@ exited, and the longest gap in a second job's output, whose input came every 0.5
 The checks' cost is within the noise. Three alternating runs of `gtflow bench --warmup 35 --duration 15` on 32 AMD EPYC cores gave 2.71,
 2.41 and 2.74 million events per CPU-second before, and 2.57, 2.79 and 2.67 after.
 
+## Gradual leaks
+
+An operator that kept 1 MB of each record ended two of three servers: each call was short, and its task moved on to the next node.
+Allocation counts cannot tell such a stage from a busy one, and extrapolating from samples would count shared objects many times.
+So when a collection leaves little free, each task walks its operators' fields for a lower bound. A stage that holds more than is free is suspended.
+
+With heaps of 512 MiB, 1 GiB and 5 GiB, and arrays of 200 bytes to 1 MB, every leaking task was then suspended and no node exited.
+A second job's p99 was 1.2, 4.2 and 1.1 s, on a machine whose load average passed 120.
+
 ## What remains
 
-Job code can still end a node by reflection, through native code, or by leaking a little with each record. An exit by reflection is
+Job code can still end a node by reflection, through native code, or by a leak that many tasks of one node divide
+among them or that lies in JDK objects other than collections and strings. An exit by reflection is
 turned into status 1, so that systemd restarts the node.

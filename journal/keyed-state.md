@@ -113,3 +113,13 @@ No step dominates, so we prototyped the redesign: the join and the window writte
 and the raw rows, with no objects, no output and no waiting events. It took 90 ns where the chain took 158. That is the room that
 remains, and it takes a columnar operator API in which a job's stages are merged by hand, records have no types and each stage
 cannot be split off. We kept the readable job.
+
+## Uncommitted changes
+
+While checkpoints were in flight, changes accumulated without limit, and the next section held all of them, a snapshot slice of the same
+size, and the copies made as its buffer doubled. Filling 512 MiB heaps with 1 kB values ended one or two of three servers in two of three runs.
+With 8 GiB heaps, allocations of 300 MB coincided with pauses that made the controller move the task twice.
+
+A task now checkpoints and pauses when its node has 1/40 of the heap uncommitted. No node exited in two runs, and the task on 8 GiB did not move in one.
+A fixed 8 MiB for each task was rejected untried: a job that overwrites a larger set of values would checkpoint it many times in an interval.
+Row fields are not counted.

@@ -50,6 +50,17 @@ is not checkpointed. It keeps the old deadline, and reads the true one when that
 ## Slow code
 
 A task checked the time only between batches, which took 70 s at 2 ms a record. Reading the clock for each record would cost a tenth
-of the fleet job's time. Instead each input adapts its slice, from one record up to 64 KiB, to take about 10 ms. Code that turns
-slow suddenly still runs one slice of at most 1,024 records. Due timers run before input for up to 200 ms at a time, so expensive
+of the fleet job's time. Instead each input adapts its slice, from one record up to 64 KiB, to take about 10 ms.
+Due timers run before input for up to 200 ms at a time, so expensive
 timers throttle the records that set them.
+
+Code that turned slow suddenly still ran one whole slice. With three servers at 20,000 records/s, a stage that took 100 ms a record for
+21 s stopped all output and timers for that time. A slice cannot end early: its stateless stages have already processed all of its records.
+
+| Design | Longest output gap | Latest timer | Cost in `gtflow bench`, alternating runs on noisy 8-core virtual machines |
+|---|---|---|---|
+| Before | 21.9 s | 21.8 s | |
+| A slice is 0.5 to 1 ms of input, at any rate | 0.6 s | 0.4 s | 8 to 24% at the peak load, in four pairs. The guess had been under 1%; the cause was not profiled |
+| Seven records while an input has under 10,000 a second (chosen) | 1.1 s | 0.8 s | None measurable at the peak load: 1.73 and 2.20 million events per CPU-second before, 2.35 and 2.08 after. 6 and 11% with `--partitions 32 --rate 200000` |
+
+Above that rate, and in an input's first half second, a slice still has up to 1,024 records.

@@ -86,7 +86,10 @@ public final class ChainInput {
       invocation.flushInputs();
       invocation.throwIfFailed();
       nowNanos = environment.nowNanos();
-      sliceSizer.recordSlice(position - sliceStart, invocation.processedRecordCount - previousRecordCount, nowNanos - sliceStartNanos);
+      sliceSizer.recordSlice(
+          position - sliceStart,
+          invocation.processedRecordCount - previousRecordCount,
+          nowNanos - sliceStartNanos);
       usedReserveBytes =
           store.getNodeMemory().isShareExhausted()
               ? usedReserveBytes + store.getUsedBytes() - previousBytes

@@ -30,9 +30,13 @@ final class SliceSizer {
   int computeSliceBytes(long nowNanos) {
     if (windowRecordCount > 0 && nowNanos - windowStartNanos >= RATE_WINDOW_NANOS) {
       // A window of several times its length has ended with an idle period.
-      boolean isLowRate = nowNanos - windowStartNanos > Math.min(3 * RATE_WINDOW_NANOS, windowRecordCount * LOW_RATE_INTERVAL_NANOS);
+      boolean isLowRate =
+          nowNanos - windowStartNanos
+              > Math.min(3 * RATE_WINDOW_NANOS, windowRecordCount * LOW_RATE_INTERVAL_NANOS);
       rateLimitBytes =
-          isLowRate ? LOW_RATE_SLICE_RECORD_COUNT * windowBytes / windowRecordCount : MAX_SLICE_BYTES;
+          isLowRate
+              ? LOW_RATE_SLICE_RECORD_COUNT * windowBytes / windowRecordCount
+              : MAX_SLICE_BYTES;
       windowBytes = 0;
       windowRecordCount = 0;
     }

@@ -96,7 +96,9 @@ public final class HeapWatchdog {
     baselines = current;
   }
 
-  /** An operator may hold as much as is free. After a young collection, garbage hides some of it. */
+  /**
+   * An operator may hold as much as is free. After a young collection, garbage hides some of it.
+   */
   void publishLimit(long usedBytes, boolean isFullCollection) {
     long freeBytes = maxHeapBytes - usedBytes;
     long limitBytes = isFullCollection ? freeBytes : Math.max(3 * freeBytes, maxHeapBytes / 8);
@@ -114,8 +116,7 @@ public final class HeapWatchdog {
             .mapToLong(pool -> pool.getValue().getUsed())
             .sum();
     boolean isFullCollection = collection.getGcAction().contains("major");
-    if (isFullCollection
-        && usedBytes > EXHAUSTED_FRACTION * (double) maxHeapBytes) {
+    if (isFullCollection && usedBytes > EXHAUSTED_FRACTION * (double) maxHeapBytes) {
       haltHandler.accept(
           new OutOfMemoryError("the heap of " + (maxHeapBytes >> 20) + " MiB is full"));
     } else if (usedBytes > 0) {

@@ -23,7 +23,11 @@ public final class StateMemory {
   }
 
   private StateMemory(
-      long limitBytes, AtomicLong usedBytes, AtomicLong uncommittedBytes, Map<String, Long> bytesByJob, String jobName) {
+      long limitBytes,
+      AtomicLong usedBytes,
+      AtomicLong uncommittedBytes,
+      Map<String, Long> bytesByJob,
+      String jobName) {
     this.limitBytes = limitBytes;
     this.usedBytes = usedBytes;
     this.uncommittedBytes = uncommittedBytes;

@@ -412,7 +412,9 @@ final class Task implements TaskContext, ChannelContext {
     if (drain != null) {
       drain.makeProgress(scheduler, checkpointLog != null);
     }
-    if (checkpointLog == null || channels.isCheckpointNeeded() || (chain != null && chain.getStore().isCheckpointNeeded())) {
+    if (checkpointLog == null
+        || channels.isCheckpointNeeded()
+        || (chain != null && chain.getStore().isCheckpointNeeded())) {
       scheduler.requestCommit();
     }
     if (mayCommit()) {

@@ -120,7 +120,9 @@ final class ReconfigurationSteps {
     JobDefinition changed =
         definition
             .reconfiguration()
-            .map(last -> definition.withReconfiguration(last.withStartMillis(last.startMillis() + 1)))
+            .map(
+                last ->
+                    definition.withReconfiguration(last.withStartMillis(last.startMillis() + 1)))
             .orElseGet(() -> definition.finishReconfiguration(operationId, "", Optional.empty()));
     return context.getJobCatalog().updateJob(createSettledJob(job, job.state(), changed), false);
   }
