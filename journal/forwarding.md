@@ -42,3 +42,49 @@ them, for at most 15 ms.
 - **Superseded processes.** A forwarded frame bypasses the handshake between its two ends. It therefore names its origin's start identifier, which
   both the server and the target look up in their metadata. Task epochs are checked as before.
 - **Producers stay direct.** Their batches have 30 to 40 kB, so a server would copy 140 MB/s and save a worker no pass.
+
+**Forwarding alone gained nothing.** The expectation was a saving in proportion to the socket calls. On 109 processes, the workers' main loops took
+1.81 cores with it and 1.69 without, and the servers' 0.83 and 0.60. Results and acknowledgments still arrived throughout the tick, so the wake-ups stayed at 12 per tick.
+
+## Fewer passes
+
+- A worker polls its sockets whenever a timer fires, and at once while a commit waits for its quorum. Before, a batch could be in the socket
+  and still miss its tick. The poll interval thereby left the path of a record, and could grow.
+- Delayed acknowledgments, the clock exchange and the self-check fall on the same whole seconds as the metadata poll.
+- The JDK generates a record's `equals` and `hashCode` from method handles, which C1 does not inline. They were 6% of a worker's main loop in a
+  profile. The four types that caused this now declare them.
+
+| Version | Cores | In workers' main loops | Their wake-ups/s | `billing` p50 / p99, ms |
+|---|---|---|---|---|
+| e1f08cb, which polls every 30 ms | 12.4 | 6.2 | 23,400 | 397 / 557 |
+| Forwarding and the three changes above | 10.4 | 4.1 | 19,300 | 337 / 505 |
+| **Also polls every 90 ms** | 9.0 | 3.4 | 13,300 | 366 / 517 |
+| The same without forwarding | 10.2 | 4.6 | 17,300 | 364 / 513 |
+| Polls every 125 ms, but at once after any request\* | 9.6 | 3.9 | 14,700 | 337 / 540 |
+
+\* Seconds 35 to 55, on a busier host.
+
+So forwarding gains 1.2 cores once polls are rare, and the longer interval 0.7 in the main loops. The three changes were not separated.
+
+Reading at once after any request was a wrong guess. The metadata poll is a request, and a trace of system calls showed a worker handling every metadata commit in
+a pass of its own. Now only restores, handshakes, direct channel frames, full producer windows and transfers of 256 KiB ask for prompt reads.
+
+## JVM options that were not kept
+
+Both ran on e1f08cb, whose start and deploy took 35 s, and whose longest latency after a cold start was 11.2 s.
+
+| Workers' options | Cores | Start and deploy | Longest latency |
+|---|---|---|---|
+| Twice C1's inlining limit, and a young generation of 12 MiB | 11.6 | 47 s | 14.4 s |
+| Compile thresholds at 0.5 instead of 0.1 | 12.1 | 30 s | 11.2 s |
+
+## What limits it now
+
+- **The truck tasks alone take 2.8 cores**, in every variant of the messaging. That is 1,900 ns per event, in C1 code that starts each batch of 1,250 events with
+  cold caches. Three cores are therefore out of reach with one JVM for each task, whatever the transport does. C2 in 391 workers was not tried, because the machine is
+  already saturated by C1 after a start.
+- **The cold start is compilation and class loading.** In a profile of 40 workers, each used 4.5 CPU-seconds in its first 20 s: 2.1 in C1, 0.6 loading classes, and 0.4 linking
+  lambdas. Forwarding avoids the connections between workers, but the longest latency only fell from 11.2 to 9.7 s. A synthetic warm-up before a deploy returns
+  would move that time out of the load without shortening it, and could not run the job's own code; it was not built.
+
+A model of 109 processes on 8 cores was of little use for timing: nine servers' fixed costs saturated it, and two such machines differed by a factor of 1.5.
