@@ -41,6 +41,8 @@ them, for at most 15 ms.
   recent frames directly. Retransmissions and probes are always direct, so a server that cannot reach a target does not stop progress.
 - **Superseded processes.** A forwarded frame bypasses the handshake between its two ends. It therefore names its origin's start identifier, which
   both the server and the target look up in their metadata. Task epochs are checked as before.
+- **One dependency on the handshake was missed.** A worker attributed a server's journal position to the start that it had last shaken hands with. After
+  a restart, forwarded results made the disk look old, and workers halted in 21 of 351 simulations with many workers. A position now names its start (c5f9b5d).
 - **Producers stay direct.** Their batches have 30 to 40 kB, so a server would copy 140 MB/s and save a worker no pass.
 
 **Forwarding alone gained nothing.** The expectation was a saving in proportion to the socket calls. On 109 processes, the workers' main loops took

@@ -220,3 +220,19 @@ the next snapshot frees that space (72b7093). Repairs that restore fault toleran
 
 This reproduces a miss, but not the full 5.3 cores. The runs lasted a minute, and a 10-minute run also has output logs for its sinks. That the
 original run had this cause remains an inference.
+
+## All cases at e794258
+
+One run each, before [forwarding](forwarding.md). Every output was exact.
+
+| Case | Result |
+|---|---|
+| `steady`, 10 minutes | 9.0 cores; p50 368 ms, p99 552 ms; 0.20 cores after the load |
+| `unfused` | 15.6 cores; p99 886 ms |
+| `storm` | Output resumed 0.8 and 1.0 s after the kills; other keys' p99 at most 804 ms |
+| `storm-shuffle`, three runs | 237 MiB of backlog; resumed in 1.0 to 1.4 s; other keys' p99 672-680 ms in the pause, and 983-1,014 ms between the kills |
+| `storm-full` | 595 MiB of backlog; resumed in 1.0 and 2.6 s |
+| `pause`; `pause-no-failover` | Its keys waited 2.5 s; 10.4 s. Other keys' p99 was 555 ms |
+| `zombie` | The receiver rejected two frames, and no record passed the epoch check |
+| `restarts`, 119 of them | Longest latency 1.1 s; p99 562 ms on 10.8 cores |
+| `kill-100` | Longest latency 4.5 s, and 4.0 s for other keys |
