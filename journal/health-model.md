@@ -65,3 +65,10 @@ not excluded into whole copies. With the confirmation rule, and not measured sin
 Sizes are committed when they change by 5%, because the failed node may be the leader. The first real run still ended in `OutOfMemoryError`: the controller's
 tests supplied their own loads, and nothing fed the tasks' meters. `NodeFaultTest` now covers the whole path. Three tasks of 355 to 368 MiB on 1 GiB heaps then
 survived a drain and a kill; one waited, and was restored in 3.1 s when its node returned. That is the basis of the assumed 100 MiB/s.
+
+## Pauses during a restore
+
+A slow node keeps its tasks for as long as restoring their state would take. That time came from its load report, which omits restoring
+tasks. With 11 GiB of state on 28 GiB heaps, collections of up to 1.4 s on fresh virtual machines moved one restore three times, and
+it had not finished after 110 s. The sizes in the metadata now count too. After a restart of all three servers the restore took 56 s, but
+its collections stayed under 0.2 s, so only `LoadTest` shows the difference.

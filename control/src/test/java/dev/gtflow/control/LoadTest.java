@@ -72,6 +72,24 @@ class LoadTest {
   }
 
   @Test
+  void pausesDuringALongRestoreDoNotRestartIt() {
+    reportLoads(cluster, owner -> createLoad(owner, 300, 100, 2000 * MEBIBYTE));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    TestNode restoring = cluster.listNodesExcept(cluster.getLeader()).get(0);
+    restoring
+        .getControl()
+        .setHealthSources(() -> CompletableFuture.completedFuture(true), List::of);
+    for (int cycle = 0; cycle < 40; cycle++) {
+      restoring.getProcess().pause();
+      cluster.simulator.runFor(Duration.ofMillis(400));
+      restoring.getProcess().resume();
+      cluster.simulator.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(cluster.listEpochs(job)).containsOnly(1L);
+  }
+
+  @Test
   void heavyTaskIsNoEvidenceAgainstItsNode() {
     reportLoads(
         cluster,

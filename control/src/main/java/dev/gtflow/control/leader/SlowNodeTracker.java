@@ -103,9 +103,7 @@ final class SlowNodeTracker {
       return false;
     }
     // A move must not cost more than the slowness has cost so far.
-    long restoreNanos =
-        StateLimits.estimateRestoreNanos(
-            report.tasks().stream().mapToLong(TaskLoad::stateBytes).sum());
+    long restoreNanos = StateLimits.estimateRestoreNanos(sumStateBytes(report));
     Replica replica = context.replica();
     // Among starved processes, some always pause longer than the median.
     int maxSlowCount =
@@ -151,6 +149,17 @@ final class SlowNodeTracker {
         scheduleTest(nodeId, MIN_TEST_DELAY_NANOS);
       }
     }
+  }
+
+  /** A report omits the tasks that are restoring, whose sizes only the metadata has. */
+  private long sumStateBytes(LeaderInput.Load report) {
+    Replica replica = context.replica();
+    return Math.max(
+        report.tasks().stream().mapToLong(TaskLoad::stateBytes).sum(),
+        replica.getMetadata().getJobTable().getAssignments().stream()
+            .filter(owner -> owner.nodeId().equals(report.nodeId()))
+            .mapToLong(owner -> replica.getStateBytes(owner.task()))
+            .sum());
   }
 
   private boolean isLate(String nodeId, TaskLoad load) {
