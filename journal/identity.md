@@ -87,6 +87,23 @@ cluster's first entry and continued. That entry always begins a term, so the met
 Workers then exited needlessly in 6 of 850 seeds, even after a plain restart. They had received a restarted server's journal position
 through their machine's server, and recorded it for the previous start. Journal positions now carry their start token.
 
+## A worker that misses a restore
+
+One of three servers was down since the copy, so its copy lacked nothing. The other two were started 15 s apart, and the worker took
+each for a minority's loss. Its tasks continued on the older logs, and 100 new records were not flushed within 60 s of simulated time
+(`inputAfterAStaggeredRestoreIsReadable`). Only the last option below was built.
+
+| Option | Why not |
+|---|---|
+| The worker counts contradictions for longer | It writes before the second server starts, and unrelated losses would end it |
+| An owner ignores confirmations from a member that has lost entries | The append does the damage: it carries durable and trim marks, also to the intact member |
+| An owner reads its last entry back after each member's restart | Every append, poll and publication needs that gate, and a relayed append passes no handshake |
+| **The first controller after a restart raises the epochs of the workers' tasks** | Chosen. It detects nothing and ends no process |
+
+Members used to learn an epoch only from its seal, which left the old owner time to write. They now also take it from their metadata,
+which includes their own registration and therefore the new epochs. The cost is one recovery of each worker's tasks whenever a server
+becomes the controller before its process is registered, as after every restart of all servers.
+
 ## Leaving a cluster without a supervisor
 
 Empty servers cannot know that an unreachable cluster exists, so they found one, and leave it later. Resetting Raft, the

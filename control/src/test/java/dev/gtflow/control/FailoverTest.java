@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.control.metadata.Failover;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,13 +108,24 @@ class FailoverTest {
     TestCluster cluster = TestCluster.startCluster(1, 3, 9);
     JobInfo job = cluster.createJob("job", 8, 4);
     cluster.nodes.forEach(node -> node.getProcess().kill());
+    Set<TaskAssignment> receivedAssignments = new HashSet<>();
     for (TestNode node : cluster.nodes) {
       node.startProcess();
+      node.getView()
+          .addListener(() -> receivedAssignments.addAll(node.getView().getLocalAssignments()));
       cluster.simulator.runFor(Duration.ofMillis(700));
     }
 
     assertThat(cluster.listTaskCounts()).containsOnly(1);
-    assertThat(cluster.listEpochs(job)).containsOnly(2L);
+    assertThat(receivedAssignments)
+        .extracting(TaskAssignment::task)
+        .containsExactlyInAnyOrderElementsOf(job.listTasks());
+    // On a worker, epoch 2 only fences the previous process.
+    for (TestNode node : cluster.nodes) {
+      assertThat(node.getView().getLocalAssignments())
+          .extracting(TaskAssignment::epoch)
+          .containsExactly(node.getControl().getRole() == NodeRole.WORKER ? 3L : 2L);
+    }
   }
 
   @Test

@@ -32,21 +32,19 @@ final class ClusterRestore {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterRestore.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private record Read(List<StampedEvent> events, Cursor cursor) {}
+  record Read(List<StampedEvent> events, Cursor cursor) {}
 
-  private final FaultSchedule schedule;
   private final Simulator simulator;
   private final Workload workload;
   private final SimulatedCluster cluster;
 
-  ClusterRestore(FaultSchedule schedule) {
-    this.schedule = schedule;
-    simulator = schedule.getSimulator();
-    workload = schedule.getWorkload();
+  ClusterRestore(Simulator simulator, Workload workload) {
+    this.simulator = simulator;
+    this.workload = workload;
     cluster = workload.getCluster();
   }
 
-  void restoreAndCheckCursors() {
+  void restoreAndCheckCursors(FaultSchedule schedule) {
     workload.resumeInput();
     Read beforeCopy = readLedger(ReaderOptions.TO_END);
     workload.runFor(schedule.drawDuration().dividedBy(4));
@@ -90,7 +88,7 @@ final class ClusterRestore {
     }
   }
 
-  private void sendRecords(int recordCount) {
+  void sendRecords(int recordCount) {
     AsyncProducer producer =
         new AsyncProducer(
             cluster.connect(cluster.startClient(Permission.PRODUCE)),
@@ -106,7 +104,7 @@ final class ClusterRestore {
     simulator.await(cluster.startAdminClient().flushJob(ChannelTypesJob.NAME, TIMEOUT), TIMEOUT);
   }
 
-  private Read readLedger(ReaderOptions options) {
+  Read readLedger(ReaderOptions options) {
     SimulatedProcess client = cluster.startClient(Permission.READ);
     AsyncReader reader =
         new AsyncReader(

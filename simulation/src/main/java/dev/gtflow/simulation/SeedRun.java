@@ -93,7 +93,8 @@ final class SeedRun {
     workload.awaitCommand();
     long recordCount = workload.verifyStoredOutput();
     if (faults.contains(Fault.CLUSTER_RESTORE)) {
-      new ClusterRestore(schedule).restoreAndCheckCursors();
+      new ClusterRestore(schedule.getSimulator(), schedule.getWorkload())
+          .restoreAndCheckCursors(schedule);
     }
     return new Result(faultCount, recordCount, simulator.getTraceHash());
   }

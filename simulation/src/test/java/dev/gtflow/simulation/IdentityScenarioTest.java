@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeNode;
@@ -184,6 +185,30 @@ class IdentityScenarioTest {
   }
 
   @Test
+  void serverThatALateWitnessRefusesRejoinsAfterARestart() {
+    startCluster(5);
+    servers.subList(1, 5).forEach(server -> server.getProcess().kill());
+    SimulatedDisk copy = servers.get(1).getDisk().copy();
+    servers.get(1).ensureRunning();
+    workload.runFor(Duration.ofSeconds(2));
+    servers.get(0).getProcess().kill();
+    mountDisk(1, copy);
+    servers.subList(2, 5).forEach(SimulatedNode::ensureRunning);
+    workload.waitUntil("the election", servers.get(1)::isConnected, TIMEOUT);
+    workload.runFor(Duration.ofSeconds(1));
+    List<Throwable> haltCauses = new ArrayList<>();
+    servers.get(1).getProcess().setHaltHandler(haltCauses::add);
+    servers.get(0).ensureRunning();
+    workload.runFor(Duration.ofSeconds(2));
+    assertThat(haltCauses).singleElement().asString().contains("the disk is old");
+
+    servers.get(1).ensureRunning();
+
+    verifyOutput();
+    assertThat(servers.get(1).getNode().getControl().isVoter()).isTrue();
+  }
+
+  @Test
   void serverWithDamagedJournalStillVotes() {
     startCluster(3);
     servers.subList(0, 2).forEach(server -> server.getProcess().kill());
@@ -256,15 +281,7 @@ class IdentityScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void workerThatOutlivesARestoreExitsAndLeavesTheServersIntact(boolean isRestartedAfterCopy) {
-    startCluster(3);
-    SimulatedNode worker = cluster.addWorker(0);
-    workload.waitUntil("the worker's start", worker::isConnected, TIMEOUT);
-    for (SimulatedNode server : servers) {
-      workload.awaitOperation(
-          "the drain",
-          workload.getAdmin().changeNode(server.getId(), ChangeNode.Action.DRAIN, TIMEOUT));
-    }
-    workload.runFor(Duration.ofSeconds(3));
+    SimulatedNode worker = startClusterWithAllTasksOnWorker();
     List<SimulatedDisk> copies = servers.stream().map(server -> server.getDisk().copy()).toList();
     if (isRestartedAfterCopy) {
       servers.forEach(SimulatedNode::restartProcess);
@@ -272,6 +289,41 @@ class IdentityScenarioTest {
     workload.runFor(Duration.ofSeconds(4));
 
     restoreServersAndExpectExit(copies, worker);
+  }
+
+  /** Server 0 lacks no write, and the other two never contradict the worker at the same time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inputAfterAStaggeredRestoreIsReadable(boolean isRestartedAfterCopy) {
+    SimulatedNode worker = startClusterWithAllTasksOnWorker();
+    servers.get(0).getProcess().kill();
+    workload.runFor(Duration.ofSeconds(5));
+    List<SimulatedDisk> copies = servers.stream().map(server -> server.getDisk().copy()).toList();
+    if (isRestartedAfterCopy) {
+      servers.subList(1, 3).forEach(SimulatedNode::restartProcess);
+      workload.runFor(Duration.ofSeconds(15));
+    }
+    workload.runFor(Duration.ofSeconds(3));
+    workload.stopClients();
+    servers.forEach(server -> server.getProcess().kill());
+    simulator.runFor(Duration.ofSeconds(5));
+    worker
+        .getProcess()
+        .setHaltHandler(cause -> assertThat(cause).hasMessageContaining("older copies"));
+
+    mountDisk(0, copies.get(0));
+    mountDisk(1, copies.get(1));
+    simulator.runFor(Duration.ofSeconds(15));
+    mountDisk(2, copies.get(2));
+    simulator.runFor(Duration.ofSeconds(5));
+    worker.ensureRunning();
+
+    ClusterRestore restore = new ClusterRestore(simulator, workload);
+    restore.sendRecords(100);
+    assertThat(restore.readLedger(ReaderOptions.TO_END).events())
+        .filteredOn(event -> event.key().startsWith("restored-"))
+        .doesNotHaveDuplicates()
+        .hasSize(100);
   }
 
   /** The worker owns no log and no server restarts, so only the metadata shows the restore. */
@@ -354,6 +406,19 @@ class IdentityScenarioTest {
 
     assertThat(worker.getNode().getControl().isVoter()).isTrue();
     assertThat(fetchPresentTolerance()).as("with two of four voters on one machine").isZero();
+  }
+
+  private SimulatedNode startClusterWithAllTasksOnWorker() {
+    startCluster(3);
+    SimulatedNode worker = cluster.addWorker(0);
+    workload.waitUntil("the worker's start", worker::isConnected, TIMEOUT);
+    for (SimulatedNode server : servers) {
+      workload.awaitOperation(
+          "the drain",
+          workload.getAdmin().changeNode(server.getId(), ChangeNode.Action.DRAIN, TIMEOUT));
+    }
+    workload.runFor(Duration.ofSeconds(3));
+    return worker;
   }
 
   private void restoreServersAndExpectExit(List<SimulatedDisk> copies, SimulatedNode worker) {

@@ -46,6 +46,23 @@ class LogTest {
     assertThat(readEntries(openLog(0))).isEqualTo(appendedEntries);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void membersFenceASupersededOwnerBeforeTheSeal(boolean isAppend) {
+    Log log = openLog(0);
+    getServer(0).getReplica().withholdMetadata(Duration.ofMinutes(1).toNanos());
+    cluster.controller.assignTask(logId.task(), getServer(1).getId());
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(fencedEpochs).isEmpty();
+
+    CompletableFuture<Void> confirmation =
+        isAppend ? log.append(Bytes.encodeUtf8("late")) : log.confirmOwnership();
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(confirmation).isNotDone();
+    assertThat(fencedEpochs).containsExactly(1L);
+  }
+
   @Test
   void takesOverWithinTwentyMilliseconds() {
     appendEntries(openLog(0), 10);

@@ -15,6 +15,7 @@ import dev.gtflow.control.raft.Voter;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -22,6 +23,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Network;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,12 +58,16 @@ public final class Controller {
   private final Scheduler scheduler;
   private final MembershipManager membership;
   private long graceEndNanos;
+  private boolean isFencingDue;
   private boolean isCommitting;
   private long nextCommitNanos;
   private long scheduledNanos = Long.MAX_VALUE;
   private Cancellable timer = Cancellable.NONE;
 
-  /** With {@code isClusterRestart}, early nodes are not loaded with the tasks of slower ones. */
+  /**
+   * With {@code isClusterRestart}, the workers' tasks get new epochs, and early nodes are not
+   * loaded with the tasks of slower ones.
+   */
   public Controller(
       ControlContext context,
       RaftGroup raft,
@@ -75,6 +81,7 @@ public final class Controller {
     term = replica.getMetadata().getTerm();
     startNanos = loop.nowNanos();
     graceEndNanos = isClusterRestart ? startNanos + RESTART_GRACE_NANOS : startNanos;
+    isFencingDue = isClusterRestart;
     health = new HealthMonitor(context, raft, prober, reachability, this::proposeCommand);
     preparer = new MovePreparer(context, () -> scheduleStep(0));
     scheduler = new Scheduler(context, preparer);
@@ -184,6 +191,9 @@ public final class Controller {
     commit.whenComplete(
         (result, failure) -> {
           isCommitting = false;
+          if (failure == null) {
+            isFencingDue = false;
+          }
           scheduleStep(failure == null ? 0 : context.timeouts().getHeartbeatNanos());
         });
   }
@@ -199,6 +209,9 @@ public final class Controller {
           health.observeCommand(command);
           reportCommand(draft, command);
         };
+    if (isFencingDue) {
+      fenceWorkerTasks(draft, appender);
+    }
     proposals.drainBatch(draft, appender);
     publishServerSets(draft, appender);
     health.updateHealth(draft, appender);
@@ -208,6 +221,24 @@ public final class Controller {
     }
     membership.listCompletedRemovals(draft).forEach(appender);
     return batch;
+  }
+
+  /**
+   * The servers may have been restored from older copies, so the tasks that outlived them must
+   * recover from their logs. This precedes every registration, and thus every write to a log.
+   */
+  private static void fenceWorkerTasks(Metadata draft, Consumer<Command> batch) {
+    Map<TaskId, String> owners = new LinkedHashMap<>();
+    for (TaskAssignment owner : draft.getJobTable().getAssignments()) {
+      draft
+          .getNodeTable()
+          .findRun(owner.nodeId(), owner.startId())
+          .filter(node -> node.role() == NodeRole.WORKER)
+          .ifPresent(worker -> owners.put(owner.task(), worker.id()));
+    }
+    if (!owners.isEmpty()) {
+      batch.accept(new Command.Assign(owners));
+    }
   }
 
   private void publishServerSets(Metadata draft, Consumer<Command> batch) {

@@ -6,6 +6,7 @@ import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.SegmentId;
+import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
@@ -201,7 +202,10 @@ public final class ShardServer {
     CompletableFuture<MarksReply> result = new CompletableFuture<>();
     Runnable reply =
         () -> {
-          LogMarks marks = journal.getMarks(segment.log());
+          LogMarks marks =
+              journal
+                  .getMarks(segment.log())
+                  .mergeWith(new LogMarks(getLatestEpoch(segment), 0, 0, 0));
           result.complete(
               new MarksReply(
                   publishPosition(),
@@ -256,11 +260,18 @@ public final class ShardServer {
   }
 
   private boolean rejectStaleEpoch(SegmentId segment, LogMarks marks) {
-    boolean isStale = marks.epoch() < getJournal(segment).getMarks(segment.log()).epoch();
+    boolean isStale = marks.epoch() < getLatestEpoch(segment);
     if (isStale) {
       metrics.countStaleEpochRejection("log");
     }
     return isStale;
+  }
+
+  /** An owner that has outlived a restore must be rejected even before its successor's seal. */
+  private long getLatestEpoch(SegmentId segment) {
+    return Math.max(
+        getJournal(segment).getMarks(segment.log()).epoch(),
+        view.findAssignment(segment.log().task()).map(TaskAssignment::epoch).orElse(0L));
   }
 
   private void sendResult(Peer owner, AppendShard append, AppendStatus status) {
