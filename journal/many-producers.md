@@ -1,7 +1,7 @@
 # Ten thousand producers
 
 `gtflow bench --producers 2500 --separate-clients` sent to three servers, so each server had 10,000 connections. In the first
-two sections every client had a thread of its own. [Performance](../docs/performance.md#many-producers) has the present figures.
+two sections every client had a thread of its own. [Another entry](measurements-0.1.0.md#many-producers) has the resulting figures.
 
 ## A retry storm
 

@@ -28,6 +28,8 @@ The same code still differs by about 4% between two compilations. The jobs are t
 | Prefetch batches of 64, 128 or 256 records | Plain fleet; the example | 0.99 to 1.05; 1.01 to 1.06 | No |
 | Loading input 1 KiB ahead while record lengths are walked | The example | 0.97 to 1.08 | No |
 | Loading each prefetched row again, two records before its use | The example | 0.99 to 1.05 | No |
+| Prefetching rows with stores instead of loads | The example; its tasks on four clusters | 0.95 to 1.00; 0.92 to 1.04 | No |
+| Loading the whole string cache for each batch | Plain fleet | 0.97 to 0.99 | No |
 
 On three servers, side by side, the plain fleet job went from 779 to 606 ns an event, and its `billing` p99 from 353 to 339 ms.
 
