@@ -45,3 +45,6 @@ would start in the interpreter.
 The key table doubled, so a row was counted twice, and a record of a key and a number took 128 bytes where version 0.1.0 counted 110. A job near its
 state limit would have stalled after the upgrade, as `HotStandbyTest` did. The table now grows by a quarter and a row counts one and a half times: 92 bytes. A record of more than about
 six words still takes more than its encoded form did.
+
+About 1.4 times as many keys now fit. One store was filled to the state limit with records of 1, 6 and 24 numbers, on six heaps from 192 MiB to 3 GiB with the
+serial collector. None ran out of memory; the longest insertion took 1.6 s, where it had taken 1.3 s.
