@@ -13,14 +13,14 @@ class AccountsJobTest {
     JobTester.forEachSeed(
         new AccountsJob(),
         tester -> {
-          tester.sendLines("payments", "alice,10.00", "alice,ten", "alice,-2.5");
+          tester.sendLines("payments", "alice,10.00", "alice,ten", "alice,-2.5", "alice,0.009");
           tester.flush();
 
           assertThat(tester.readSink("balances", Balance.class))
               .containsExactly(new Balance("alice", 1000), new Balance("alice", 750));
           assertThat(tester.readSink("invalid-lines", DeadLetter.class))
               .extracting(DeadLetter::record)
-              .containsExactly("alice,ten");
+              .containsExactlyInAnyOrder("alice,ten", "alice,0.009");
         });
   }
 }

@@ -29,6 +29,7 @@ final class ServerRemoval {
 
   private static CompletableFuture<Void> requestUntilAccepted(
       SimulatedCluster cluster, Supplier<CompletableFuture<Void>> request) {
+    cluster.clearCutOffs();
     Map<SimulatedNode, SimulatedProcess> remaining =
         cluster.getServers().stream()
             .collect(Collectors.toMap(server -> server, SimulatedNode::getProcess));
@@ -42,7 +43,7 @@ final class ServerRemoval {
                       .filter(
                           entry ->
                               entry.getValue().isAlive()
-                                  && !cluster.wasCutOffDuringRemoval(entry.getKey()))
+                                  && !cluster.wasCutOff(entry.getKey()))
                       .count();
               if (!failure.getCode().equals(NodeCatalog.NODE_CONFLICT)
                   || 2 * aliveCount > remaining.size()) {

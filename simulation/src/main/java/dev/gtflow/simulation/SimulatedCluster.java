@@ -134,7 +134,6 @@ final class SimulatedCluster {
   /** Stops counting {@code server} as a member. It keeps running until {@link #finishRemoval}. */
   void beginRemoval(SimulatedNode server) {
     servers.remove(server);
-    cutOffNodes.clear();
     // The manual says to update the lists before the last of their machines goes.
     if (!hasEnoughSeeds()) {
       serverAddresses = listServerAddresses();
@@ -147,7 +146,11 @@ final class SimulatedCluster {
     cutOffNodes.add(node);
   }
 
-  boolean wasCutOffDuringRemoval(SimulatedNode node) {
+  void clearCutOffs() {
+    cutOffNodes.clear();
+  }
+
+  boolean wasCutOff(SimulatedNode node) {
     return cutOffNodes.contains(node);
   }
 
