@@ -47,6 +47,13 @@ class FormatDescriptionTest {
   }
 
   @Test
+  void describesExactlyTheCurrentEncodings() throws IOException {
+    assertThat(FormatDescription.describeTypes(ROOTS, FormatLevel.CURRENT))
+        .as("raise the level if it was released, then run with -Dgtflow.describeFormats=true")
+        .containsExactlyInAnyOrderElementsOf(Files.readAllLines(getPath(FormatLevel.CURRENT)));
+  }
+
+  @Test
   @EnabledIfSystemProperty(named = "gtflow.describeFormats", matches = "true")
   void writeDescription() throws IOException {
     Files.write(
