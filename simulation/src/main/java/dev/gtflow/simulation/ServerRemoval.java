@@ -41,9 +41,7 @@ final class ServerRemoval {
               long aliveCount =
                   remaining.entrySet().stream()
                       .filter(
-                          entry ->
-                              entry.getValue().isAlive()
-                                  && !cluster.wasCutOff(entry.getKey()))
+                          entry -> entry.getValue().isAlive() && !cluster.wasCutOff(entry.getKey()))
                       .count();
               if (!failure.getCode().equals(NodeCatalog.NODE_CONFLICT)
                   || 2 * aliveCount > remaining.size()) {
