@@ -55,3 +55,9 @@ across a shuffle was paid twice or never. A repartitioning under a backlog rolle
 
 The same section routes waiting records by a new key selector. Retired tasks now write one snapshot without their keyed state, and
 retired plans keep only their sources and sinks.
+
+## Aborting while the jar is checked
+
+The metadata has no record of an upgrade whose jar is still being checked. The first fix let every abort change the definition's checksum, which cancelled
+such upgrades, but the abort could not know that, and reported a failure. 45 of 20,400 simulation seeds caught a refused abort that had cancelled a change.
+A check that takes over a second now stages the jar's group, as an upload does, and a refused abort writes nothing.

@@ -47,20 +47,15 @@ final class JobLifecycle {
     if (!ReconfigurationSteps.listUsedGroups(job, definition).equals(job.groups())) {
       return steps.abortUpload(job, request.operationId());
     }
-    CompletableFuture<JobInfo> fenced =
-        AdminContext.isSettled(job)
-            ? steps.abortChecks(job, request.operationId())
-            : CompletableFuture.completedFuture(job);
-    return fenced.thenApply(
-        result -> {
-          if (definition.reconfiguration().flatMap(Reconfiguration::failure).isEmpty()) {
-            throw new RequestException(
-                AdminErrors.INVALID_REQUEST,
-                "job \"%s\" has no unfinished upgrade or repartitioning; any check of a new jar is cancelled"
-                    .formatted(job.name()));
-          }
-          return result;
-        });
+    if (definition.reconfiguration().flatMap(Reconfiguration::failure).isEmpty()) {
+      throw new RequestException(
+          AdminErrors.INVALID_REQUEST,
+          "job \"" + job.name() + "\" has no unfinished upgrade or repartitioning");
+    }
+    // Success must also hold for an upgrade that the metadata does not show yet.
+    return ReconfigurationSteps.hasBegun(job, request.operationId())
+        ? CompletableFuture.completedFuture(job)
+        : steps.abortUpload(job, request.operationId());
   }
 
   private CompletableFuture<JobInfo> setState(FindJob.JobVersion expected, JobState state) {

@@ -111,22 +111,6 @@ final class ReconfigurationSteps {
     return context.getJobCatalog().updateJob(createSettledJob(job, job.state(), definition), false);
   }
 
-  /**
-   * Fails the upgrades that are still checking their jar. The metadata has no record of them, so
-   * this changes the definition's checksum, and keeps the outcome of the latest change.
-   */
-  CompletableFuture<JobInfo> abortChecks(JobInfo job, long operationId) {
-    JobDefinition definition = JobDefinitions.decodeDefinition(job);
-    JobDefinition changed =
-        definition
-            .reconfiguration()
-            .map(
-                last ->
-                    definition.withReconfiguration(last.withStartMillis(last.startMillis() + 1)))
-            .orElseGet(() -> definition.finishReconfiguration(operationId, "", Optional.empty()));
-    return context.getJobCatalog().updateJob(createSettledJob(job, job.state(), changed), false);
-  }
-
   /** Returns whether operation {@code operationId} has begun the job's latest change. */
   static boolean hasBegun(JobInfo job, long operationId) {
     return JobDefinitions.decodeDefinition(job)

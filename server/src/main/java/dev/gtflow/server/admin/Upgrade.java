@@ -35,6 +35,7 @@ final class Upgrade {
   private static final String RUNTIME_PARAMETER_PREFIX = "gtflow.";
 
   private static final long COMPARISON_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final long MAX_UNRECORDED_CHECK_NANOS = SECONDS.toNanos(1);
 
   private final AdminContext context;
   private final UpgradeJob request;
@@ -122,9 +123,7 @@ final class Upgrade {
   }
 
   private CompletableFuture<Void> changeCode(Bytes jar, boolean isOldJar) {
-    return context
-        .builder()
-        .buildJob(jar, parameters, job -> createPlan(job.graph()))
+    return checkJar(jar)
         .thenCompose(
             plan -> {
               TaskLimit.checkPlanChange(context.getCluster(), oldDefinition.plan(), plan);
@@ -134,6 +133,54 @@ final class Upgrade {
                           .retryConflicts(isActive, () -> storeCode(plan, jar, isOldJar))
                           .thenCompose(begun -> awaitOutcome()));
             });
+  }
+
+  /** A long check is recorded in the metadata as an upload is, so that an abort finds it. */
+  private CompletableFuture<ExecutionPlan> checkJar(Bytes jar) {
+    CompletableFuture<ExecutionPlan> check =
+        context.builder().buildJob(jar, parameters, job -> createPlan(job.graph()));
+    CompletableFuture<Boolean> isLong = new CompletableFuture<>();
+    check.whenComplete((plan, failure) -> isLong.complete(false));
+    if (!options.isDryRun()) {
+      context
+          .services()
+          .getMainLoop()
+          .schedule(MAX_UNRECORDED_CHECK_NANOS, () -> isLong.complete(true));
+    }
+    return isLong.thenCompose(mustRecord -> mustRecord ? recordCheck(check) : check);
+  }
+
+  private CompletableFuture<ExecutionPlan> recordCheck(CompletableFuture<ExecutionPlan> check) {
+    JobInfo job = context.getJob(request.job());
+    if (hasBegun(job)) {
+      return check;
+    }
+    requireUnchanged(job);
+    CompletableFuture<JobInfo> staging = stageArtifactGroup(job);
+    // A conflict of either update needs no retry: another change has replaced the groups.
+    return staging
+        .handle((staged, conflict) -> true)
+        .thenCompose(unused -> check)
+        .exceptionallyCompose(
+            rejection ->
+                staging
+                    .thenCompose(staged -> replaceStagedGroups(staged, List.of()))
+                    .handle((unstaged, conflict) -> true)
+                    .thenCompose(unused -> check));
+  }
+
+  /** Each attempt gets a fresh group, which replaces that of an abandoned attempt. */
+  private CompletableFuture<JobInfo> stageArtifactGroup(JobInfo job) {
+    return replaceStagedGroups(job, List.of(Deployment.createArtifactGroup(job.version())));
+  }
+
+  private CompletableFuture<JobInfo> replaceStagedGroups(JobInfo job, List<TaskGroup> staged) {
+    List<TaskGroup> groups =
+        new ArrayList<>(ReconfigurationSteps.listUsedGroups(job, oldDefinition));
+    groups.addAll(staged);
+    return context
+        .getJobCatalog()
+        .updateJob(job.withContent(job.state(), groups, job.definition()), false);
   }
 
   private CompletableFuture<Void> applyUnlessRefused(Supplier<CompletableFuture<?>> change) {
@@ -164,15 +211,10 @@ final class Upgrade {
     if (isOldJar) {
       return beginChange(job, plan, oldDefinition.artifact());
     }
-    // A fresh group for each attempt. It replaces that of an abandoned attempt, if there is one.
-    TaskGroup newGroup = Deployment.createArtifactGroup(job.version());
-    List<TaskGroup> groups =
-        new ArrayList<>(ReconfigurationSteps.listUsedGroups(job, oldDefinition));
-    groups.add(newGroup);
-    JobDefinition.Artifact artifact = new JobDefinition.Artifact(newGroup.id(), jar.length());
-    return context
-        .getJobCatalog()
-        .updateJob(job.withContent(job.state(), groups, job.definition()), false)
+    JobDefinition.Artifact artifact =
+        new JobDefinition.Artifact(
+            Deployment.createArtifactGroup(job.version()).id(), jar.length());
+    return stageArtifactGroup(job)
         .thenCompose(
             staged ->
                 context

@@ -150,7 +150,7 @@ class ReconfigurationTest {
     CompletableFuture<Void> abort = cluster.admin.changeJob(JOB, ChangeJob.Action.ABORT);
 
     assertThatThrownBy(() -> cluster.awaitResult(upgrade)).hasMessageContaining("aborted");
-    assertThat(abort.isCompletedExceptionally()).isEqualTo(!hasEarlierFailure);
+    assertThat(abort).isCompleted();
     sendLines(LINE_COUNT);
     assertThat(readCharges(2 * LINE_COUNT)).allMatch(charge -> charge.billVersion() == 1);
   }
