@@ -90,3 +90,22 @@ Both ran on e1f08cb, whose start and deploy took 35 s, and whose longest latency
   would move that time out of the load without shortening it, and could not run the job's own code; it was not built.
 
 A model of 109 processes on 8 cores was of little use for timing: nine servers' fixed costs saturated it, and two such machines differed by a factor of 1.5.
+
+## Against the release
+
+The baseline above, e1f08cb, had itself become much slower than the release, which was noticed only when the two were finally run on one machine.
+Which of the changes between them cost that is not known. Seconds 45 to 60, one run each:
+
+| Version | Cores | `billing` p99 | Longest latency of the cold start | Cores in `storm-shuffle` |
+|---|---|---|---|---|
+| 1b45a35 | 8.2 | 554 ms | 7.5 s | |
+| 4d7de96 | 10.0 | 574 ms | 11.9 s | 21.6\* |
+| The same, with short slices below 2,000 records a second instead of 10,000 | 9.1\* | 516 ms | 13.9 s | 15.7 |
+
+\* On a busier host. The last row is from another machine of the same type.
+
+Each task here gets about 5,000 records a second, and so runs [slices of seven records](timers.md). The lower threshold was not adopted, because it fails
+`codeThatTurnsSlowReturnsWithinASecond`. A slice that could end early when job code turns slow would serve both.
+
+When a paused server resumed, other keys waited up to 4.8 s. The likely cause is that 400 logs widen their segments and audit them at once, and each
+publication wakes every node. That was not confirmed, nor compared with the release or with forwarding off.
