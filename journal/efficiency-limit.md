@@ -59,3 +59,6 @@ One pair of clusters each, side by side. None was kept.
 | Early compilation at 0.01 of the thresholds instead of 0.03 | 450 | 459 |
 
 Without its write barriers on the record path, G1 took 369 ns where the serial collector took 363. That change alone took G1's truck tasks from 263 to 255 ns.
+
+Raising the C2 thresholds twentyfold for all but the per-batch code did not help either. In one side-by-side run on a busy host, the default gave
+1.42 million events per CPU-second, all invocation thresholds raised 1.23, and `Tier4InvocationThreshold` alone 1.36.
