@@ -108,9 +108,12 @@ final class GroupCommitter {
 
   /** Returns whether the next batch is at its bound, so that requests must be dropped. */
   boolean isOverloaded() {
+    // Tasks release memory only after a commit, so a small batch is admitted even if no memory is
+    // available. It scales with the budget, or the batches alone could exceed a small one.
+    long guaranteedBytes = Math.min(MAX_DELAYED_BYTES, budget.getLimitBytes() / 16);
     return collecting.byteCount >= MAX_QUEUED_BYTES
         || collecting.callbacks.size() >= MAX_CALLBACK_COUNT
-        || (collecting.byteCount >= MAX_DELAYED_BYTES && budget.getAvailableBytes() == 0);
+        || (collecting.byteCount >= guaranteedBytes && budget.getAvailableBytes() == 0);
   }
 
   /** Returns why shards cannot be written, until a periodic probe finds free space again. */

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ final class Machine {
   final SimulatedDisk disk;
   SimulatedProcess process;
   Journal journal;
+  OptionalLong memoryLimitBytes = OptionalLong.empty();
   StorageSettings settings = StorageSettings.DEFAULT.withJournalFileBytes(FILE_BYTES);
 
   Machine(long seed) {
@@ -43,6 +45,7 @@ final class Machine {
 
   void openJournal() {
     process = simulator.startNode(new Peer("host", 1), disk);
+    memoryLimitBytes.ifPresent(process::setMemoryLimit);
     journal =
         simulator.await(
             Journal.open(process, LogId.Kind.CHECKPOINT, settings, new Metrics(), () -> {}),
