@@ -87,6 +87,11 @@ cluster's first entry and continued. That entry always begins a term, so the met
 Workers then exited needlessly in 6 of 850 seeds, even after a plain restart. They had received a restarted server's journal position
 through their machine's server, and recorded it for the previous start. Journal positions now carry their start token.
 
+In seed 3007044, a plain restart of the only server ended a worker. A delayed frame of start 3 arrived after the worker had accepted
+start 4, and before its metadata had that registration. Start 3's claim lacks start 4, so it looked like an older copy. Ignoring every
+predecessor would leave the worker refusing forever if that process really resumes. The worker now still refuses a registered process
+at once, but probes its address, and counts the contradiction unless another process of that server answers.
+
 ## A worker that misses a restore
 
 One of three servers was down since the copy, so its copy lacked nothing. The other two were started 15 s apart, and the worker took

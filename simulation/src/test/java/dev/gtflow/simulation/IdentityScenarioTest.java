@@ -15,6 +15,7 @@ import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.identity.SupersededException;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.NetworkFaults;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
@@ -289,6 +290,30 @@ class IdentityScenarioTest {
     workload.runFor(Duration.ofSeconds(4));
 
     restoreServersAndExpectExit(copies, worker);
+  }
+
+  /** Duplicates of the killed process's frames arrive after the first frames of its successor. */
+  @Test
+  void lateFramesOfARestartedServerDoNotHaltAWorker() {
+    startCluster(1);
+    SimulatedNode worker = cluster.addWorker(0);
+    workload.waitUntil("the worker's start", worker::isConnected, TIMEOUT);
+    workload.awaitOperation(
+        "the drain",
+        workload.getAdmin().changeNode(servers.get(0).getId(), ChangeNode.Action.DRAIN, TIMEOUT));
+    List<Throwable> haltCauses = new ArrayList<>();
+    worker.getProcess().setHaltHandler(haltCauses::add);
+    simulator.getNetwork().setFaults(new NetworkFaults(0, 1, 0, Duration.ofSeconds(1)));
+
+    for (int restartCount = 0; restartCount < 5; restartCount++) {
+      workload.runFor(Duration.ofSeconds(2));
+      servers.get(0).restartProcess();
+    }
+    simulator.getNetwork().setFaults(NetworkFaults.NONE);
+    workload.runFor(Duration.ofSeconds(6));
+
+    assertThat(haltCauses).isEmpty();
+    verifyOutput();
   }
 
   /** Server 0 lacks no write, and the other two never contradict the worker at the same time. */

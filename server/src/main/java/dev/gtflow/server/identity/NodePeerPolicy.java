@@ -14,6 +14,7 @@ import dev.gtflow.protocol.identity.Refusal;
 import dev.gtflow.protocol.identity.SupersededException;
 import dev.gtflow.protocol.net.Peer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +39,7 @@ final class NodePeerPolicy implements PeerPolicy {
   private final BooleanSupplier isReady;
   private final Consumer<ProcessIdentity> peerListener;
   private final Map<String, Long> contradictionNanosByServerId = new HashMap<>();
+  private final Set<Long> probedStartIds = new HashSet<>();
   private boolean isProbing;
   private Optional<String> recentRefusal = Optional.empty();
 
@@ -115,7 +117,7 @@ final class NodePeerPolicy implements PeerPolicy {
   @Override
   public void onPeerRefused(Peer address, ProcessIdentity remote, Refusal refusal) {
     if (refusal.kind() == Refusal.Kind.OTHER_HISTORY) {
-      recordContradiction(remote.nodeId(), refusal);
+      verifyContradiction(address, remote, refusal);
     }
     // A misconfigured peer keeps retrying.
     if (recentRefusal.isEmpty()) {
@@ -167,6 +169,32 @@ final class NodePeerPolicy implements PeerPolicy {
                     .formatted(node.pid(), node.address()));
   }
 
+  /**
+   * After a restart, the metadata names the previous process for a while, and that process's last
+   * frames can arrive after its successor's. They are refused, but are no evidence of a restore.
+   */
+  private void verifyContradiction(Peer address, ProcessIdentity server, Refusal refusal) {
+    if (!isRegistered(server)) {
+      recordContradiction(server.nodeId(), refusal);
+    } else if (probedStartIds.add(server.startId())) {
+      environment
+          .getNetwork()
+          .probeAddress(address)
+          .whenComplete(
+              (result, failure) -> {
+                probedStartIds.remove(server.startId());
+                // The successor's disk is checked in its own handshake.
+                boolean hasSuccessor =
+                    result != null
+                        && result.process().nodeId().equals(server.nodeId())
+                        && result.process().startId() != server.startId();
+                if (!hasSuccessor) {
+                  recordContradiction(server.nodeId(), refusal);
+                }
+              });
+    }
+  }
+
   private void recordContradiction(String serverId, Refusal refusal) {
     contradictionNanosByServerId.put(serverId, environment.getMainLoop().nowNanos());
     if (exceedsTolerance(serverId)) {
@@ -179,12 +207,15 @@ final class NodePeerPolicy implements PeerPolicy {
 
   /** Audits repair a minority's lost writes, once another server has shown it to be registered. */
   private boolean isLossTolerated(ProcessIdentity server) {
+    return isRegistered(server) && !exceedsTolerance(server.nodeId());
+  }
+
+  private boolean isRegistered(ProcessIdentity server) {
     return control
-            .getClusterView()
-            .findNode(server.nodeId())
-            .filter(node -> node.startId() == server.startId())
-            .isPresent()
-        && !exceedsTolerance(server.nodeId());
+        .getClusterView()
+        .findNode(server.nodeId())
+        .filter(node -> node.startId() == server.startId())
+        .isPresent();
   }
 
   /** Counts {@code serverId} and the other servers that have just contradicted this worker. */
