@@ -246,6 +246,26 @@ class RepairTest {
   }
 
   @Test
+  void servesRepairedShardsAfterARestartOfAServerThatRejoinedWithAnotherShardIndex() {
+    startNarrowCluster();
+    // One entry stays in the last journal file, which is loaded again at a restart.
+    appendEntries(1);
+    for (String memberId : List.of("s001", "s002")) {
+      cluster.controller.setStripeGroups(
+          new StripeGroups(1, List.of(List.of("s000", memberId, "s003"))));
+      cluster.simulator.runFor(Duration.ofSeconds(20));
+    }
+    assertThat(cluster.controller.getSegmentList(LOG).segments().get(0).members().get(1).nodeId())
+        .isEqualTo("s002");
+
+    getServer(0).getDisk().failReadsIf(path -> true);
+    cluster.servers.subList(2, 4).forEach(TestServer::powerOff);
+    cluster.startServers(List.of(getServer(2)));
+
+    assertReadableWithout(List.of(getServer(3)));
+  }
+
+  @Test
   void copiesNothingForADeadServerAndOneShardOfEachEntryAfterItsRemoval() {
     startNarrowCluster();
     appendEntries(100);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -427,6 +428,21 @@ public final class Journal {
     index.deleteMarks(isDeleted);
     committer.scheduleWrite();
     startMaintenance();
+  }
+
+  /**
+   * Deletes the appended shards of each segment that this server has left and rejoined with another
+   * shard index. They return at a restart, and would hide or overwrite the repaired shards in
+   * extents.
+   *
+   * @param shardIndexes returns this server's present shard index in a segment, if it is known
+   */
+  public void deleteSupersededShards(Function<SegmentId, OptionalInt> shardIndexes) {
+    for (SegmentId segment : index.listSegmentIds()) {
+      shardIndexes
+          .apply(segment)
+          .ifPresent(shardIndex -> index.deleteSupersededShards(segment, shardIndex));
+    }
   }
 
   private static DiskLoop createDiskLoop(Environment environment, String path) {

@@ -158,6 +158,19 @@ final class ShardIndex {
     }
   }
 
+  /**
+   * Forgets the segment's shards whose shard index is not {@code shardIndex}. All appends to a
+   * segment have one shard index, so the scan ends at the first match.
+   */
+  void deleteSupersededShards(SegmentId segment, int shardIndex) {
+    List<ShardHeader> superseded =
+        getEntries(segment).values().stream()
+            .map(entry -> entry.shard().header())
+            .takeWhile(header -> header.shardIndex() != shardIndex)
+            .toList();
+    superseded.forEach(header -> deleteShards(segment, header.index(), header.index() + 1));
+  }
+
   void deleteMarks(Predicate<LogId> isDeleted) {
     marksByLog.keySet().removeIf(isDeleted);
   }

@@ -11,7 +11,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
 
 /** Decides which entries of a segment a server must keep. Its metadata may lag. Main loop only. */
 final class ShardRetention {
@@ -57,6 +59,15 @@ final class ShardRetention {
     return isFinal ? IndexRange.EMPTY : IndexRange.ALL;
   }
 
+  /** Returns this server's shard index in the segment, or empty if it is no known member. */
+  OptionalInt findShardIndex(SegmentId id) {
+    return catalog.getSegmentList(id.log()).segments().stream()
+        .filter(segment -> segment.id().equals(id) && isRunRegistered())
+        .findFirst()
+        .map(this::findMemberIndex)
+        .orElse(OptionalInt.empty());
+  }
+
   private boolean isDiscarded(SegmentId id) {
     DiscardSegments discard = discardsByLog.get(id.log());
     return discard != null
@@ -64,12 +75,20 @@ final class ShardRetention {
         && id.compareTo(discard.last()) <= 0;
   }
 
-  // Metadata from before this run's registration may predate this server's addition to the segment.
   private boolean wasReplacedIn(Segment segment) {
-    String nodeId = view.getLocalNodeId();
-    return segment.members().stream().noneMatch(member -> member.nodeId().equals(nodeId))
-        && view.findNode(nodeId)
-            .filter(node -> node.startId() == view.getLocalStartId())
-            .isPresent();
+    return findMemberIndex(segment).isEmpty() && isRunRegistered();
+  }
+
+  private OptionalInt findMemberIndex(Segment segment) {
+    return IntStream.range(0, segment.members().size())
+        .filter(index -> segment.members().get(index).nodeId().equals(view.getLocalNodeId()))
+        .findFirst();
+  }
+
+  // Metadata from before this run's registration may predate this server's addition to a segment.
+  private boolean isRunRegistered() {
+    return view.findNode(view.getLocalNodeId())
+        .filter(node -> node.startId() == view.getLocalStartId())
+        .isPresent();
   }
 }

@@ -173,7 +173,7 @@ public final class ShardServer {
           scheduleCollection();
         });
     view.addListener(this::scheduleCollection);
-    journals.forEach(journal -> journal.collectGarbage(catalog::isDeleted));
+    collectGarbage();
     scheduleCorruptionReport();
   }
 
@@ -309,8 +309,15 @@ public final class ShardServer {
           COLLECTION_DELAY_NANOS,
           () -> {
             isCollectionScheduled = false;
-            journals.forEach(journal -> journal.collectGarbage(catalog::isDeleted));
+            collectGarbage();
           });
+    }
+  }
+
+  private void collectGarbage() {
+    for (Journal journal : journals) {
+      journal.deleteSupersededShards(retention::findShardIndex);
+      journal.collectGarbage(catalog::isDeleted);
     }
   }
 
