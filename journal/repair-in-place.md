@@ -48,3 +48,9 @@ A takeover had to rewrite its tail first. And compaction waited for half of the 
 quorum are now not rewritten, and those that full members provably never stored are dropped. Elsewhere a readable entry is still kept, as a defence against an undetected loss of writes.
 
 The first eager compaction used the whole reserve without finishing a file. It now takes only files that fit, and leaves an eighth of the reserve.
+
+## A member that returns with another shard index
+
+One of 20,400 simulation seeds left acknowledged entries unreadable. A server had left a segment and rejoined it with another shard index, and after a restart its old
+journal shards hid the repaired ones in the extent. Garbage collection now deletes them. An eviction could likewise overwrite a repaired
+shard, so it now skips entries that a repair has written or is writing.

@@ -137,7 +137,10 @@ final class Compactor {
     NavigableMap<Long, Shard> intactShards = new TreeMap<>();
     for (int i = 0; i < stored.size(); i++) {
       long entryIndex = stored.get(i).header().index();
-      shards.get(i).ifPresent(shard -> intactShards.put(entryIndex, shard));
+      // A repair may have replaced the shard by one with another shard index.
+      if (index.isLive(stored.get(i)) && !extents.isWritePending(segment, entryIndex)) {
+        shards.get(i).ifPresent(shard -> intactShards.put(entryIndex, shard));
+      }
     }
     if (intactShards.isEmpty()) {
       endEviction(stored);

@@ -2,10 +2,12 @@ package dev.gtflow.storage.journal;
 
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.SegmentId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,10 +35,13 @@ final class ExtentStore {
     @Nullable IndexRange collectedRange;
   }
 
+  private record PendingWrite(SegmentId segment, Set<Long> entryIndexes) {}
+
   private final DiskLoop diskLoop;
   private final ExtentDirectory directory;
   private final Function<SegmentId, IndexRange> neededRanges;
   private final NavigableMap<ExtentGroup, GroupState> groups = new TreeMap<>();
+  private final List<PendingWrite> pendingWrites = new ArrayList<>();
   private Optional<String> writeFailure = Optional.empty();
   private long writeFailureNanos;
   private boolean isCollecting;
@@ -87,11 +92,14 @@ final class ExtentStore {
       LongUnaryOperator reservedBytes,
       Consumer<Boolean> callback) {
     ExtentGroup group = ExtentGroup.ofEntry(segment, shards.firstKey());
+    PendingWrite write = new PendingWrite(segment, shards.keySet());
+    pendingWrites.add(write);
     diskLoop.submit(
         () ->
             directory.writeShards(
                 segment, shards, reservedBytes.applyAsLong(directory.disk().getFreeBytes())),
         growth -> {
+          pendingWrites.remove(write);
           GroupState state = groups.computeIfAbsent(group, unused -> new GroupState());
           state.byteCount += growth;
           if (state.collectedRange == null || !state.collectedRange.contains(shards.firstKey())) {
@@ -102,11 +110,18 @@ final class ExtentStore {
           callback.accept(true);
         },
         failure -> {
+          pendingWrites.remove(write);
           writeFailure =
               Optional.of("cannot store repaired or old shards: " + failure.getMessage());
           writeFailureNanos = diskLoop.mainLoop().nowNanos();
           callback.accept(false);
         });
+  }
+
+  boolean isWritePending(SegmentId segment, long entryIndex) {
+    return pendingWrites.stream()
+        .anyMatch(
+            write -> write.segment().equals(segment) && write.entryIndexes().contains(entryIndex));
   }
 
   /** Deletes the extents that are no longer needed, after a delay that combines calls. */
