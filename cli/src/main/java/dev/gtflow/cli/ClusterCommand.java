@@ -1,6 +1,7 @@
 package dev.gtflow.cli;
 
 import dev.gtflow.cli.local.LocalCluster;
+import dev.gtflow.cli.options.ClientOptions;
 import dev.gtflow.cli.setup.ClusterFiles;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.server.NodeConfig;

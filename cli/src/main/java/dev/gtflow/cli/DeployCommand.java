@@ -1,5 +1,6 @@
 package dev.gtflow.cli;
 
+import dev.gtflow.cli.options.ClientOptions;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;

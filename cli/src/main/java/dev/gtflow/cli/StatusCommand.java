@@ -1,5 +1,6 @@
 package dev.gtflow.cli;
 
+import dev.gtflow.cli.options.ClientOptions;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DiskUsage;

@@ -1,9 +1,8 @@
 package dev.gtflow.client;
 
 import dev.gtflow.client.admin.AdminClient;
-import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.client.producer.ProducerIds;
-import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.env.Cancellable;
@@ -11,9 +10,9 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.ProducerSummary;
-import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.TrimRequest;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.TlsSettings;

@@ -11,7 +11,6 @@ import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.graph.KeyExtractor;
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.plan.JobEndpoints;
-import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;

@@ -1,5 +1,6 @@
 package dev.gtflow.client;
 
+import dev.gtflow.client.producer.ProducerSettings;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import java.time.Duration;
 import java.util.Optional;
@@ -30,7 +31,7 @@ public record ProducerOptions(
           Optional.empty(),
           Optional.empty(),
           Optional.empty(),
-          Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4),
+          ProducerSettings.DEFAULT_BUFFER_BYTES,
           count -> {},
           false);
 

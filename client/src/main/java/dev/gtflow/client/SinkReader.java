@@ -1,6 +1,5 @@
 package dev.gtflow.client;
 
-import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import java.time.Duration;

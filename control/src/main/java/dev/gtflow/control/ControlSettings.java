@@ -2,7 +2,7 @@ package dev.gtflow.control;
 
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.NodeRole;
-import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.net.ServerAddress;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.gtflow.server;
 
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.ServerAddress;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.gtflow.server;
 
-import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.control.ControlPlane;
 import dev.gtflow.control.time.ClockService;
 import dev.gtflow.protocol.admin.ClusterStatus;
@@ -11,7 +11,7 @@ import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.forward.ForwardingService;
 import dev.gtflow.protocol.metrics.Metrics;
-import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.sink.SinkPlugin;
 import dev.gtflow.runtime.source.SourcePlugin;
@@ -31,7 +31,7 @@ import dev.gtflow.server.relay.RelayPlugin;
 import dev.gtflow.server.status.SelfCheck;
 import dev.gtflow.server.status.StatusCollector;
 import dev.gtflow.server.status.StatusService;
-import dev.gtflow.storage.Storage;
+import dev.gtflow.storage.node.Storage;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

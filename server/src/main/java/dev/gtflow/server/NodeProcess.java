@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.StripeGroups;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.SupersededException;
 import dev.gtflow.protocol.metrics.Metrics;
-import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.transport.NetworkSettings;
@@ -154,7 +154,13 @@ public final class NodeProcess {
 
   private HttpServer createHttpServer() throws IOException {
     List<HttpRoute> routes =
-        new ArrayList<>(new NodeEndpoints(environment.getMainLoop(), node).listRoutes());
+        new ArrayList<>(
+            new NodeEndpoints(
+                    environment.getMainLoop(),
+                    () -> node.getControl().isConnected(),
+                    node::getClusterStatus,
+                    node.getMetrics())
+                .listRoutes());
     routes.addAll(DashboardFiles.listRoutes());
     routes.addAll(new RecordEndpoints(environment, node.getConnection()).listRoutes());
     TlsSettings tls = network.tls();

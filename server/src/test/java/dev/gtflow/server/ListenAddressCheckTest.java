@@ -3,8 +3,8 @@ package dev.gtflow.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.ServerAddress;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,10 +1,10 @@
 package dev.gtflow.simulation;
 
+import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
-import dev.gtflow.client.producer.AsyncProducer;
-import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;

@@ -1,8 +1,8 @@
 package dev.gtflow.simulation;
 
-import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.Node;

@@ -3,9 +3,9 @@ package dev.gtflow.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.control.ControlSettings;
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;

@@ -1,8 +1,8 @@
 package dev.gtflow.simulation;
 
+import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
-import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;

@@ -1,10 +1,10 @@
 package dev.gtflow.simulation;
 
-import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
-import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;

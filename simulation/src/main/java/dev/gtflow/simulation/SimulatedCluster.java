@@ -1,14 +1,14 @@
 package dev.gtflow.simulation;
 
-import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.NodeRole;
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.cluster.StripeGroups;
-import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.ServerAddress;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.NodeSettings;
 import dev.gtflow.server.artifact.ArtifactLoader;

@@ -9,7 +9,7 @@ import dev.gtflow.api.graph.Stage;
 import dev.gtflow.api.graph.StageKind;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.net.RequestException;

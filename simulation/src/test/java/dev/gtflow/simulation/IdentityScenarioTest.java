@@ -3,9 +3,9 @@ package dev.gtflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
-import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.cluster.Member;

@@ -11,7 +11,7 @@ import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
-import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;

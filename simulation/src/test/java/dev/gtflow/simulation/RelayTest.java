@@ -6,7 +6,7 @@ import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
-import dev.gtflow.client.producer.AsyncProducer;
+import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ClusterStatus;

@@ -2,12 +2,12 @@ package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.admin.AdminClient;
-import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.net.Permission;

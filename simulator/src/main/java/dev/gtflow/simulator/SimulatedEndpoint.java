@@ -2,10 +2,10 @@ package dev.gtflow.simulator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.PeerPolicy;
 import dev.gtflow.protocol.identity.ProbeResult;
 import dev.gtflow.protocol.net.DisconnectCause;
-import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;

@@ -3,7 +3,7 @@ package dev.gtflow.simulator;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import java.time.Duration;

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
+import dev.gtflow.storage.node.Storage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

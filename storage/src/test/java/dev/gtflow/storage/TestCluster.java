@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeState;
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;

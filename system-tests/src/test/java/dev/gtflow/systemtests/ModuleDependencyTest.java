@@ -3,16 +3,36 @@ package dev.gtflow.systemtests;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which packages each module may use. Maven alone would also allow transitive dependencies. */
 class ModuleDependencyTest {
+  private static final Path PROJECT_DIRECTORY =
+      Path.of(System.getProperty("gtflow.projectDirectory"));
+
+  @Test
+  void packagesHaveNoCycles() throws IOException {
+    try (Stream<Path> paths =
+        Files.find(PROJECT_DIRECTORY, 4, (path, attributes) -> path.endsWith("target/classes"))) {
+      slices()
+          .matching("dev.gtflow.(**)")
+          .should()
+          .beFreeOfCycles()
+          .check(new ClassFileImporter().importPaths(paths.toList()));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -37,12 +57,7 @@ class ModuleDependencyTest {
   void usesOnlyAllowedPackages(String moduleDirectory, String packageName, String allowedNames) {
     JavaClasses classes =
         new ClassFileImporter()
-            .importPath(
-                Path.of(
-                    System.getProperty("gtflow.projectDirectory"),
-                    moduleDirectory,
-                    "target",
-                    "classes"));
+            .importPath(PROJECT_DIRECTORY.resolve(moduleDirectory).resolve("target/classes"));
     String[] allowedPackages =
         Arrays.stream((packageName + " " + allowedNames).split(" "))
             .map(name -> "dev.gtflow." + name + "..")

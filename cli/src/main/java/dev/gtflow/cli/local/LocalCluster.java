@@ -3,7 +3,7 @@ package dev.gtflow.cli.local;
 import dev.gtflow.cli.setup.ClusterFiles;
 import dev.gtflow.client.config.ConfigFile;
 import dev.gtflow.protocol.cluster.NodeRole;
-import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.protocol.system.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -2,7 +2,7 @@ package dev.gtflow.cli.records;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.cli.ClientOptions;
+import dev.gtflow.cli.options.ClientOptions;
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.GtflowClient;

@@ -1,6 +1,6 @@
 package dev.gtflow.cli.records;
 
-import dev.gtflow.cli.ClientOptions;
+import dev.gtflow.cli.options.ClientOptions;
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;

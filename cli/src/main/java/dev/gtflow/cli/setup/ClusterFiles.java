@@ -1,8 +1,8 @@
 package dev.gtflow.cli.setup;
 
 import dev.gtflow.client.config.ConfigFile;
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.protocol.system.PrivateFiles;
 import dev.gtflow.server.NodeConfig;
 import java.io.IOException;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.client.ClientConfig;
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.server.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;

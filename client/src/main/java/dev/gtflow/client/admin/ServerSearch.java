@@ -2,9 +2,9 @@ package dev.gtflow.client.admin;
 
 import dev.gtflow.protocol.admin.CheckHealth;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.rpc.Messenger;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -2,20 +2,20 @@ package dev.gtflow.client.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.cluster.ClusterSearch;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.identity.ClusterSearch;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.Membership;
 import dev.gtflow.protocol.identity.PeerPolicy;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.Refusal;
-import dev.gtflow.protocol.net.Messenger;
-import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.net.ServerAddress;
+import dev.gtflow.protocol.rpc.Messenger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;

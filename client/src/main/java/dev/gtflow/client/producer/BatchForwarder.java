@@ -1,6 +1,5 @@
 package dev.gtflow.client.producer;
 
-import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
@@ -11,6 +10,7 @@ import dev.gtflow.protocol.net.RequestException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -40,9 +40,7 @@ public final class BatchForwarder {
   public BatchForwarder(
       RouteWatcher routes, String sourceName, String producerId, long epoch, Listener listener) {
     this.listener = listener;
-    session =
-        new ProducerSession(
-            routes, sourceName, ProducerOptions.DEFAULT.withProducerId(producerId), epoch);
+    session = new ProducerSession(routes, sourceName, Optional.of(producerId), false, epoch);
     group =
         new SenderGroup(
             session,

@@ -3,9 +3,6 @@ package dev.gtflow.client.producer;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.plan.JobEndpoints;
-import dev.gtflow.client.ProducerOptions;
-import dev.gtflow.client.ResumeToken;
-import dev.gtflow.client.StoredRecords;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
@@ -63,16 +60,15 @@ final class ProducerSequence {
   private long acknowledgedCount;
   private long spanBytes;
 
-  ProducerSequence(ProducerSession session, ProducerOptions options) {
+  ProducerSequence(ProducerSession session, ProducerSettings settings) {
     this.session = session;
-    bufferLimitBytes = options.bufferBytes();
+    bufferLimitBytes = settings.bufferBytes();
     maxPinnedBytes =
-        Math.max(options.bufferBytes(), ProducerOptions.DEFAULT.bufferBytes())
-            + ProducerOptions.DEFAULT.bufferBytes() / 2;
-    Optional<ResumeToken> resumeToken = options.resumeToken();
-    appendedCount = resumeToken.map(ResumeToken::recordCount).orElse(0L);
+        Math.max(bufferLimitBytes, ProducerSettings.DEFAULT_BUFFER_BYTES)
+            + ProducerSettings.DEFAULT_BUFFER_BYTES / 2;
+    appendedCount = settings.start().recordCount();
     acknowledgedCount = appendedCount;
-    resumeToken.ifPresent(token -> acknowledgedPositions.putAll(token.positions()));
+    acknowledgedPositions.putAll(settings.start().positions());
   }
 
   long getAppendedCount() {
@@ -101,12 +97,11 @@ final class ProducerSequence {
     return generations.isEmpty() ? List.of() : generations.get(generations.size() - 1).getStreams();
   }
 
-  ResumeToken createResumeToken() {
-    return createResumeToken(acknowledgedCount, acknowledgedPositions);
+  SequencePrefix getAcknowledgedPrefix() {
+    return new SequencePrefix(acknowledgedCount, acknowledgedPositions);
   }
 
-  Optional<StoredRecords> findStoredRecords(int[] routingHashes) {
-    BitSet indexes = new BitSet();
+  Optional<SequencePrefix> markStoredRecords(int[] routingHashes, BitSet indexes) {
     Map<TaskId, StreamPosition> positions = new HashMap<>();
     for (StreamGroup generation : generations) {
       List<PartitionStream> streams = generation.getStreams();
@@ -120,20 +115,10 @@ final class ProducerSequence {
       streams.forEach(stream -> positions.put(stream.task, stream.getStoredPosition()));
     }
     positions.values().removeIf(StreamPosition.START::equals);
-    ResumeToken token = createResumeToken(appendedCount + indexes.cardinality(), positions);
-    return indexes.cardinality() == getOverlapCount()
-        ? Optional.of(new StoredRecords(indexes, token))
-        : Optional.empty();
-  }
 
-  private ResumeToken createResumeToken(long recordCount, Map<TaskId, StreamPosition> positions) {
-    return new ResumeToken(
-        session.routes.getClusterId(),
-        session.routes.getJobId(),
-        session.sourceName,
-        session.producerId,
-        recordCount,
-        positions);
+    return indexes.cardinality() == getOverlapCount()
+        ? Optional.of(new SequencePrefix(appendedCount + indexes.cardinality(), positions))
+        : Optional.empty();
   }
 
   /** Adds the generations that a handshake found, and moves unstored records to the newest. */

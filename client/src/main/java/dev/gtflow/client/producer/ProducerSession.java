@@ -1,8 +1,7 @@
 package dev.gtflow.client.producer;
 
 import dev.gtflow.api.plan.JobEndpoints;
-import dev.gtflow.client.ClusterConnection;
-import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -15,6 +14,7 @@ import dev.gtflow.protocol.route.JobRoutes;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,14 +44,19 @@ final class ProducerSession {
   /** When the buffer became full, unless it has capacity. */
   private OptionalLong blockStartNanos = OptionalLong.empty();
 
-  ProducerSession(RouteWatcher routes, String sourceName, ProducerOptions options, long epoch) {
+  ProducerSession(
+      RouteWatcher routes,
+      String sourceName,
+      Optional<String> namedId,
+      boolean isCompressed,
+      long epoch) {
     this.routes = routes;
     this.sourceName = sourceName;
     this.epoch = epoch;
     connection = routes.getConnection();
     instanceId = connection.getRandom().nextLong();
-    isCompressed = options.isCompressed();
-    producerId = options.producerId().orElse(ProducerRequest.formatAnonymousId(instanceId));
+    this.isCompressed = isCompressed;
+    producerId = namedId.orElse(ProducerRequest.formatAnonymousId(instanceId));
   }
 
   void recordCapacity(boolean hasCapacity) {

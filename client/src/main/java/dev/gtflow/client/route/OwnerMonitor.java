@@ -2,12 +2,11 @@ package dev.gtflow.client.route;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.client.cluster.ServerDirectory;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.route.UnreachableOwnerReport;
+import dev.gtflow.protocol.rpc.Messenger;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;

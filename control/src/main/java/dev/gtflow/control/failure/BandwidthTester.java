@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
-import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;

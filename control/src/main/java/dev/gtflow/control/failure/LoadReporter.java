@@ -8,7 +8,7 @@ import dev.gtflow.control.follower.LeaderInput;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

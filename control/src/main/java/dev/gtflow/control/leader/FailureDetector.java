@@ -8,7 +8,7 @@ import dev.gtflow.control.raft.RaftGroup;
 import dev.gtflow.control.raft.Voter;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -11,7 +11,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;

@@ -8,7 +8,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.PrepareMove;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
-import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.rpc.Messenger;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,9 @@
 package dev.gtflow.control.metadata;
 
 import dev.gtflow.protocol.cluster.NodeInfo;
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.protocol.wire.Tag;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package dev.gtflow.control.metadata;
 
 import dev.gtflow.protocol.cluster.NodeInfo;
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.metrics.Metrics;
-import dev.gtflow.protocol.net.Messenger;
-import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.ServerAddress;
+import dev.gtflow.protocol.rpc.Messenger;
 import java.util.Collection;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -7,7 +7,7 @@ import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.NodeState;
-import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.net.ServerAddress;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;

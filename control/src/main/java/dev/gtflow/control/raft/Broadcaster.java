@@ -1,7 +1,7 @@
 package dev.gtflow.control.raft;
 
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Peer;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -4,7 +4,7 @@ import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.RaftPositionWitness;
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
-import dev.gtflow.protocol.net.Messenger;
-import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.rpc.Messenger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -1,6 +1,6 @@
 package dev.gtflow.control.raft;
 
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Peer;
 import java.util.Optional;
 

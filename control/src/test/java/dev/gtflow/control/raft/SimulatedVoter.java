@@ -3,7 +3,7 @@ package dev.gtflow.control.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;

@@ -1,6 +1,5 @@
 package dev.gtflow.protocol.env;
 
-import dev.gtflow.protocol.net.Network;
 import java.util.random.RandomGenerator;
 
 /**

@@ -8,7 +8,7 @@ import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.forward.ForwardMessages.ForwardRequest;
 import dev.gtflow.protocol.forward.ForwardMessages.ForwardedFrames;
-import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.LinkedHashMap;

@@ -1,9 +1,9 @@
 package dev.gtflow.protocol.identity;
 
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.ServerAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

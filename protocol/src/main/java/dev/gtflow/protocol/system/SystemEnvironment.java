@@ -5,7 +5,7 @@ import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.SocketNetwork;
 import dev.gtflow.protocol.transport.Sockets;

@@ -1,9 +1,9 @@
 package dev.gtflow.protocol.transport;
 
 import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.Refusal;
 import dev.gtflow.protocol.net.DisconnectCause;
-import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.MalformedDataException;
 import io.netty.buffer.ByteBuf;

@@ -1,7 +1,7 @@
 package dev.gtflow.protocol.transport;
 
 import dev.gtflow.protocol.env.MemoryBudget;
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 import java.util.LinkedHashSet;
 import java.util.Set;
 

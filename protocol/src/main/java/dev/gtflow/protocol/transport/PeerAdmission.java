@@ -1,10 +1,10 @@
 package dev.gtflow.protocol.transport;
 
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.PeerPolicy;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.Refusal;
 import dev.gtflow.protocol.net.DisconnectCause;
-import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.MalformedDataException;

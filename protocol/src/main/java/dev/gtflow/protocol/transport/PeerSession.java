@@ -2,8 +2,8 @@ package dev.gtflow.protocol.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.ProcessIdentity;
-import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package dev.gtflow.protocol.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.DisconnectCause;
-import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.Collection;
 import java.util.List;

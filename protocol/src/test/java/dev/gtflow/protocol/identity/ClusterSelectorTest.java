@@ -2,8 +2,8 @@ package dev.gtflow.protocol.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.ServerAddress;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package dev.gtflow.protocol.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.env.MemoryBudget;
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.wire.Bytes;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;

@@ -2,13 +2,13 @@ package dev.gtflow.protocol.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
-import dev.gtflow.protocol.net.Messenger;
-import dev.gtflow.protocol.net.Network;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.wire.Bytes;
 import io.netty.buffer.ByteBufAllocator;

@@ -2,11 +2,11 @@ package dev.gtflow.runtime.sink;
 
 import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.protocol.metrics.Counter;
-import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.TrimRequest;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.task.NodeServices;
 import dev.gtflow.runtime.task.TaskComponent;

@@ -1,7 +1,7 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.runtime.checkpoint.Committer;
 import java.util.ArrayDeque;
 import java.util.Deque;

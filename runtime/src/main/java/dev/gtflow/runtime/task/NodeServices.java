@@ -6,7 +6,7 @@ import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Metrics;
-import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.storage.LogService;
 
 /**

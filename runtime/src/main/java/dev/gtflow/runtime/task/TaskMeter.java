@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
-import dev.gtflow.protocol.net.Network;
+import dev.gtflow.protocol.env.Network;
 
 /** Measures the {@link TaskLoad} of one epoch. The task's loop writes the volatile fields. */
 final class TaskMeter {

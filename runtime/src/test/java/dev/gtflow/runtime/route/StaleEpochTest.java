@@ -3,10 +3,10 @@ package dev.gtflow.runtime.route;
 import static dev.gtflow.runtime.route.CopyJobCluster.createLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
-import dev.gtflow.client.producer.AsyncProducer;
-import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.simulator.SimulatedNetwork;
 import dev.gtflow.simulator.SimulatedProcess;

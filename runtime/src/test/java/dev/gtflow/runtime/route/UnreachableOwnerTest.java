@@ -3,14 +3,14 @@ package dev.gtflow.runtime.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
-import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.client.route.RouteWatcher;
-import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.route.RouteVersion;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

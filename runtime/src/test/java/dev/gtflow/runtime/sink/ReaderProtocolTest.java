@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
-import dev.gtflow.client.producer.AsyncProducer;
-import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.LogId;

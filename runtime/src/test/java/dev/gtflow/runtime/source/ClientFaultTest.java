@@ -6,11 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
-import dev.gtflow.client.producer.AsyncProducer;
-import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.runtime.route.CopyJobCluster;
 import dev.gtflow.simulator.NetworkFaults;
 import java.time.Duration;

@@ -3,12 +3,12 @@ package dev.gtflow.runtime.source;
 import static dev.gtflow.runtime.route.CopyJobCluster.createLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.ResumeToken;
-import dev.gtflow.client.producer.AsyncProducer;
-import dev.gtflow.client.reader.AsyncReader;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.wire.Bytes;

@@ -2,8 +2,8 @@ package dev.gtflow.runtime.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.ProducerOptions;
-import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.runtime.route.CopyJobCluster;
 import dev.gtflow.simulator.NetworkFaults;

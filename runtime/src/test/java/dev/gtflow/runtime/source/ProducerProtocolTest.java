@@ -5,10 +5,10 @@ import static dev.gtflow.runtime.route.CopyJobCluster.createLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.graph.SourceKeyRule;
+import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.StoredRecords;
-import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.LogId;

@@ -4,8 +4,8 @@ import static dev.gtflow.runtime.route.CopyJobCluster.appendLines;
 import static dev.gtflow.runtime.route.CopyJobCluster.createLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.ProducerOptions;
-import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.runtime.route.CopyJobCluster;
 import java.time.Duration;
 import java.util.List;

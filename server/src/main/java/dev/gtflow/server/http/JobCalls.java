@@ -2,7 +2,7 @@ package dev.gtflow.server.http;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;

@@ -1,12 +1,15 @@
 package dev.gtflow.server.http;
 
+import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.server.Node;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** The HTTP endpoints for monitoring: status, metrics and health. */
 public final class NodeEndpoints {
@@ -14,11 +17,19 @@ public final class NodeEndpoints {
       new HttpReply(200, HttpReply.JSON, Bytes.encodeUtf8("{\"status\":\"ready\"}"));
 
   private final EventLoop mainLoop;
-  private final Node node;
+  private final BooleanSupplier isReady;
+  private final Supplier<CompletableFuture<ClusterStatus>> statusSupplier;
+  private final Metrics metrics;
 
-  public NodeEndpoints(EventLoop mainLoop, Node node) {
+  public NodeEndpoints(
+      EventLoop mainLoop,
+      BooleanSupplier isReady,
+      Supplier<CompletableFuture<ClusterStatus>> statusSupplier,
+      Metrics metrics) {
     this.mainLoop = mainLoop;
-    this.node = node;
+    this.isReady = isReady;
+    this.statusSupplier = statusSupplier;
+    this.metrics = metrics;
   }
 
   public List<HttpRoute> listRoutes() {
@@ -29,7 +40,7 @@ public final class NodeEndpoints {
   }
 
   private CompletableFuture<HttpReply> checkHealth(HttpCall call) {
-    return CompletableFuture.supplyAsync(() -> node.getControl().isConnected(), mainLoop)
+    return CompletableFuture.supplyAsync(isReady::getAsBoolean, mainLoop)
         .thenApplyAsync(
             isConnected ->
                 isConnected
@@ -42,13 +53,13 @@ public final class NodeEndpoints {
   }
 
   private CompletableFuture<HttpReply> getStatus(HttpCall call) {
-    return CompletableFuture.supplyAsync(node::getClusterStatus, mainLoop)
+    return CompletableFuture.supplyAsync(statusSupplier, mainLoop)
         .thenCompose(status -> status)
         .thenApplyAsync(status -> HttpReply.createJson(200, status), call.executor());
   }
 
   private CompletableFuture<HttpReply> getMetrics(HttpCall call) {
-    return CompletableFuture.supplyAsync(node.getMetrics()::collectSamples, mainLoop)
+    return CompletableFuture.supplyAsync(metrics::collectSamples, mainLoop)
         .thenApplyAsync(PrometheusExporter::renderSamples, call.executor());
   }
 }

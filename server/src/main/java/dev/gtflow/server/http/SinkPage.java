@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
-import dev.gtflow.client.reader.AsyncReader;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;

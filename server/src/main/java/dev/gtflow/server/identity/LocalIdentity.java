@@ -1,11 +1,11 @@
 package dev.gtflow.server.identity;
 
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.identity.DiskClaim;
 import dev.gtflow.protocol.identity.Membership;
 import dev.gtflow.protocol.identity.ProcessIdentity;
+import dev.gtflow.protocol.net.ServerAddress;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,14 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.cluster.Member;
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.identity.ClusterSelector;
 import dev.gtflow.protocol.identity.Incarnations;
 import dev.gtflow.protocol.identity.Observation;
 import dev.gtflow.protocol.identity.ProcessIdentity;
-import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.net.ServerAddress;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.server.identity.DiskState.Decision;
 import dev.gtflow.server.identity.WitnessMessages.Registration;
 import dev.gtflow.server.identity.WitnessMessages.WitnessReply;

@@ -1,8 +1,8 @@
 package dev.gtflow.server.identity;
 
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.identity.DiskClaim;
 import dev.gtflow.protocol.identity.Membership;
+import dev.gtflow.protocol.net.ServerAddress;
 import java.util.Optional;
 
 /**

@@ -1,11 +1,11 @@
 package dev.gtflow.server.identity;
 
 import dev.gtflow.protocol.cluster.Member;
-import dev.gtflow.protocol.cluster.ServerAddress;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.identity.Incarnations;
 import dev.gtflow.protocol.identity.Observation;
 import dev.gtflow.protocol.identity.WriteCounts;
+import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;

@@ -1,6 +1,6 @@
 package dev.gtflow.server.identity;
 
-import dev.gtflow.protocol.cluster.ServerAddress;
+import dev.gtflow.protocol.net.ServerAddress;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

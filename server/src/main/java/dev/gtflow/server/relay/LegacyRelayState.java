@@ -2,11 +2,11 @@ package dev.gtflow.server.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
-import dev.gtflow.client.producer.AsyncProducer;
 import dev.gtflow.client.producer.RecordBuffer;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;

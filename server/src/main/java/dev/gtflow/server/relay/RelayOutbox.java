@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.plan.JobEndpoints;
-import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.client.producer.BatchForwarder;
 import dev.gtflow.client.producer.BatchSplitter;
 import dev.gtflow.client.producer.RecordBuffer;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;

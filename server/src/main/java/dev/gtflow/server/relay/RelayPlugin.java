@@ -1,7 +1,7 @@
 package dev.gtflow.server.relay;
 
 import dev.gtflow.api.plan.JobEndpoints;
-import dev.gtflow.client.ClusterConnection;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProducerErrors;

@@ -2,13 +2,13 @@ package dev.gtflow.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gtflow.client.ClusterConnection;
 import dev.gtflow.client.cluster.ServerDirectory;
-import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.RouteRequest;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;

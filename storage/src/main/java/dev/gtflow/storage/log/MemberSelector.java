@@ -8,7 +8,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.rpc.Messenger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,7 +1,6 @@
-package dev.gtflow.client.reader;
+package dev.gtflow.client;
 
 import dev.gtflow.api.plan.JobEndpoints;
-import dev.gtflow.client.Cursor;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.HistoryRun;

@@ -1,4 +1,4 @@
-package dev.gtflow.cli;
+package dev.gtflow.cli.options;
 
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
@@ -35,7 +35,7 @@ public final class ClientOptions {
   }
 
   /** Connects, makes one administration request and waits for its result. */
-  <T> T callAdmin(Function<AdminClient, CompletableFuture<T>> request) throws IOException {
+  public <T> T callAdmin(Function<AdminClient, CompletableFuture<T>> request) throws IOException {
     ClientConfig config = loadConfig();
     try (GtflowClient client = GtflowClient.connect(config)) {
       return request.apply(client.createAdminClient()).join();

@@ -1,7 +1,9 @@
-package dev.gtflow.protocol.net;
+package dev.gtflow.protocol.rpc;
 
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.gtflow.storage;
+package dev.gtflow.storage.node;
 
 import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.cluster.ClusterView;
@@ -7,7 +7,11 @@ import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.metrics.Metrics;
-import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.rpc.Messenger;
+import dev.gtflow.storage.JournalState;
+import dev.gtflow.storage.LogService;
+import dev.gtflow.storage.StorageSettings;
+import dev.gtflow.storage.Tolerance;
 import dev.gtflow.storage.log.StripedLogService;
 import dev.gtflow.storage.shard.ShardServer;
 import dev.gtflow.storage.witness.PositionWitness;

@@ -1,13 +1,15 @@
-package dev.gtflow.protocol.identity;
+package dev.gtflow.protocol.cluster;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.net.Messenger;
+import dev.gtflow.protocol.identity.ClusterSelector;
+import dev.gtflow.protocol.identity.Membership;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.rpc.Messenger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;

@@ -6,10 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.api.graph.KeyExtractor;
 import dev.gtflow.api.graph.SourceKeyRule;
 import dev.gtflow.api.plan.JobEndpoints;
-import dev.gtflow.client.ClusterConnection;
-import dev.gtflow.client.ProducerOptions;
-import dev.gtflow.client.ResumeToken;
-import dev.gtflow.client.StoredRecords;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
@@ -20,6 +16,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The non-blocking producer: it partitions records, keeps them until the receiving task's
  * checkpoint is durable, and sends them again after failures. Main loop only.
  */
-public final class AsyncProducer {
+public abstract class PartitioningProducer {
   /** Error code: the producer was closed by its user. */
   public static final String CLOSED = "producer_closed";
 
@@ -39,7 +36,7 @@ public final class AsyncProducer {
 
   private record Flush(long recordCount, CompletableFuture<Void> future) {}
 
-  private final ProducerOptions options;
+  private final ProducerSettings settings;
   private final EventLoop loop;
   private final RouteWatcher routes;
   private final ProducerSession session;
@@ -55,28 +52,15 @@ public final class AsyncProducer {
   /** Null during a handshake, whose final positions replace acknowledgments, and after the end. */
   private @Nullable SenderGroup senders;
 
-  public AsyncProducer(
-      ClusterConnection connection, String jobName, String sourceName, ProducerOptions options) {
-    this(connection, jobName, sourceName, options, 0);
-  }
-
-  /**
-   * Creates a producer whose instances are already ordered by an epoch of the caller's, so that a
-   * superseded caller cannot fence its successor by opening late.
-   *
-   * @param epoch higher than that of every earlier instance; 0 takes the next free one
-   */
-  public AsyncProducer(
-      ClusterConnection connection,
-      String jobName,
-      String sourceName,
-      ProducerOptions options,
-      long epoch) {
-    this.options = options;
-    loop = connection.getLoop();
-    routes = connection.watchRoutes(jobName);
-    session = new ProducerSession(routes, sourceName, options, epoch);
-    sequence = new ProducerSequence(session, options);
+  protected PartitioningProducer(
+      RouteWatcher routes, String sourceName, ProducerSettings settings, long epoch) {
+    this.routes = routes;
+    this.settings = settings;
+    loop = routes.getConnection().getLoop();
+    session =
+        new ProducerSession(
+            routes, sourceName, settings.producerId(), settings.isCompressed(), epoch);
+    sequence = new ProducerSequence(session, settings);
     Runnable routeListener = () -> runGuarded(this::followRoutes);
     subscription = routes.addListener(routeListener);
     loop.execute(routeListener);
@@ -99,7 +83,7 @@ public final class AsyncProducer {
 
   /** Returns whether records may be appended: the producer is open and its buffer is not full. */
   public boolean hasCapacity() {
-    return senders != null && sequence.getBufferedBytes() < options.bufferBytes();
+    return senders != null && sequence.getBufferedBytes() < settings.bufferBytes();
   }
 
   /** Returns the error with which a closed producer refuses further use. */
@@ -110,7 +94,7 @@ public final class AsyncProducer {
   /** Returns how long the caller should collect records before the next append. */
   public long computeLingerNanos() {
     session.lingerPolicy.setSenderCount(session.estimateProducerCount());
-    return options
+    return settings
         .linger()
         .map(Duration::toNanos)
         .orElseGet(
@@ -197,14 +181,23 @@ public final class AsyncProducer {
     return sequence.getOverlapCount();
   }
 
-  /** Returns the token for the acknowledged prefix. */
-  public ResumeToken getResumeToken() {
-    return sequence.getCurrentStreams().isEmpty()
-        ? options.resumeToken().orElseGet(sequence::createResumeToken)
-        : sequence.createResumeToken();
+  protected String getProducerId() {
+    return session.producerId;
   }
 
-  public Optional<StoredRecords> findStoredRecords(int[] routingHashes) {
+  protected boolean hasClaimedPartitions() {
+    return !sequence.getCurrentStreams().isEmpty();
+  }
+
+  protected SequencePrefix getAcknowledgedPrefix() {
+    return sequence.getAcknowledgedPrefix();
+  }
+
+  /**
+   * Sets in {@code indexes} which of the next records earlier instances have stored. Returns the
+   * prefix that ends with those, unless more are stored than {@code routingHashes} describes.
+   */
+  protected Optional<SequencePrefix> markStoredRecords(int[] routingHashes, BitSet indexes) {
     int[] hashes = routingHashes.clone();
     if (getSource().keyRule().kind() == SourceKeyRule.Kind.NONE) {
       int seed = session.producerId.hashCode();
@@ -212,12 +205,12 @@ public final class AsyncProducer {
           hashes,
           index -> RecordBuffer.computeUnkeyedHash(sequence.getAppendedCount() + index, seed));
     }
-    return sequence.findStoredRecords(hashes);
+    return sequence.markStoredRecords(hashes, indexes);
   }
 
   /** Stops without flushing. Unacknowledged records may or may not be stored. */
   public void close() {
-    close(options.producerId().isEmpty());
+    close(settings.producerId().isEmpty());
   }
 
   /** Like {@link #close()}; {@code releasesId} deletes the id's positions at the source. */
@@ -245,11 +238,7 @@ public final class AsyncProducer {
     }
     JobEndpoints.Endpoint current = routes.getSource(session.sourceName);
     if (source == null || !source.generations().equals(current.generations())) {
-      options
-          .resumeToken()
-          .ifPresent(
-              token ->
-                  token.checkSource(routes.getClusterId(), routes.getJobId(), session.sourceName));
+      settings.startCheck().accept(routes);
       source = current;
       stopSenders();
       session
@@ -306,7 +295,7 @@ public final class AsyncProducer {
   private void reportAcknowledgments() {
     if (sequence.advancePrefix()) {
       session.backlog.recordAdvance(loop.nowNanos(), sequence.getAcknowledgedCount());
-      options.acknowledgmentListener().accept(sequence.getAcknowledgedCount());
+      settings.acknowledgmentListener().accept(sequence.getAcknowledgedCount());
     }
     while (!flushes.isEmpty()
         && flushes.element().recordCount() <= sequence.getAcknowledgedCount()) {

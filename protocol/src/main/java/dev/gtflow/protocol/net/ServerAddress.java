@@ -1,6 +1,4 @@
-package dev.gtflow.protocol.cluster;
-
-import dev.gtflow.protocol.net.Peer;
+package dev.gtflow.protocol.net;
 
 /** An entry of the configured server list, which a node uses before it has any metadata. */
 public record ServerAddress(String nodeId, Peer address) {}

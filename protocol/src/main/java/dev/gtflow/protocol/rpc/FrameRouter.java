@@ -1,5 +1,6 @@
-package dev.gtflow.protocol.net;
+package dev.gtflow.protocol.rpc;
 
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 

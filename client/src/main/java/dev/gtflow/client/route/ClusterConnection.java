@@ -1,16 +1,15 @@
-package dev.gtflow.client;
+package dev.gtflow.client.route;
 
 import dev.gtflow.client.cluster.ClientDirectory;
 import dev.gtflow.client.cluster.ServerDirectory;
-import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.StatusBundle;
-import dev.gtflow.protocol.net.Messenger;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.rpc.Messenger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

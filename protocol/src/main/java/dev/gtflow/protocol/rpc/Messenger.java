@@ -1,8 +1,16 @@
-package dev.gtflow.protocol.net;
+package dev.gtflow.protocol.rpc;
 
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.net.DisconnectCause;
+import dev.gtflow.protocol.net.DisconnectListener;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.MessageType;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.MalformedDataException;
 import dev.gtflow.protocol.wire.WireFormat;

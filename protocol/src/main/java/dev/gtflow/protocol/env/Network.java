@@ -1,8 +1,10 @@
-package dev.gtflow.protocol.net;
+package dev.gtflow.protocol.env;
 
-import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.identity.PeerPolicy;
 import dev.gtflow.protocol.identity.ProbeResult;
+import dev.gtflow.protocol.net.DisconnectListener;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

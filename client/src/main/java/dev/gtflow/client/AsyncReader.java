@@ -1,13 +1,10 @@
-package dev.gtflow.client.reader;
+package dev.gtflow.client;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.api.plan.JobEndpoints;
-import dev.gtflow.client.ClusterConnection;
-import dev.gtflow.client.Cursor;
-import dev.gtflow.client.ReaderOptions;
-import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.TaskId;

@@ -1,0 +1,83 @@
+package dev.gtflow.client;
+
+import dev.gtflow.client.producer.PartitioningProducer;
+import dev.gtflow.client.producer.ProducerSettings;
+import dev.gtflow.client.producer.SequencePrefix;
+import dev.gtflow.client.route.ClusterConnection;
+import dev.gtflow.client.route.RouteWatcher;
+import java.util.BitSet;
+import java.util.Optional;
+
+/** The non-blocking form of {@link Producer}. Main loop only. */
+public final class AsyncProducer extends PartitioningProducer {
+  private final Optional<ResumeToken> initialToken;
+  private final RouteWatcher routes;
+  private final String sourceName;
+
+  public AsyncProducer(
+      ClusterConnection connection, String jobName, String sourceName, ProducerOptions options) {
+    this(connection, jobName, sourceName, options, 0);
+  }
+
+  /**
+   * Creates a producer whose instances are already ordered by an epoch of the caller's, so that a
+   * superseded caller cannot fence its successor by opening late.
+   *
+   * @param epoch higher than that of every earlier instance; 0 takes the next free one
+   */
+  public AsyncProducer(
+      ClusterConnection connection,
+      String jobName,
+      String sourceName,
+      ProducerOptions options,
+      long epoch) {
+    this(connection.watchRoutes(jobName), sourceName, options, epoch);
+  }
+
+  private AsyncProducer(
+      RouteWatcher routes, String sourceName, ProducerOptions options, long epoch) {
+    super(routes, sourceName, createSettings(options, sourceName), epoch);
+    this.routes = routes;
+    this.sourceName = sourceName;
+    initialToken = options.resumeToken();
+  }
+
+  /** Returns the token for the acknowledged prefix. */
+  public ResumeToken getResumeToken() {
+    return initialToken.isPresent() && !hasClaimedPartitions()
+        ? initialToken.get()
+        : createToken(getAcknowledgedPrefix());
+  }
+
+  public Optional<StoredRecords> findStoredRecords(int[] routingHashes) {
+    BitSet indexes = new BitSet();
+    return markStoredRecords(routingHashes, indexes)
+        .map(prefix -> new StoredRecords(indexes, createToken(prefix)));
+  }
+
+  private ResumeToken createToken(SequencePrefix prefix) {
+    return new ResumeToken(
+        routes.getClusterId(),
+        routes.getJobId(),
+        sourceName,
+        getProducerId(),
+        prefix.recordCount(),
+        prefix.positions());
+  }
+
+  private static ProducerSettings createSettings(ProducerOptions options, String sourceName) {
+    Optional<ResumeToken> start = options.resumeToken();
+    return new ProducerSettings(
+        options.producerId(),
+        start
+            .map(token -> new SequencePrefix(token.recordCount(), token.positions()))
+            .orElse(SequencePrefix.EMPTY),
+        routes ->
+            start.ifPresent(
+                token -> token.checkSource(routes.getClusterId(), routes.getJobId(), sourceName)),
+        options.linger(),
+        options.bufferBytes(),
+        options.acknowledgmentListener(),
+        options.isCompressed());
+  }
+}
