@@ -2,6 +2,7 @@ package dev.gtflow.bench;
 
 import dev.gtflow.bench.check.Sink;
 import dev.gtflow.bench.load.LoadRun;
+import dev.gtflow.bench.measure.LatencyRecorder;
 import dev.gtflow.bench.measure.ResourceMeter.Usage;
 import dev.gtflow.bench.measure.StallWindow.Stall;
 import java.io.PrintStream;
@@ -16,12 +17,16 @@ record Report(PrintStream output, LoadRun run, Sample first, Sample last) {
   private static final int MIN_REPORTED_WAIT_PERCENT = 5;
 
   void printProgress() {
+    LatencyRecorder.Recent recent = run.getLatencies().takeRecent();
     output.printf(
         "%5.0f s %,11.0f events/s, max latency %5d ms, oldest unread record %5d ms",
         (double) last.elapsedNanos() / 1e9,
         computeEventRate(),
-        run.getLatencies().takeRecentMaxMillis(),
+        recent.maxMillis(),
         Math.max(0, last.elapsedNanos() - run.getChecker().findOldestTriggerNanos()) / 1_000_000);
+    output.printf(
+        "; p99 of acknowledgments %d ms, of billing %d ms",
+        recent.acknowledgmentP99Millis(), recent.billingP99Millis());
     Usage usage = last.cluster();
     if (hasClusterUsage()) {
       output.printf(

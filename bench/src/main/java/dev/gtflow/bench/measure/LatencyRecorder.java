@@ -22,6 +22,8 @@ public final class LatencyRecorder {
   private final long endNanos;
   private final Histogram acknowledgments = new Histogram(3);
   private final Map<Sink, Histogram> outputs = new EnumMap<>(Sink.class);
+  private final Histogram recentAcknowledgments = new Histogram(3);
+  private final Histogram recentBillingLines = new Histogram(3);
   private final List<StallWindow> windows = new ArrayList<>();
   private final Map<Predicate<OutputRecord>, CompletableFuture<Long>> billingWaiters =
       new HashMap<>();
@@ -35,7 +37,7 @@ public final class LatencyRecorder {
   }
 
   public synchronized void recordAcknowledgment(long scheduledNanos, long receiveNanos) {
-    recordLatency(acknowledgments, scheduledNanos, receiveNanos);
+    recentAcknowledgments.recordValue(recordLatency(acknowledgments, scheduledNanos, receiveNanos));
   }
 
   /** Records a batch under one acquisition of the lock, for which all readers contend. */
@@ -45,7 +47,10 @@ public final class LatencyRecorder {
   }
 
   private void recordOutput(Sink sink, ExpectedRecord match, long receiveNanos) {
-    recordLatency(getHistogram(sink), match.triggerNanos(), receiveNanos);
+    long latencyMillis = recordLatency(getHistogram(sink), match.triggerNanos(), receiveNanos);
+    if (sink == Sink.BILLING) {
+      recentBillingLines.recordValue(latencyMillis);
+    }
     if (!windows.isEmpty() && match.triggerNanos() < endNanos) {
       windows.get(windows.size() - 1).recordOutput(match, receiveNanos);
     }
@@ -86,10 +91,19 @@ public final class LatencyRecorder {
     return getHistogram(sink).copy();
   }
 
-  /** Returns the longest latency since the previous call, warm-up included. */
-  public synchronized long takeRecentMaxMillis() {
-    long result = recentMaxMillis;
+  /** The latencies between two progress lines. */
+  public record Recent(long maxMillis, long acknowledgmentP99Millis, long billingP99Millis) {}
+
+  /** Returns the latencies since the previous call, warm-up included. */
+  public synchronized Recent takeRecent() {
+    Recent result =
+        new Recent(
+            recentMaxMillis,
+            recentAcknowledgments.getValueAtPercentile(99),
+            recentBillingLines.getValueAtPercentile(99));
     recentMaxMillis = 0;
+    recentAcknowledgments.reset();
+    recentBillingLines.reset();
     return result;
   }
 
@@ -97,11 +111,12 @@ public final class LatencyRecorder {
     return outputs.computeIfAbsent(sink, key -> new Histogram(3));
   }
 
-  private void recordLatency(Histogram histogram, long scheduledNanos, long receiveNanos) {
+  private long recordLatency(Histogram histogram, long scheduledNanos, long receiveNanos) {
     long latencyMillis = Math.max(0, TimeUnit.NANOSECONDS.toMillis(receiveNanos - scheduledNanos));
     recentMaxMillis = Math.max(recentMaxMillis, latencyMillis);
     if (scheduledNanos >= startNanos && scheduledNanos < endNanos) {
       histogram.recordValue(latencyMillis);
     }
+    return latencyMillis;
   }
 }
