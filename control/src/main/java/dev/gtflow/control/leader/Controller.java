@@ -206,7 +206,7 @@ public final class Controller {
         command -> {
           draft.applyCommand(draftIndex, command);
           batch.add(command);
-          health.observeCommand(command);
+
           reportCommand(draft, command);
         };
     if (isFencingDue) {

@@ -28,7 +28,6 @@ import org.slf4j.LoggerFactory;
 final class HealthModel {
   private static final Logger LOG = LoggerFactory.getLogger(HealthModel.class);
 
-  private static final long START_NANOS = SECONDS.toNanos(10);
   private static final long SETTLE_NANOS = SECONDS.toNanos(3);
 
   /** The penalty of a first incident. A node is quarantined while its penalty is higher. */
@@ -78,9 +77,6 @@ final class HealthModel {
   /** When the token bucket, which limits confirmations, is full again. */
   private long bucketFullNanos;
 
-  private int recentStartCount;
-  private long lastStartNanos = Network.NEVER;
-  private long massStartNanos = Network.NEVER;
   private boolean isQuarantineCommon;
   private boolean isFalseFailoverCommon;
 
@@ -209,28 +205,7 @@ final class HealthModel {
   long getFailureNanos(String nodeId) {
     NodeHealth health = getHealth(nodeId);
 
-    return toNanos(isFalseFailoverCommon || health.wasFalselyDeclaredDown ? 2 : 1)
-        + getHandshakeNanos();
-  }
-
-  /** Records that {@code count} nodes or tasks have started, each of which opens connections. */
-  void recordStarts(int count) {
-    long now = loop.nowNanos();
-    recentStartCount = count + (now - lastStartNanos < START_NANOS ? recentStartCount : 0);
-    lastStartNanos = now;
-    if (recentStartCount > nodes.size() / NODES_PER_PENALIZED_NODE) {
-      recentStartCount = 0;
-      massStartNanos = now;
-    }
-  }
-
-  /**
-   * Returns for how long handshakes may block a node now, after a mass start in a large cluster.
-   */
-  long getHandshakeNanos() {
-    return loop.nowNanos() - massStartNanos < START_NANOS
-        ? timeouts.getConnectNanos(replica.getServers().size())
-        : 0;
+    return toNanos(isFalseFailoverCommon || health.wasFalselyDeclaredDown ? 2 : 1);
   }
 
   private void updateRun(NodeInfo node, NodeHealth health) {

@@ -84,15 +84,6 @@ final class HealthMonitor {
     return slowNodes.addReport(report);
   }
 
-  /** Observes a command that the leader is about to commit. */
-  void observeCommand(Command command) {
-    if (command instanceof Command.Assign assign) {
-      model.recordStarts(assign.owners().size());
-    } else if (command instanceof Command.Register) {
-      model.recordStarts(1);
-    }
-  }
-
   void handleMetadataChange() {
     model.updateNodes();
   }

@@ -121,7 +121,6 @@ final class SlowNodeTracker {
         loop.nowNanos(),
         mayConfirm
             ? restoreNanos
-                + health.getHandshakeNanos()
                 - Math.min(MILLISECONDS.toNanos(report.pauseMillis()), MAX_PAUSE_CREDIT_NANOS)
             : Long.MAX_VALUE / 2)) {
       return false;

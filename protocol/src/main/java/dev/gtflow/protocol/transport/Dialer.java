@@ -42,6 +42,7 @@ final class Dialer {
   private final EventLoop loop;
   private final EventLoopGroup socketLoop;
   private final @Nullable SslContext tls;
+  private final HandshakeQueue handshakes = new HandshakeQueue();
   private final Map<Peer, Failure> failuresByAge = new LinkedHashMap<>();
 
   Dialer(SocketNetwork network, EventLoopGroup socketLoop, @Nullable SslContext tls) {
@@ -131,9 +132,11 @@ final class Dialer {
   private void addTlsHandlers(Channel channel) {
     if (tls != null) {
       boolean isNode = !network.getLocalPeer().isClient();
+      SslHandler handler = createTlsHandler(tls, channel.alloc(), isNode);
       channel
           .pipeline()
-          .addLast(new TlsRecordFramer(), createTlsHandler(tls, channel.alloc(), isNode));
+          .addLast(
+              handshakes.createGate(handler.handshakeFuture()), new TlsRecordFramer(), handler);
     }
   }
 

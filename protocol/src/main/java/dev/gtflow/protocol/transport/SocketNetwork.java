@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class SocketNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(SocketNetwork.class);
   private static final long REFUSAL_LOG_INTERVAL_SECONDS = 10;
+  private static final long SLOW_CONNECT_MILLIS = 1000;
 
   // A last resort: the protocols above bound their own unacknowledged bytes.
   private static final long MAX_QUEUED_BYTES =
@@ -55,6 +56,7 @@ public final class SocketNetwork implements Network {
   private @Nullable Receiver receiver;
   private boolean isFlushScheduled;
   private long nextRefusalLogNanos;
+  private long nextConnectLogNanos = NEVER;
   private long queuedBytes;
   private long sentByteCount;
   private long receivedByteCount;
@@ -216,6 +218,15 @@ public final class SocketNetwork implements Network {
       closeSession(previous, DisconnectCause.CLOSED, "the peer reconnected");
     }
     dialer.recordSuccess(identity.address());
+    long connectMillis =
+        TimeUnit.NANOSECONDS.toMillis(loop.nowNanos() - connection.getStartNanos());
+    if (connectMillis > SLOW_CONNECT_MILLIS
+        && !connection.isInbound()
+        && !getLocalPeer().isClient()
+        && loop.nowNanos() >= nextConnectLogNanos) {
+      nextConnectLogNanos = loop.nowNanos() + TimeUnit.MILLISECONDS.toNanos(SLOW_CONNECT_MILLIS);
+      LOG.info("connecting to {} took {} ms", identity.address(), connectMillis);
+    }
     PeerSession session = sessions.computeIfAbsent(identity.address(), PeerSession::new);
     session.addConnection(connection, identity, loop.nowNanos());
     session.recordReceive(loop.nowNanos());

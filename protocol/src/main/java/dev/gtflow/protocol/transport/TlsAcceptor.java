@@ -9,7 +9,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.EventExecutor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adds TLS to the accepted sockets of one loop. It bounds the share of that loop that the
  * handshakes of clients take, so that thousands of them cannot delay heartbeats or established
- * connections. Nodes bypass the queue.
+ * connections. Nodes have a queue of their own.
  *
  * <p>The newest handshake goes first. Under overload, the oldest is the one whose client is about
  * to time out, and one that times out while queued has cost nothing.
@@ -33,6 +35,7 @@ public final class TlsAcceptor {
   private static final int MAX_HELLO_BYTES = 16 << 10;
 
   private final SslContext tls;
+  private final HandshakeQueue nodeHandshakes = new HandshakeQueue();
   private final Deque<Gate> waitingGates = new ArrayDeque<>();
 
   public TlsAcceptor(SslContext tls) {
@@ -86,7 +89,7 @@ public final class TlsAcceptor {
       }
       // A ClientHello may arrive in several reads.
       if (hello.toString(StandardCharsets.ISO_8859_1).contains(NODE_SERVER_NAME)) {
-        startHandshake(context);
+        startHandshake(context, /* isNode= */ true);
       } else if (waitingContext == null) {
         waitingContext = context;
         waitingGates.addLast(this);
@@ -104,17 +107,18 @@ public final class TlsAcceptor {
 
     void admit() {
       if (isWaiting()) {
-        startHandshake(requireNonNull(waitingContext));
+        startHandshake(requireNonNull(waitingContext), /* isNode= */ false);
       }
     }
 
-    private void startHandshake(ChannelHandlerContext context) {
-      context
-          .pipeline()
-          .remove(this)
-          .addFirst(new TlsRecordFramer(), tls.newHandler(context.alloc()))
-          .fireChannelRead(hello)
-          .fireChannelReadComplete();
+    private void startHandshake(ChannelHandlerContext context, boolean isNode) {
+      SslHandler handler = tls.newHandler(context.alloc());
+      ChannelPipeline pipeline =
+          context.pipeline().remove(this).addFirst(new TlsRecordFramer(), handler);
+      if (isNode) {
+        pipeline.addFirst(nodeHandshakes.createGate(handler.handshakeFuture()));
+      }
+      pipeline.fireChannelRead(hello).fireChannelReadComplete();
     }
   }
 }

@@ -2,15 +2,21 @@ package dev.gtflow.server.artifact;
 
 import dev.gtflow.api.plan.JobDefinition.Artifact;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.task.NodeServices;
 import dev.gtflow.runtime.task.OwnerCalls;
 import dev.gtflow.server.artifact.ArtifactHost.Chunk;
+import dev.gtflow.server.artifact.ArtifactHost.FetchCachedChunk;
 import dev.gtflow.server.artifact.ArtifactHost.FetchChunk;
 import dev.gtflow.server.artifact.ArtifactHost.StoreChunk;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -21,8 +27,8 @@ public final class ArtifactClient {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /**
-   * All nodes fetch a new jar from one owner at once. A response after the timeout is discarded, so
-   * too short a timeout would keep the owner busy with repeats.
+   * Many nodes fetch a new jar at once. A response after the timeout is discarded, so too short a
+   * timeout would keep the owner busy with repeats.
    */
   private static final long TIMEOUT_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(6);
 
@@ -55,13 +61,44 @@ public final class ArtifactClient {
     ByteBuffer jar = ByteBuffer.allocate(artifact.sizeBytes());
     CompletableFuture<Void> progress = CompletableFuture.completedFuture(null);
     for (int offset = 0; offset < artifact.sizeBytes(); offset += CHUNK_BYTES) {
-      FetchChunk request = new FetchChunk(task, offset / CHUNK_BYTES);
+      int index = offset / CHUNK_BYTES;
       progress =
           progress
-              .thenCompose(previous -> callOwner(task, request, mayRetry))
-              .thenAccept(chunk -> jar.put(chunk.content().asByteBuffer()));
+              .thenCompose(previous -> fetchChunk(task, index, mayRetry))
+              .thenAccept(chunk -> jar.put(chunk.asByteBuffer()));
     }
     return progress.thenApply(fetched -> Bytes.wrap(jar.array()));
+  }
+
+  CompletableFuture<Bytes> fetchFromOwner(TaskId task, int index, BooleanSupplier mayRetry) {
+    return callOwner(task, new FetchChunk(task, index), mayRetry).thenApply(Chunk::content);
+  }
+
+  private CompletableFuture<Bytes> fetchChunk(TaskId task, int index, BooleanSupplier mayRetry) {
+    return findCacheServer(task)
+        .map(
+            server ->
+                sendRequest(server, new FetchCachedChunk(task, index))
+                    .thenApply(Chunk::content)
+                    .exceptionallyCompose(failure -> fetchFromOwner(task, index, mayRetry)))
+        .orElseGet(() -> fetchFromOwner(task, index, mayRetry));
+  }
+
+  /**
+   * One server of each stripe group fetches for the others, so that the owner needs a connection to
+   * each group instead of each node.
+   */
+  private Optional<NodeInfo> findCacheServer(TaskId task) {
+    StripeGroups groups = services.cluster().getStripeGroups();
+    if (groups.groups().size() < 2) {
+      return Optional.empty();
+    }
+    List<String> serverIds = new ArrayList<>(groups.findGroup(services.cluster().getLocalNodeId()));
+    Collections.rotate(serverIds, Long.hashCode(task.jobId()));
+    return serverIds.stream()
+        .filter(serverId -> !services.failureReporter().isSuspected(serverId))
+        .findFirst()
+        .flatMap(services.cluster()::findNode);
   }
 
   private CompletableFuture<Chunk> callOwner(

@@ -24,14 +24,20 @@ public final class ArtifactHost {
   @MessageType(id = 521)
   record FetchChunk(TaskId task, int index) implements Message {}
 
-  /** The response to both requests; empty for {@link StoreChunk}. */
+  /** Reads a chunk through a server that shares one copy among all that ask it. */
+  @MessageType(id = 529)
+  record FetchCachedChunk(TaskId task, int index) implements Message {}
+
+  /** The response to all requests; empty for {@link StoreChunk}. */
   record Chunk(Bytes content) {}
 
   private final NodeServices services;
+  private final ChunkCache<FetchCachedChunk> cache;
   private final Map<TaskId, ArtifactLog> logs = new TreeMap<>();
 
   public ArtifactHost(NodeServices services) {
     this.services = services;
+    cache = new ChunkCache<>(services.getMainLoop());
   }
 
   public void start() {
@@ -51,6 +57,19 @@ public final class ArtifactHost {
             Permission.NODE,
             (peer, request) ->
                 getLog(request.task()).readChunk(request.index()).thenApply(Chunk::new));
+    services
+        .messenger()
+        .serve(
+            FetchCachedChunk.class,
+            Permission.NODE,
+            (peer, request) ->
+                cache
+                    .getChunk(
+                        request,
+                        () ->
+                            new ArtifactClient(services)
+                                .fetchFromOwner(request.task(), request.index(), () -> false))
+                    .thenApply(Chunk::new));
     services.cluster().addListener(this::applyAssignments);
     applyAssignments();
   }

@@ -9,28 +9,24 @@ import dev.gtflow.runtime.task.NodeServices;
 import dev.gtflow.runtime.task.TaskState;
 import dev.gtflow.runtime.task.TaskStatus;
 import dev.gtflow.storage.Log;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** One epoch of an artifact task. Keeping the log open is what keeps it repaired. */
 final class ArtifactLog {
-  /** All nodes fetch a new jar at once, so a chunk that was read is kept for this long. */
-  private static final long CACHE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final NodeServices services;
   private final TaskAssignment assignment;
   private final LogId logId;
   private final CompletableFuture<Log> opening;
-  private final Map<Integer, CompletableFuture<Bytes>> cachedChunks = new HashMap<>();
+  private final ChunkCache<Integer> cache;
   private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
   private boolean isFenced;
 
   ArtifactLog(NodeServices services, TaskAssignment assignment) {
     this.services = services;
+    cache = new ChunkCache<>(services.getMainLoop());
     this.assignment = assignment;
     logId = new LogId(assignment.task(), LogId.Kind.CHECKPOINT);
     opening = services.logService().open(logId, assignment.epoch(), () -> isFenced = true);
@@ -59,14 +55,8 @@ final class ArtifactLog {
           if (index >= log.getEndIndex() || !lastAppend.isDone()) {
             throw createMissingChunkError(index);
           }
-          return cachedChunks.computeIfAbsent(
-              index,
-              key -> {
-                services
-                    .getMainLoop()
-                    .schedule(CACHE_TIMEOUT_NANOS, () -> cachedChunks.remove(key));
-                return log.read(index, 1).thenApply(entries -> entries.get(0));
-              });
+          return cache.getChunk(
+              index, () -> log.read(index, 1).thenApply(entries -> entries.get(0)));
         });
   }
 
