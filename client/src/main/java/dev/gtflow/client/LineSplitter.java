@@ -13,17 +13,11 @@ import java.util.Arrays;
  * a leading byte order mark are dropped; an unterminated last line is a record. An input in another
  * format throws {@link UnsupportedInputException} before its first record.
  */
-public final class LineSplitter {
+final class LineSplitter {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final int MAX_RAW_LINE_BYTES =
       RecordCursor.MAX_RECORD_BYTES + BYTE_ORDER_MARK.length + 1;
   private static final int READ_BYTES = 128 << 10;
-
-  /** Receives a line as a slice that is valid only during the call. */
-  @FunctionalInterface
-  public interface LineConsumer {
-    void accept(byte[] array, int offset, int length);
-  }
 
   /** Receives every line, also an empty one, as a view that is valid only during the call. */
   @FunctionalInterface
@@ -45,10 +39,6 @@ public final class LineSplitter {
    *
    * @throws IllegalArgumentException at the first line above the record limit
    */
-  public static void splitLines(Bytes input, LineConsumer consumer) {
-    visitBytes(input, skipEmptyLines(consumer));
-  }
-
   static void visitBytes(Bytes input, LineVisitor visitor) {
     LineSplitter splitter = new LineSplitter(visitor);
     int tailStart =
@@ -62,10 +52,6 @@ public final class LineSplitter {
    *
    * @throws IllegalArgumentException at the first line above the record limit
    */
-  public static void splitLines(InputStream input, LineConsumer consumer) throws IOException {
-    visitStream(input, skipEmptyLines(consumer));
-  }
-
   static void visitStream(InputStream input, LineVisitor visitor) throws IOException {
     LineSplitter splitter = new LineSplitter(visitor);
     byte[] buffer = new byte[MAX_RAW_LINE_BYTES + READ_BYTES];
@@ -83,14 +69,6 @@ public final class LineSplitter {
     }
     splitter.emitLine(buffer, 0, length, /* hasCarriageReturn= */ false);
     visitor.visitEnd();
-  }
-
-  private static LineVisitor skipEmptyLines(LineConsumer consumer) {
-    return (line, hasCarriageReturn, lineNumber) -> {
-      if (line.getLength() > 0) {
-        consumer.accept(line.getArray(), line.getOffset(), line.getLength());
-      }
-    };
   }
 
   /** Returns the start of the unterminated rest. There is no LF before {@code searchStart}. */

@@ -1,6 +1,7 @@
 package dev.gtflow.client;
 
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import java.util.HashSet;
 import java.util.List;
@@ -24,19 +25,18 @@ final class LoopBridge {
       }
       pendingFutures.add(result);
     }
-    result.whenComplete((value, cause) -> removeFuture(result));
+    Futures.onCompletion(result, (value, cause) -> removeFuture(result));
     loop.execute(
         () ->
-            CompletableFuture.completedFuture(action)
-                .thenCompose(Supplier::get)
-                .whenComplete(
-                    (value, cause) -> {
-                      if (cause == null) {
-                        result.complete(value);
-                      } else {
-                        result.completeExceptionally(cause);
-                      }
-                    }));
+            Futures.onCompletion(
+                CompletableFuture.completedFuture(action).thenCompose(Supplier::get),
+                (value, cause) -> {
+                  if (cause == null) {
+                    result.complete(value);
+                  } else {
+                    result.completeExceptionally(cause);
+                  }
+                }));
     return result;
   }
 

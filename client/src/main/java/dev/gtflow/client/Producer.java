@@ -14,6 +14,7 @@ import dev.gtflow.api.plan.JobEndpoints;
 import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -78,18 +79,15 @@ public final class Producer implements AutoCloseable {
     handoverBytes = (int) Math.max(1, Math.min(maxHandoverBytes, options.bufferBytes() / 4));
     lingerNanos = producer.computeLingerNanos();
     producer.setCapacityListener(this::handOverIfDue);
-    bridge
-        .submit(loop, producer::whenClosed)
-        .whenComplete(
-            (unused, cause) -> {
-              synchronized (lock) {
-                failure =
-                    cause == null
-                        ? AsyncProducer.createClosedError()
-                        : RequestException.from(cause);
-                lock.notifyAll();
-              }
-            });
+    Futures.onCompletion(
+        bridge.submit(loop, producer::whenClosed),
+        (unused, cause) -> {
+          synchronized (lock) {
+            failure =
+                cause == null ? AsyncProducer.createClosedError() : RequestException.from(cause);
+            lock.notifyAll();
+          }
+        });
   }
 
   /** Returns whether the source takes text and finds its keys itself. */

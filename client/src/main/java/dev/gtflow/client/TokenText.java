@@ -17,7 +17,7 @@ final class TokenText {
     WireWriter writer = new WireWriter();
     writer.writeByte(formatVersion);
     WireFormat.of(type).write(writer, value);
-    writer.writeInt(writer.toBytes().computeChecksum());
+    writer.writeFixedInt(writer.toBytes().computeChecksum());
     return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toBytes().toArray());
   }
 
@@ -26,7 +26,7 @@ final class TokenText {
     try {
       WireReader reader = new WireReader(Bytes.wrap(Base64.getUrlDecoder().decode(text.strip())));
       Bytes content = reader.readRaw(Math.max(1, reader.getRemaining() - Integer.BYTES));
-      int checksum = reader.readInt();
+      int checksum = reader.readFixedInt();
       Function<Bytes, T> decoder = decodersByVersion.get((int) content.array()[0]);
       if (content.computeChecksum() != checksum || decoder == null) {
         throw new MalformedDataException("its checksum or format version differs");

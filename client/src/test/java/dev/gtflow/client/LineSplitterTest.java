@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
@@ -39,7 +40,7 @@ class LineSplitterTest {
             .toList();
     List<String> fromArray = new ArrayList<>();
 
-    LineSplitter.splitLines(Bytes.encodeUtf8(text), collectInto(fromArray));
+    RecordSplitter.splitRecords(Bytes.encodeUtf8(text), Optional.empty(), collectInto(fromArray));
 
     assertThat(fromArray).isEqualTo(expected);
     assertThat(splitStream(text, readSize)).isEqualTo(expected);
@@ -84,10 +85,15 @@ class LineSplitterTest {
 
   private static void assertRefused(byte[] input, String formatName) {
     List<String> lines = new ArrayList<>();
-    assertThatThrownBy(() -> LineSplitter.splitLines(Bytes.wrap(input), collectInto(lines)))
+    assertThatThrownBy(
+            () ->
+                RecordSplitter.splitRecords(
+                    Bytes.wrap(input), Optional.empty(), collectInto(lines)))
         .hasMessageContaining("is " + formatName);
     assertThatThrownBy(
-            () -> LineSplitter.splitLines(new ByteArrayInputStream(input), collectInto(lines)))
+            () ->
+                RecordSplitter.splitRecords(
+                    new ByteArrayInputStream(input), Optional.empty(), collectInto(lines)))
         .hasMessageContaining("is " + formatName);
     assertThat(lines).isEmpty();
   }
@@ -101,11 +107,11 @@ class LineSplitterTest {
             return super.read(target, offset, Math.min(length, readSize));
           }
         };
-    LineSplitter.splitLines(input, collectInto(lines));
+    RecordSplitter.splitRecords(input, Optional.empty(), collectInto(lines));
     return lines;
   }
 
-  private static LineSplitter.LineConsumer collectInto(List<String> lines) {
-    return (array, offset, length) -> lines.add(new String(array, offset, length, UTF_8));
+  private static RecordSplitter.RecordConsumer collectInto(List<String> lines) {
+    return (line, lineNumber) -> lines.add(line.toString());
   }
 }

@@ -38,6 +38,7 @@ import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.identity.Incarnations;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.rpc.Messenger;
 import java.util.List;
@@ -264,10 +265,12 @@ public final class ControlPlane {
   private CompletableFuture<Void> registerNode(NodeInfo node) {
     follower.fetchMetadata();
     client.registerNode(node.withFault(faultPublisher.getFault()));
-    replica.waitUntil(replica::isRegistered).thenRun(loadReporter::scheduleSample);
-    replica
-        .waitUntil(() -> replica.getMetadata().getNodeTable().isRemoved(node))
-        .thenAccept(removal::complete);
+    Futures.reportFailure(
+        replica.waitUntil(replica::isRegistered).thenRun(loadReporter::scheduleSample));
+    Futures.reportFailure(
+        replica
+            .waitUntil(() -> replica.getMetadata().getNodeTable().isRemoved(node))
+            .thenAccept(removal::complete));
     return replica.waitUntil(replica::isRegistered);
   }
 

@@ -3,6 +3,7 @@ package dev.gtflow.simulation;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.Node;
@@ -82,10 +83,11 @@ final class HttpProducerClient {
                             input.getProducerId(),
                             new NumberedRecords(firstIndex, endIndex - firstIndex, body.toBytes()),
                             firstIndex < inheritedLineCount)));
-    response.whenComplete(
+    Futures.onCompletion(
+        response,
         (unused, failure) -> {
           // Servers on wrong volumes may form a cluster of their own, which rightly knows no job.
-          long clusterId = network.getPeerPolicy().getLocalIdentity().clusterId();
+          long clusterId = network.getPeerFilter().getPolicy().getLocalIdentity().clusterId();
           if (failure == null
               || !(RequestException.from(failure).isTransient()
                   || cluster.isForeignId(clusterId))) {

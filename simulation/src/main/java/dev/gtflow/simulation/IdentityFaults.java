@@ -207,7 +207,7 @@ final class IdentityFaults {
   }
 
   private static ProcessIdentity getIdentity(SimulatedNode server) {
-    return server.getProcess().getNetwork().getPeerPolicy().getLocalIdentity();
+    return server.getProcess().getNetwork().getPeerFilter().getPolicy().getLocalIdentity();
   }
 
   private Workload startOtherWorkload() {

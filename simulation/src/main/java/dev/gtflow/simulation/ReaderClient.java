@@ -6,6 +6,7 @@ import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
@@ -81,7 +82,8 @@ final class ReaderClient {
   private void readNext(EventLoop loop, Sink sink, AsyncReader reader) {
     CompletableFuture<Optional<SinkBatch>> result = reader.readNext();
     // A separate action, because a future would swallow a violation.
-    result.whenComplete(
+    Futures.onCompletion(
+        result,
         (batch, failure) ->
             loop.execute(
                 () -> {

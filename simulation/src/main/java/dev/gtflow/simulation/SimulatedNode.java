@@ -3,6 +3,7 @@ package dev.gtflow.simulation;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeRole;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.server.Node;
@@ -197,13 +198,13 @@ final class SimulatedNode {
     started.setHaltHandler(cause -> handleExit(started, cause));
     process = started;
     node = new Node(started, settings, artifactLoader);
-    node.start()
-        .whenComplete(
-            (unused, failure) -> {
-              if (failure != null) {
-                started.getMainLoop().execute(() -> started.halt(failure));
-              }
-            });
+    Futures.onCompletion(
+        node.start(),
+        (unused, failure) -> {
+          if (failure != null) {
+            started.getMainLoop().execute(() -> started.halt(failure));
+          }
+        });
   }
 
   private void handleExit(SimulatedProcess exited, Throwable cause) {

@@ -1,6 +1,6 @@
 package dev.gtflow.simulator;
 
-import dev.gtflow.protocol.identity.PeerPolicy;
+import dev.gtflow.protocol.identity.PeerFilter;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.Refusal;
 import dev.gtflow.protocol.net.Peer;
@@ -9,23 +9,13 @@ import java.util.Map;
 import java.util.Optional;
 
 /** One endpoint's side of the handshake, which the simulation runs when a frame arrives. */
-final class SimulatedAdmission {
+final class SimulatedAdmission extends PeerFilter {
   private final SimulatedLoop loop;
   private final Map<Peer, ProcessIdentity> acceptedPeers = new HashMap<>();
-  private PeerPolicy policy;
 
   SimulatedAdmission(SimulatedLoop loop, Peer address) {
+    super(address);
     this.loop = loop;
-    policy = PeerPolicy.createPermissive(address);
-  }
-
-  PeerPolicy getPolicy() {
-    return policy;
-  }
-
-  void setPolicy(PeerPolicy policy) {
-    this.policy = policy;
-    forgetPeers();
   }
 
   /** Keeps only the identity, which the frames in flight still carry. */
@@ -34,7 +24,9 @@ final class SimulatedAdmission {
     setPolicy(() -> identity);
   }
 
-  void forgetPeers() {
+  /** Takes effect at each peer's next frame. */
+  @Override
+  public void recheckPeers() {
     acceptedPeers.clear();
   }
 

@@ -3,7 +3,7 @@ package dev.gtflow.simulator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.env.Network;
-import dev.gtflow.protocol.identity.PeerPolicy;
+import dev.gtflow.protocol.identity.PeerFilter;
 import dev.gtflow.protocol.identity.ProbeResult;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Peer;
@@ -82,19 +82,8 @@ final class SimulatedEndpoint implements Network {
   }
 
   @Override
-  public void setPeerPolicy(PeerPolicy policy) {
-    admission.setPolicy(policy);
-  }
-
-  @Override
-  public PeerPolicy getPeerPolicy() {
-    return admission.getPolicy();
-  }
-
-  /** Takes effect at each peer's next frame. */
-  @Override
-  public void recheckPeers() {
-    admission.forgetPeers();
+  public PeerFilter getPeerFilter() {
+    return admission;
   }
 
   @Override
@@ -208,7 +197,9 @@ final class SimulatedEndpoint implements Network {
 
   private void answerProbe(SimulatedEndpoint caller, CompletableFuture<ProbeResult> result) {
     ProbeResult answer =
-        new ProbeResult(getPeerPolicy().getLocalIdentity(), getPeerPolicy().getMembership());
+        new ProbeResult(
+            getPeerFilter().getPolicy().getLocalIdentity(),
+            getPeerFilter().getPolicy().getMembership());
     network.transmitControl(
         address, caller.address, () -> caller.loop.enqueue(() -> result.complete(answer)));
   }

@@ -1,11 +1,10 @@
 package dev.gtflow.cli.records;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gtflow.client.LineSplitter;
+import dev.gtflow.client.RecordSplitter;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,8 +93,8 @@ class GrowingFileStreamTest {
           () ->
               assertThatCode(() -> Files.writeString(path, laterText, mode))
                   .doesNotThrowAnyException());
-      LineSplitter.splitLines(
-          input, (array, offset, length) -> lines.add(new String(array, offset, length, UTF_8)));
+      RecordSplitter.splitRecords(
+          input, Optional.empty(), (line, lineNumber) -> lines.add(line.toString()));
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.gtflow.client.admin;
 
 import dev.gtflow.protocol.admin.CheckHealth;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
@@ -42,9 +43,9 @@ final class ServerSearch {
   private void probeNextCandidate() {
     if (candidates.hasNext() && !result.isDone()) {
       Peer server = candidates.next();
-      messenger
-          .call(server, new CheckHealth(), CheckHealth.Health.class, PROBE_TIMEOUT_NANOS)
-          .whenComplete((health, cause) -> handleAnswer(server, health, cause));
+      Futures.onCompletion(
+          messenger.call(server, new CheckHealth(), CheckHealth.Health.class, PROBE_TIMEOUT_NANOS),
+          (health, cause) -> handleAnswer(server, health, cause));
       loop.schedule(PROBE_INTERVAL_NANOS, this::probeNextCandidate);
     }
   }

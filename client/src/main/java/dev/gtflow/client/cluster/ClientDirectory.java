@@ -11,6 +11,7 @@ import dev.gtflow.protocol.identity.Membership;
 import dev.gtflow.protocol.identity.PeerPolicy;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.Refusal;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
@@ -68,11 +69,11 @@ public final class ClientDirectory implements ServerDirectory, PeerPolicy {
   /** Returns the directory of the environment's network, and creates it on the first call. */
   public static ClientDirectory getOrCreate(
       Environment environment, Messenger messenger, List<Peer> configuredServers) {
-    if (environment.getNetwork().getPeerPolicy() instanceof ClientDirectory existing) {
+    if (environment.getNetwork().getPeerFilter().getPolicy() instanceof ClientDirectory existing) {
       return existing;
     }
     ClientDirectory directory = new ClientDirectory(environment, messenger, configuredServers);
-    environment.getNetwork().setPeerPolicy(directory);
+    environment.getNetwork().getPeerFilter().setPolicy(directory);
     messenger.addDisconnectListener((peer, cause, detail) -> directory.handleDisconnect(peer));
     messenger.subscribe(
         Membership.Update.class,
@@ -193,7 +194,7 @@ public final class ClientDirectory implements ServerDirectory, PeerPolicy {
     identity =
         ProcessIdentity.createAnonymous(
             network.getLocalPeer(), merged.isEstablished() ? merged.clusterId() : 0);
-    network.recheckPeers();
+    network.getPeerFilter().recheckPeers();
   }
 
   private void handleUpdate(Membership update) {
@@ -220,7 +221,8 @@ public final class ClientDirectory implements ServerDirectory, PeerPolicy {
             ? ClusterSearch.fetchMembership(messenger, selectNode(), membership.index())
                 .thenAccept(this::adoptMembership)
             : findCluster();
-    refresh.whenComplete(
+    Futures.onCompletion(
+        refresh,
         (unused, failure) ->
             scheduleRefresh(failure == null ? REFRESH_INTERVAL_NANOS : RETRY_NANOS));
   }

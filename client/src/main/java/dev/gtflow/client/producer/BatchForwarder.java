@@ -6,6 +6,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamBatch;
 import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import java.util.HashMap;
 import java.util.List;
@@ -65,20 +66,19 @@ public final class BatchForwarder {
       List<TaskId> tasks, int successorId, Consumer<Map<TaskId, Long>> consumer) {
     // Older routes could lead to a superseded owner, whose count is not final.
     routeUpdate = session.routes.whenSatisfied(() -> session.routes.countTasks(successorId) > 0);
-    routeUpdate
-        .thenCompose(unused -> session.callAll(tasks, ProducerRequest.Action.PROBE))
-        .whenComplete(
-            (responses, cause) ->
-                runGuarded(
-                    () -> {
-                      if (cause != null) {
-                        throw RequestException.from(cause);
-                      }
-                      Map<TaskId, Long> counts = new TreeMap<>();
-                      responses.forEach(
-                          (task, response) -> counts.put(task, response.position().recordCount()));
-                      consumer.accept(counts);
-                    }));
+    Futures.onCompletion(
+        routeUpdate.thenCompose(unused -> session.callAll(tasks, ProducerRequest.Action.PROBE)),
+        (responses, cause) ->
+            runGuarded(
+                () -> {
+                  if (cause != null) {
+                    throw RequestException.from(cause);
+                  }
+                  Map<TaskId, Long> counts = new TreeMap<>();
+                  responses.forEach(
+                      (task, response) -> counts.put(task, response.position().recordCount()));
+                  consumer.accept(counts);
+                }));
   }
 
   public void close() {

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -64,7 +65,8 @@ final class SenderGroup {
     if (!sender.hasGrant()) {
       CompletableFuture<ProducerRequest.Response> claim = session.claimPartition(sender.getTask());
       subscriptions.add(() -> claim.cancel(false));
-      claim.whenComplete(
+      Futures.onCompletion(
+          claim,
           (grant, cause) ->
               loop.execute(() -> guard.execute(() -> finishClaim(sender, grant, cause))));
     }

@@ -1,6 +1,7 @@
 package dev.gtflow.client.route;
 
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import java.util.HashSet;
 import java.util.Set;
@@ -40,16 +41,17 @@ final class EndpointSearch {
     }
     Peer server = routes.selectServer();
     // Asynchronously, so that the watcher adopts the response's routes first.
-    routes
-        .requestRoutes(server, 0)
-        .thenRunAsync(
-            () -> {
-              respondingServers.add(server);
-              if (respondingServers.size() >= routes.getRefusalQuorum()) {
-                endSearch();
-              }
-            },
-            loop);
+    Futures.reportFailure(
+        routes
+            .requestRoutes(server, 0)
+            .thenRunAsync(
+                () -> {
+                  respondingServers.add(server);
+                  if (respondingServers.size() >= routes.getRefusalQuorum()) {
+                    endSearch();
+                  }
+                },
+                loop));
     loop.schedule(routes.getRetryNanos(), this::askNextServer);
   }
 

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.net.Backoff;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes;
@@ -61,7 +62,8 @@ public final class TaskCall<R extends Record & TaskResponse> {
       RouteWatcher routes, TaskId task, Message request, Class<R> responseType, int waitMillis) {
     TaskCall<R> call = new TaskCall<>(routes, task, request, responseType, waitMillis);
     Cancellable subscription = routes.addListener(call::followRoutes);
-    call.result.whenComplete(
+    Futures.onCompletion(
+        call.result,
         (response, failure) -> {
           subscription.cancel();
           call.retryTimer.cancel();
@@ -83,8 +85,9 @@ public final class TaskCall<R extends Record & TaskResponse> {
     }
     for (TaskId task : tasks) {
       CompletableFuture<R> call = start(routes, task, requestFactory.apply(task), responseType, 0);
-      result.whenComplete((unused, failure) -> call.cancel(false));
-      call.whenComplete(
+      Futures.onCompletion(result, (unused, failure) -> call.cancel(false));
+      Futures.onCompletion(
+          call,
           (response, failure) -> {
             if (failure != null) {
               result.completeExceptionally(failure);
@@ -115,19 +118,19 @@ public final class TaskCall<R extends Record & TaskResponse> {
 
   private void sendRequest(JobRoutes.Owner target) {
     long waitEndNanos = connection.getLoop().nowNanos() + waitNanos;
-    connection
-        .getMessenger()
-        .call(target.address(), request, responseType, waitNanos + timeoutNanos)
-        .whenComplete(
-            (response, failure) -> {
-              if (failure == null) {
-                // Only a poll that ended early had data, so an idle client sends nothing more.
-                routes.monitorPolledServersUntil(waitEndNanos);
-                handleResponse(target, response);
-              } else {
-                handleFailure(target, RequestException.from(failure));
-              }
-            });
+    Futures.onCompletion(
+        connection
+            .getMessenger()
+            .call(target.address(), request, responseType, waitNanos + timeoutNanos),
+        (response, failure) -> {
+          if (failure == null) {
+            // Only a poll that ended early had data, so an idle client sends nothing more.
+            routes.monitorPolledServersUntil(waitEndNanos);
+            handleResponse(target, response);
+          } else {
+            handleFailure(target, RequestException.from(failure));
+          }
+        });
   }
 
   private void handleResponse(JobRoutes.Owner target, R response) {

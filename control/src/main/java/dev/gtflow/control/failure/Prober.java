@@ -7,6 +7,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.DisconnectCause;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Peer;
@@ -99,10 +100,12 @@ public final class Prober {
         Permission.NODE,
         (peer, batch) -> {
           for (ProbeRequest request : batch.requests()) {
-            startProbe(request)
-                .thenAccept(
-                    result ->
-                        resultBatcher.addItem(peer, new ProbeResult(request.requestId(), result)));
+            Futures.reportFailure(
+                startProbe(request)
+                    .thenAccept(
+                        result ->
+                            resultBatcher.addItem(
+                                peer, new ProbeResult(request.requestId(), result))));
           }
         });
     messenger.subscribe(

@@ -10,6 +10,7 @@ import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.route.UnreachableOwnerReport;
@@ -181,9 +182,10 @@ public final class ReachabilityTracker implements FailureReporter {
 
   private void probeNode(Suspicion suspicion) {
     if (isRunning(suspicion.node)) {
-      prober
-          .probeNode(suspicion.node, context.timeouts().getFailureNanos() / 2)
-          .thenAccept(result -> handleResult(suspicion, result));
+      Futures.reportFailure(
+          prober
+              .probeNode(suspicion.node, context.timeouts().getFailureNanos() / 2)
+              .thenAccept(result -> handleResult(suspicion, result)));
     } else {
       suspicions.remove(suspicion.node.id(), suspicion);
       suspicion.resolution.complete(null);

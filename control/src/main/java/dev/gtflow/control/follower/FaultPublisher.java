@@ -4,6 +4,7 @@ import dev.gtflow.control.metadata.Change;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -40,23 +41,23 @@ public final class FaultPublisher {
   /** See {@code FailureReporter.reportTaskFailure}. */
   public void reportTaskFailure(
       TaskId task, long epoch, boolean isNodeFault, Runnable onRecurrence) {
-    selfCheck
-        .get()
-        .thenCompose(
-            hasPassed ->
-                client.submitChange(
-                    new Change.FailTask(
-                        task,
-                        epoch,
-                        replica.getLocalNodeId(),
-                        isNodeFault || !hasPassed,
-                        context.environment().getWallClockMillis())))
-        .whenComplete(
-            (outcome, refusal) -> {
-              if (refusal != null) {
-                onRecurrence.run();
-              }
-            });
+    Futures.onCompletion(
+        selfCheck
+            .get()
+            .thenCompose(
+                hasPassed ->
+                    client.submitChange(
+                        new Change.FailTask(
+                            task,
+                            epoch,
+                            replica.getLocalNodeId(),
+                            isNodeFault || !hasPassed,
+                            context.environment().getWallClockMillis()))),
+        (outcome, refusal) -> {
+          if (refusal != null) {
+            onRecurrence.run();
+          }
+        });
   }
 
   private void publishFault() {
@@ -65,13 +66,14 @@ public final class FaultPublisher {
         && replica.isRegistered()
         && !replica.findNode(nodeId).orElseThrow().fault().equals(fault)) {
       isPublishing = true;
-      client
-          .submitChange(new Change.SetFault(nodeId, fault))
-          .thenRun(
-              () -> {
-                isPublishing = false;
-                publishFault();
-              });
+      Futures.reportFailure(
+          client
+              .submitChange(new Change.SetFault(nodeId, fault))
+              .thenRun(
+                  () -> {
+                    isPublishing = false;
+                    publishFault();
+                  }));
     }
   }
 }

@@ -10,6 +10,7 @@ import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.SupersededException;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -86,11 +87,9 @@ public final class MetadataFollower {
     long timeoutNanos = holdNanos + heartbeatNanos + heartbeatNanos * failureCount / 4;
     MetadataFeed.Fetch fetch =
         new MetadataFeed.Fetch(localNode.id(), replica.getMetadata().getIndex(), holdNanos);
-    context
-        .messenger()
-        .call(source, fetch, MetadataFeed.FetchResult.class, timeoutNanos)
-        // On the loop, where an exception halts the node instead of ending this sequence silently.
-        .whenComplete((result, failure) -> loop.execute(() -> handleResult(fetch, result)));
+    Futures.onCompletion(
+        context.messenger().call(source, fetch, MetadataFeed.FetchResult.class, timeoutNanos),
+        (result, failure) -> loop.execute(() -> handleResult(fetch, result)));
   }
 
   private void handleResult(MetadataFeed.Fetch fetch, MetadataFeed.@Nullable FetchResult result) {

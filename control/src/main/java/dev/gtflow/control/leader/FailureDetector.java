@@ -9,6 +9,7 @@ import dev.gtflow.control.raft.Voter;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.net.Futures;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -120,26 +121,28 @@ final class FailureDetector {
     suspicion.isLeaderProbing =
         observers.isEmpty() || !hasFixedObservers(node) || isConnected(node);
     if (suspicion.isLeaderProbing) {
-      prober
-          .probeNode(node, durationNanos)
-          .thenAccept(
-              result -> {
-                suspicion.isLeaderProbing = false;
-                handleResult(suspicion, result);
-              });
+      Futures.reportFailure(
+          prober
+              .probeNode(node, durationNanos)
+              .thenAccept(
+                  result -> {
+                    suspicion.isLeaderProbing = false;
+                    handleResult(suspicion, result);
+                  }));
     }
     for (NodeInfo observer : observers) {
-      prober
-          .probeNodeFrom(observer, node, durationNanos)
-          .thenAccept(
-              result -> {
-                suspicion.pendingObserverCount--;
-                suspicion.isConfirmed |= result != Prober.Result.UNKNOWN;
-                if (result == Prober.Result.ALIVE) {
-                  successfulObservers.put(node.id(), observer);
-                }
-                handleResult(suspicion, result);
-              });
+      Futures.reportFailure(
+          prober
+              .probeNodeFrom(observer, node, durationNanos)
+              .thenAccept(
+                  result -> {
+                    suspicion.pendingObserverCount--;
+                    suspicion.isConfirmed |= result != Prober.Result.UNKNOWN;
+                    if (result == Prober.Result.ALIVE) {
+                      successfulObservers.put(node.id(), observer);
+                    }
+                    handleResult(suspicion, result);
+                  }));
     }
   }
 

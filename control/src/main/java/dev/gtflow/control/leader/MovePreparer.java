@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.PrepareMove;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.rpc.Messenger;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -86,26 +87,26 @@ final class MovePreparer {
     preparations.put(owner.task(), preparation);
     Messenger messenger = context.messenger();
     // A broken link isolates one of its ends before the check times out.
-    messenger
-        .call(
-            target.address(),
-            new CheckLinks(owner.task()),
-            LinksChecked.class,
-            PrepareMove.TIMEOUT_NANOS)
-        .handle((checked, failure) -> preparation.equals(preparations.get(owner.task())))
-        .thenCompose(
-            isCurrent ->
-                isCurrent
-                    ? messenger.call(
-                        target.address(),
-                        new PrepareMove(owner.task(), owner.epoch()),
-                        PrepareMove.Response.class,
-                        PrepareMove.TIMEOUT_NANOS)
-                    : CompletableFuture.completedFuture(null))
-        .whenComplete(
-            (response, failure) -> {
-              preparation.isFinished = true;
-              onFinished.run();
-            });
+    Futures.onCompletion(
+        messenger
+            .call(
+                target.address(),
+                new CheckLinks(owner.task()),
+                LinksChecked.class,
+                PrepareMove.TIMEOUT_NANOS)
+            .handle((checked, failure) -> preparation.equals(preparations.get(owner.task())))
+            .thenCompose(
+                isCurrent ->
+                    isCurrent
+                        ? messenger.call(
+                            target.address(),
+                            new PrepareMove(owner.task(), owner.epoch()),
+                            PrepareMove.Response.class,
+                            PrepareMove.TIMEOUT_NANOS)
+                        : CompletableFuture.completedFuture(null)),
+        (response, failure) -> {
+          preparation.isFinished = true;
+          onFinished.run();
+        });
   }
 }

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -173,7 +174,7 @@ public final class Replica implements ClusterView {
           }
         };
     Cancellable registration = addListener(check);
-    result.whenComplete((ignored, failure) -> registration.cancel());
+    Futures.onCompletion(result, (ignored, failure) -> registration.cancel());
     check.run();
     return result;
   }

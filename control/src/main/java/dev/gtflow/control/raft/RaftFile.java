@@ -90,10 +90,10 @@ final class RaftFile {
   static Bytes encodeFrame(StoreRecord record) {
     Bytes payload = WireFormat.of(StoreRecord.class).encode(record);
     WireWriter frame = new WireWriter(HEADER_BYTES + payload.length());
-    frame.writeInt(FORMAT_VERSION);
-    frame.writeInt(payload.length());
-    frame.writeInt(payload.computeChecksum());
-    frame.writeInt(frame.toBytes().computeChecksum());
+    frame.writeFixedInt(FORMAT_VERSION);
+    frame.writeFixedInt(payload.length());
+    frame.writeFixedInt(payload.computeChecksum());
+    frame.writeFixedInt(frame.toBytes().computeChecksum());
     frame.writeRaw(payload);
     return frame.toBytes();
   }
@@ -116,12 +116,12 @@ final class RaftFile {
   /** Returns null if no intact frame starts at {@code offset}. */
   private @Nullable Frame parseFrame(Bytes content, int offset) {
     WireReader header = new WireReader(content.slice(offset, HEADER_BYTES));
-    int version = header.readInt();
-    int length = header.readInt();
-    int checksum = header.readInt();
+    int version = header.readFixedInt();
+    int length = header.readFixedInt();
+    int checksum = header.readFixedInt();
     if (length <= 0
         || length > content.length() - offset - HEADER_BYTES
-        || header.readInt() != content.slice(offset, CHECKED_HEADER_BYTES).computeChecksum()) {
+        || header.readFixedInt() != content.slice(offset, CHECKED_HEADER_BYTES).computeChecksum()) {
       return null;
     }
     FormatVersions.requireVersion(path, version, 1, FORMAT_VERSION);

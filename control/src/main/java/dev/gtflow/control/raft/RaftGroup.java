@@ -5,6 +5,7 @@ import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.RaftPositionWitness;
 import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
@@ -57,10 +58,14 @@ public final class RaftGroup {
                 context.getLoop(), context.messenger(), this::createSender, this::acceptSender),
             new ReplicaStateMachine(context));
     node.start();
-    replica
-        .waitUntil(replica::isRegistered)
-        .thenRun(() -> registeredIndex = replica.getMetadata().getIndex());
-    replica.waitUntil(() -> getClusterId() != 0).thenRun(() -> store.setClusterId(getClusterId()));
+    Futures.reportFailure(
+        replica
+            .waitUntil(replica::isRegistered)
+            .thenRun(() -> registeredIndex = replica.getMetadata().getIndex()));
+    Futures.reportFailure(
+        replica
+            .waitUntil(() -> getClusterId() != 0)
+            .thenRun(() -> store.setClusterId(getClusterId())));
   }
 
   /** Returns whether this server has a leader, whose commits reach the replica. */

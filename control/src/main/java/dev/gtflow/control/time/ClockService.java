@@ -11,6 +11,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Peer;
@@ -146,12 +147,12 @@ public final class ClockService {
       // Outside the tree, forwarded offsets could circulate without expiring.
       offsets.clear();
     }
-    parent
-        .map(node -> exchangeTime(node.address(), offsets))
-        .orElseGet(() -> CompletableFuture.completedFuture(null))
-        .whenComplete(
-            (unused, failure) ->
-                schedulePoll(failure != null && !hasParentFailed && !timeKnown.isDone()));
+    Futures.onCompletion(
+        parent
+            .map(node -> exchangeTime(node.address(), offsets))
+            .orElseGet(() -> CompletableFuture.completedFuture(null)),
+        (unused, failure) ->
+            schedulePoll(failure != null && !hasParentFailed && !timeKnown.isDone()));
   }
 
   private void schedulePoll(boolean hasParentFailed) {

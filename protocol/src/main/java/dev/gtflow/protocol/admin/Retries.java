@@ -2,6 +2,7 @@ package dev.gtflow.protocol.admin;
 
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Backoff;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -43,19 +44,18 @@ public final class Retries {
       CompletableFuture<T> result) {
 
     void runAttempt() {
-      CompletableFuture.completedFuture(attempt)
-          .thenCompose(Supplier::get)
-          .whenCompleteAsync(
-              (value, cause) -> {
-                if (cause == null) {
-                  result.complete(value);
-                } else if (RequestException.from(cause).isTransient() && mayRetry.getAsBoolean()) {
-                  loop.schedule(backoff.takeDelayNanos(), this::runAttempt);
-                } else {
-                  result.completeExceptionally(cause);
-                }
-              },
-              loop);
+      Futures.onCompletion(
+          CompletableFuture.completedFuture(attempt).thenCompose(Supplier::get),
+          (value, cause) -> {
+            if (cause == null) {
+              result.complete(value);
+            } else if (RequestException.from(cause).isTransient() && mayRetry.getAsBoolean()) {
+              loop.schedule(backoff.takeDelayNanos(), this::runAttempt);
+            } else {
+              result.completeExceptionally(cause);
+            }
+          },
+          loop);
     }
   }
 }

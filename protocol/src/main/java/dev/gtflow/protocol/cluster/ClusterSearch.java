@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.identity.ClusterSelector;
 import dev.gtflow.protocol.identity.Membership;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
@@ -84,9 +85,9 @@ public final class ClusterSearch {
       return false;
     }
     Peer address = addresses.get(sentCount++);
-    fetchMembership(messenger, address, /* knownIndex= */ -1)
-        .whenComplete(
-            (membership, cause) -> loop.execute(() -> handleAnswer(address, membership, cause)));
+    Futures.onCompletion(
+        fetchMembership(messenger, address, /* knownIndex= */ -1),
+        (membership, cause) -> loop.execute(() -> handleAnswer(address, membership, cause)));
     return true;
   }
 

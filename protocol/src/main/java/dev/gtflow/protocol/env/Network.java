@@ -1,6 +1,6 @@
 package dev.gtflow.protocol.env;
 
-import dev.gtflow.protocol.identity.PeerPolicy;
+import dev.gtflow.protocol.identity.PeerFilter;
 import dev.gtflow.protocol.identity.ProbeResult;
 import dev.gtflow.protocol.net.DisconnectListener;
 import dev.gtflow.protocol.net.Peer;
@@ -36,16 +36,7 @@ public interface Network {
 
   void setReceiver(Receiver receiver);
 
-  /** Replaces the default policy, which accepts every authenticated peer. */
-  void setPeerPolicy(PeerPolicy policy);
-
-  PeerPolicy getPeerPolicy();
-
-  /**
-   * Tells connected peers of a changed local identity, ahead of any later frame, and disconnects
-   * those that the policy now refuses.
-   */
-  void recheckPeers();
+  PeerFilter getPeerFilter();
 
   /**
    * Finds out which process answers a new connection to {@code address}, without affecting an open

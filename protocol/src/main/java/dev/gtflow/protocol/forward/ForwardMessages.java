@@ -29,7 +29,7 @@ final class ForwardMessages {
   record ForwardedFrames(long targetStartId, long receipt, Bytes bundle) implements Message {}
 
   static void appendFrame(WireWriter bundle, long startId, List<Bytes> parts) {
-    bundle.writeLong(startId);
+    bundle.writeFixedLong(startId);
     bundle.writeVarLong(Bytes.sumLengths(parts));
     for (Bytes part : parts) {
       bundle.writeRaw(part);
@@ -39,7 +39,7 @@ final class ForwardMessages {
   static void forEachFrame(Bytes bundle, ObjLongConsumer<Bytes> consumer) {
     WireReader reader = new WireReader(bundle);
     while (reader.hasRemaining()) {
-      long startId = reader.readLong();
+      long startId = reader.readFixedLong();
       consumer.accept(reader.readBytes(), startId);
     }
   }

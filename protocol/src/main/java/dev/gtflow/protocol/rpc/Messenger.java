@@ -6,6 +6,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.DisconnectListener;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Peer;
@@ -122,7 +123,8 @@ public final class Messenger {
             result = CompletableFuture.failedFuture(e);
           }
           Executor executor = result.isDone() ? Runnable::run : loop;
-          result.whenCompleteAsync(
+          Futures.onCompletion(
+              result,
               (response, failure) -> respond(sender, callId, response, failure, isUrgent),
               executor);
         };

@@ -4,6 +4,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.Refusal;
 import dev.gtflow.protocol.net.DisconnectCause;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.MalformedDataException;
 import io.netty.buffer.ByteBuf;
@@ -95,9 +96,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     handshake = network.createHandshake(dialedSession, this::writeHandshakeStep);
     handshake.start();
     if (dialedSession != null && dialedSession.isProbe()) {
-      dialedSession
-          .getProbeResult()
-          .whenComplete((result, failure) -> close(DisconnectCause.CLOSED, "the probe has ended"));
+      Futures.onCompletion(
+          dialedSession.getProbeResult(),
+          (result, failure) -> close(DisconnectCause.CLOSED, "the probe has ended"));
     }
   }
 

@@ -65,8 +65,8 @@ final class FrameDecoder {
 
   private void parseHeader(int maxFrameBytes) {
     WireReader reader = new WireReader(Bytes.wrap(header));
-    frameBytes = reader.readInt();
-    expectedChecksum = reader.readInt();
+    frameBytes = reader.readFixedInt();
+    expectedChecksum = reader.readFixedInt();
     if (frameBytes <= 0 || frameBytes > maxFrameBytes) {
       throw new MalformedDataException(
           "frame length "

@@ -50,8 +50,8 @@ final class FrameQueue {
       checksum.update(part.array(), part.offset(), part.length());
     }
     WireWriter header = new WireWriter(FrameDecoder.HEADER_BYTES);
-    header.writeInt((int) Bytes.sumLengths(parts));
-    header.writeInt((int) checksum.getValue());
+    header.writeFixedInt((int) Bytes.sumLengths(parts));
+    header.writeFixedInt((int) checksum.getValue());
     return header.toBytes();
   }
 

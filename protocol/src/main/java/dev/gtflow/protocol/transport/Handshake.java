@@ -147,7 +147,7 @@ final class Handshake {
   /** Returns the result once the peer's identity is proven, and null before. */
   @Nullable Result handleFrame(Bytes frame, boolean mayBeNode) throws RejectedException {
     WireReader reader = new WireReader(frame);
-    int version = reader.readInt();
+    int version = reader.readFixedInt();
     if (version != WIRE_VERSION) {
       throw reject("wire versions " + version + " and " + WIRE_VERSION + " are incompatible");
     }
@@ -265,7 +265,7 @@ final class Handshake {
 
   private void sendStep(Step step) {
     WireWriter writer = new WireWriter();
-    writer.writeInt(WIRE_VERSION);
+    writer.writeFixedInt(WIRE_VERSION);
     WireFormat.of(Step.class).write(writer, step);
     output.accept(writer.toBytes());
   }

@@ -1,6 +1,7 @@
 package dev.gtflow.protocol.transport;
 
 import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.identity.PeerFilter;
 import dev.gtflow.protocol.identity.PeerPolicy;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.Refusal;
@@ -20,30 +21,21 @@ import java.util.concurrent.CompletableFuture;
  * Applies a {@link PeerPolicy} to the sessions of a network. Of two processes that state the same
  * address, the one that answers there has the session.
  */
-final class PeerAdmission {
+final class PeerAdmission extends PeerFilter {
   /** A probe of the address of {@code session}, which the caller {@code instanceId} also states. */
   private record Conflict(PeerSession session, long instanceId, CompletableFuture<?> probe) {}
 
   private final SocketNetwork network;
   private final Map<Peer, PeerSession> sessions;
   private final Map<Peer, Conflict> conflicts = new HashMap<>();
-  private PeerPolicy policy;
+
   private ProcessIdentity publishedIdentity;
 
   PeerAdmission(SocketNetwork network, Map<Peer, PeerSession> sessions, Peer localAddress) {
+    super(localAddress);
     this.network = network;
     this.sessions = sessions;
-    policy = PeerPolicy.createPermissive(localAddress);
     publishedIdentity = policy.getLocalIdentity();
-  }
-
-  PeerPolicy getPolicy() {
-    return policy;
-  }
-
-  void setPolicy(PeerPolicy policy) {
-    this.policy = policy;
-    recheckPeers();
   }
 
   /**
@@ -103,7 +95,8 @@ final class PeerAdmission {
     recheckPeer(session);
   }
 
-  void recheckPeers() {
+  @Override
+  public void recheckPeers() {
     List<PeerSession> established =
         sessions.values().stream().filter(PeerSession::isEstablished).toList();
     if (!publishedIdentity.equals(policy.getLocalIdentity())) {

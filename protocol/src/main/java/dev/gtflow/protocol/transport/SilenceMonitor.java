@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.DisconnectCause;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.Collection;
 import java.util.List;
@@ -126,7 +127,9 @@ final class SilenceMonitor {
     } else if (activity.silentTickCount >= timeoutTicks
         && (activity.probe == null || activity.probe.isCompletedExceptionally())) {
       activity.probe = network.startProbe(session.getPeer());
-      activity.probe.thenRun(() -> loop.schedule(PROBE_GRACE_NANOS, () -> closeIfSilent(session)));
+      Futures.reportFailure(
+          activity.probe.thenRun(
+              () -> loop.schedule(PROBE_GRACE_NANOS, () -> closeIfSilent(session))));
     }
   }
 

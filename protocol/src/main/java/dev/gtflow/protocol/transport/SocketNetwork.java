@@ -5,7 +5,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.Membership;
-import dev.gtflow.protocol.identity.PeerPolicy;
+import dev.gtflow.protocol.identity.PeerFilter;
 import dev.gtflow.protocol.identity.ProbeResult;
 import dev.gtflow.protocol.net.DisconnectCause;
 import dev.gtflow.protocol.net.Peer;
@@ -108,18 +108,8 @@ public final class SocketNetwork implements Network {
   }
 
   @Override
-  public void setPeerPolicy(PeerPolicy policy) {
-    admission.setPolicy(policy);
-  }
-
-  @Override
-  public PeerPolicy getPeerPolicy() {
-    return admission.getPolicy();
-  }
-
-  @Override
-  public void recheckPeers() {
-    admission.recheckPeers();
+  public PeerFilter getPeerFilter() {
+    return admission;
   }
 
   @Override

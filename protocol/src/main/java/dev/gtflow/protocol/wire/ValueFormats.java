@@ -73,8 +73,8 @@ final class ValueFormats {
           (in, depth) -> in.readSignedVarLong());
     } else if (type == double.class || type == Double.class) {
       return combine(
-          (out, value) -> out.writeLong(Double.doubleToRawLongBits((Double) value)),
-          (in, depth) -> Double.longBitsToDouble(in.readLong()));
+          (out, value) -> out.writeFixedLong(Double.doubleToRawLongBits((Double) value)),
+          (in, depth) -> Double.longBitsToDouble(in.readFixedLong()));
     } else if (type == String.class) {
       return combine(
           (out, value) -> out.writeString((String) value), (in, depth) -> in.readString());

@@ -29,11 +29,11 @@ public final class WireReader {
     return readByte() != 0;
   }
 
-  public int readInt() {
+  public int readFixedInt() {
     return (int) WireWriter.INT.get(buffer, advance(Integer.BYTES));
   }
 
-  public long readLong() {
+  public long readFixedLong() {
     return (long) WireWriter.LONG.get(buffer, advance(Long.BYTES));
   }
 

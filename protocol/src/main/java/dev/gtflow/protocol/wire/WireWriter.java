@@ -62,7 +62,7 @@ public final class WireWriter {
     writeByte(value ? 1 : 0);
   }
 
-  public void writeInt(int value) {
+  public void writeFixedInt(int value) {
     ensureCapacity(Integer.BYTES);
     INT.set(buffer, size, value);
     size += Integer.BYTES;
@@ -74,7 +74,7 @@ public final class WireWriter {
     INT.set(buffer, position, value);
   }
 
-  public void writeLong(long value) {
+  public void writeFixedLong(long value) {
     ensureCapacity(Long.BYTES);
     LONG.set(buffer, size, value);
     size += Long.BYTES;

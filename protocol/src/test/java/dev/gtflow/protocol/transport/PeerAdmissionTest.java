@@ -81,7 +81,7 @@ class PeerAdmissionTest {
       runOnLoop(
           () -> {
             clusterId = newClusterId;
-            environment.getNetwork().recheckPeers();
+            environment.getNetwork().getPeerFilter().recheckPeers();
           });
     }
 
@@ -159,7 +159,7 @@ class PeerAdmissionTest {
               GetName.class,
               Permission.NODE,
               (peer, request) -> CompletableFuture.completedFuture(new GetName(name)));
-          process.environment.getNetwork().setPeerPolicy(process);
+          process.environment.getNetwork().getPeerFilter().setPolicy(process);
         });
     return process;
   }

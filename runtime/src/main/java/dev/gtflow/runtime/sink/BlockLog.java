@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.sink;
 
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.TaskLog;
@@ -64,13 +65,14 @@ final class BlockLog {
             .thenAccept(
                 log -> {
                   long logIndex = log.getEndIndex();
-                  log.append(entry)
-                      .thenRun(
-                          () -> {
-                            cacheHeader(ranges.getBlockCount(), header);
-                            ranges = ranges.addEntry(logIndex);
-                            onDurable.run();
-                          });
+                  Futures.reportFailure(
+                      log.append(entry)
+                          .thenRun(
+                              () -> {
+                                cacheHeader(ranges.getBlockCount(), header);
+                                ranges = ranges.addEntry(logIndex);
+                                onDurable.run();
+                              }));
                 });
   }
 

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import java.util.List;
 import java.util.Optional;
@@ -42,26 +43,27 @@ final class TaskDrain {
       return;
     }
     step = Step.DELIVERING_OUTPUT;
-    commits
-        .flush()
-        .thenCompose(
-            committed ->
-                CompletableFuture.allOf(
-                    channels.stream()
-                        .map(OutboundChannel::flush)
-                        .toArray(CompletableFuture<?>[]::new)))
-        .thenCompose(
-            acknowledged -> {
-              if (isCheckpointed) {
-                channels.forEach(OutboundChannel::checkpointAcknowledgments);
-              }
-              return commits.flush();
-            })
-        .thenRun(
-            () -> {
-              step = Step.DRAINED;
-              waiter.complete(null);
-            });
+    Futures.reportFailure(
+        commits
+            .flush()
+            .thenCompose(
+                committed ->
+                    CompletableFuture.allOf(
+                        channels.stream()
+                            .map(OutboundChannel::flush)
+                            .toArray(CompletableFuture<?>[]::new)))
+            .thenCompose(
+                acknowledged -> {
+                  if (isCheckpointed) {
+                    channels.forEach(OutboundChannel::checkpointAcknowledgments);
+                  }
+                  return commits.flush();
+                })
+            .thenRun(
+                () -> {
+                  step = Step.DRAINED;
+                  waiter.complete(null);
+                }));
   }
 
   CompletableFuture<DrainTask.Response> awaitResponse(long requestRound) {

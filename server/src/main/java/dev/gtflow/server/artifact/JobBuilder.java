@@ -6,6 +6,7 @@ import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
@@ -37,7 +38,7 @@ public final class JobBuilder {
             () ->
                 result.completeExceptionally(
                     new RequestException(AdminErrors.INVALID_JOB, timeoutMessage)));
-    result.whenComplete((value, cause) -> timer.cancel());
+    Futures.onCompletion(result, (value, cause) -> timer.cancel());
     EventLoop loop = environment.createLoop("job-builder");
     loop.execute(
         () -> {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.server.relay.NumberedRecords;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -53,7 +54,7 @@ final class BulkSubmissions {
     }
     Waiter waiter = new Waiter(body, relay, waiterCount++, new CompletableFuture<>());
     waiters.add(waiter);
-    waiter.result().whenComplete((count, cause) -> waiters.remove(waiter));
+    Futures.onCompletion(waiter.result(), (count, cause) -> waiters.remove(waiter));
     startTurns();
     return waiter.result();
   }
@@ -63,14 +64,15 @@ final class BulkSubmissions {
       Waiter waiter = requireNonNull(waiters.pollFirst());
       activeCount++;
       CompletableFuture<Void> turn = new CompletableFuture<>();
-      turn.thenRunAsync(
-          () -> {
-            activeCount--;
-            startTurns();
-          },
-          loop);
+      Futures.reportFailure(
+          turn.thenRunAsync(
+              () -> {
+                activeCount--;
+                startTurns();
+              },
+              loop));
       loop.schedule(MAX_TURN_NANOS, () -> turn.complete(null));
-      waiter.result().whenComplete((count, cause) -> turn.complete(null));
+      Futures.onCompletion(waiter.result(), (count, cause) -> turn.complete(null));
       submitSlices(waiter, waiter.body().splitRecords(SLICE_BYTES).iterator());
     }
   }
@@ -78,8 +80,9 @@ final class BulkSubmissions {
   private static void submitSlices(Waiter waiter, Iterator<NumberedRecords> slices) {
     NumberedRecords slice = slices.next();
     CompletableFuture<Long> call = waiter.relay().submitRecords(slice);
-    waiter.result().whenComplete((count, cause) -> call.cancel(false));
-    call.whenComplete(
+    Futures.onCompletion(waiter.result(), (count, cause) -> call.cancel(false));
+    Futures.onCompletion(
+        call,
         (recordCount, cause) -> {
           if (cause != null) {
             waiter.result().completeExceptionally(cause);

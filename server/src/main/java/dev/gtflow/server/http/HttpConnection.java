@@ -1,6 +1,7 @@
 package dev.gtflow.server.http;
 
 import dev.gtflow.protocol.metrics.Counter;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -171,9 +172,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     context.channel().config().setAutoRead(false);
     Bytes body = takeBody();
     lease.resetTo(body.array().length);
-    request
-        .invokeHandler(body, context.executor(), memory, exchange.disconnection)
-        .thenAcceptAsync(reply -> writeReply(context, reply), context.executor());
+    Futures.reportFailure(
+        request
+            .invokeHandler(body, context.executor(), memory, exchange.disconnection)
+            .thenAcceptAsync(reply -> writeReply(context, reply), context.executor()));
   }
 
   private Bytes takeBody() {

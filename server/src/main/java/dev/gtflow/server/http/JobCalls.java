@@ -7,6 +7,7 @@ import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.route.RouteRequest;
@@ -70,7 +71,7 @@ record JobCalls(ClusterConnection connection) {
     CompletableFuture<Void> expiry = new CompletableFuture<>();
     Cancellable timeout =
         loop.schedule(SECONDS.toNanos(TIMEOUT_SECONDS), () -> expiry.complete(null));
-    abandonment.thenRunAsync(() -> expiry.complete(null), loop);
+    Futures.reportFailure(abandonment.thenRunAsync(() -> expiry.complete(null), loop));
     return failAfter(expiry, connection.watchRoutes(jobName).whenEndpointResolved(endpointName))
         .thenCompose(routes -> failAfter(expiry, action.apply(routes)))
         .whenComplete((value, failure) -> timeout.cancel());
@@ -78,14 +79,15 @@ record JobCalls(ClusterConnection connection) {
 
   private static <T> CompletableFuture<T> failAfter(
       CompletableFuture<Void> expiry, CompletableFuture<T> step) {
-    expiry.thenRun(
-        () ->
-            step.completeExceptionally(
-                new RequestException(
-                    RequestException.TIMEOUT,
-                    "the job did not respond within "
-                        + TIMEOUT_SECONDS
-                        + " s; repeat the same request")));
+    Futures.reportFailure(
+        expiry.thenRun(
+            () ->
+                step.completeExceptionally(
+                    new RequestException(
+                        RequestException.TIMEOUT,
+                        "the job did not respond within "
+                            + TIMEOUT_SECONDS
+                            + " s; repeat the same request"))));
     return step;
   }
 }

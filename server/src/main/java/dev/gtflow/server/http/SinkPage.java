@@ -11,6 +11,7 @@ import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import java.io.ByteArrayOutputStream;
@@ -63,13 +64,15 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
             connection.getLoop(),
             reader,
             isLongPoll ? LONG_POLL_LINGER_MILLIS : SLOW_PARTITION_MILLIS);
-    lag.thenCompose(
-            unused -> {
-              // Otherwise busy partitions would end every page before a lagging one has answered.
-              collector.extendLinger(LAGGING_PARTITION_MILLIS);
-              return reserveMemory.get();
-            })
-        .thenRunAsync(reader::allowBulkFetches, connection.getLoop());
+    Futures.reportFailure(
+        lag.thenCompose(
+                unused -> {
+                  // Otherwise busy partitions would end every page before a lagging one has
+                  // answered.
+                  collector.extendLinger(LAGGING_PARTITION_MILLIS);
+                  return reserveMemory.get();
+                })
+            .thenRunAsync(reader::allowBulkFetches, connection.getLoop()));
     if (isLongPoll) {
       collector.finishAfter(waitMillis);
     }
@@ -108,7 +111,8 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
       this.loop = loop;
       this.reader = reader;
       this.lingerMillis = lingerMillis;
-      page.whenComplete(
+      Futures.onCompletion(
+          page,
           (unused, failure) -> {
             timer.cancel();
             reader.close();
@@ -132,7 +136,7 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
         while (byteCount < TARGET_PAGE_BYTES && !reader.isAtEnd()) {
           Optional<SinkBatch> batch = reader.pollBatch();
           if (batch.isEmpty()) {
-            reader.whenReadable().thenRun(this::collectBatches);
+            Futures.reportFailure(reader.whenReadable().thenRun(this::collectBatches));
             return;
           }
           if (batches.isEmpty()) {

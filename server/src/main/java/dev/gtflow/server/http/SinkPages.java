@@ -6,6 +6,7 @@ import dev.gtflow.client.Cursor;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.HashMap;
 import java.util.Map;
@@ -56,14 +57,15 @@ final class SinkPages {
     Read read =
         shared == null ? startRead(query, call.memory().createLease(), call.executor()) : shared;
     read.clientCount++;
-    call.disconnection()
-        .thenRun(
-            () -> {
-              if (--read.clientCount == 0 && !read.json.isDone()) {
-                sharedReads.remove(query, read);
-                read.abandonment.complete(null);
-              }
-            });
+    Futures.reportFailure(
+        call.disconnection()
+            .thenRun(
+                () -> {
+                  if (--read.clientCount == 0 && !read.json.isDone()) {
+                    sharedReads.remove(query, read);
+                    read.abandonment.complete(null);
+                  }
+                }));
     return read.json;
   }
 
@@ -84,37 +86,37 @@ final class SinkPages {
               });
           return granted;
         };
-    calls
-        .callWithRoutes(
-            query.jobName(),
-            query.sinkName(),
-            read.abandonment,
-            routes ->
-                SinkPage.read(
-                    calls.connection(),
-                    query.jobName(),
-                    routes.getSink(query.sinkName()).name(),
-                    query.cursor(),
-                    query.waitMillis(),
-                    reserveMemory))
-        .thenApplyAsync(
-            page -> new RenderedPage(page.toJson(), !page.batches().isEmpty()), jsonLoop)
-        .whenCompleteAsync(
-            (page, cause) -> {
-              if (cause == null) {
-                read.json.complete(page.json());
-              } else {
-                read.json.completeExceptionally(cause);
-              }
-              // After the replies have taken their own memory.
-              executor.execute(() -> lease.resetTo(0));
-              if (cause != null
-                  || !page.hasRecords()
-                  || !tryCachePage(query, read, page.json().length(), executor)) {
-                sharedReads.remove(query, read);
-              }
-            },
-            executor);
+    Futures.onCompletion(
+        calls
+            .callWithRoutes(
+                query.jobName(),
+                query.sinkName(),
+                read.abandonment,
+                routes ->
+                    SinkPage.read(
+                        calls.connection(),
+                        query.jobName(),
+                        routes.getSink(query.sinkName()).name(),
+                        query.cursor(),
+                        query.waitMillis(),
+                        reserveMemory))
+            .thenApplyAsync(
+                page -> new RenderedPage(page.toJson(), !page.batches().isEmpty()), jsonLoop),
+        (page, cause) -> {
+          if (cause == null) {
+            read.json.complete(page.json());
+          } else {
+            read.json.completeExceptionally(cause);
+          }
+          // After the replies have taken their own memory.
+          executor.execute(() -> lease.resetTo(0));
+          if (cause != null
+              || !page.hasRecords()
+              || !tryCachePage(query, read, page.json().length(), executor)) {
+            sharedReads.remove(query, read);
+          }
+        },
+        executor);
     return read;
   }
 

@@ -17,7 +17,7 @@ final class ChecksummedContent {
   /** {@code paddedSize} maps the size that the content needs to the size of the file. */
   static <T> Bytes encodeContent(int version, Class<T> type, T value, IntUnaryOperator paddedSize) {
     WireWriter writer = new WireWriter();
-    writer.writeInt(0);
+    writer.writeFixedInt(0);
     writer.writeVarInt(version);
     WireFormat.of(type).write(writer, value);
     writer.writeRaw(
@@ -36,7 +36,7 @@ final class ChecksummedContent {
     }
     WireReader reader = new WireReader(content);
     boolean isIntact =
-        content.length() > Integer.BYTES && reader.readInt() == computeChecksum(content);
+        content.length() > Integer.BYTES && reader.readFixedInt() == computeChecksum(content);
     return isIntact ? Optional.of(reader) : Optional.empty();
   }
 

@@ -15,6 +15,7 @@ import dev.gtflow.protocol.identity.Incarnations;
 import dev.gtflow.protocol.identity.Membership;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.SupersededException;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
@@ -88,7 +89,7 @@ public final class IdentityService implements ServerDirectory {
             configuredServers,
             () -> isReady,
             this::handlePeer);
-    environment.getNetwork().setPeerPolicy(policy);
+    environment.getNetwork().getPeerFilter().setPolicy(policy);
     messenger.serve(
         Membership.Query.class,
         Permission.ANY,
@@ -184,23 +185,22 @@ public final class IdentityService implements ServerDirectory {
       hasCluster.complete(null);
       return;
     }
-    ClusterSearch.findCluster(
+    Futures.onCompletion(
+        ClusterSearch.findCluster(
             loop,
             messenger,
             configuredServers.stream().map(ServerAddress::address).toList(),
-            random)
-        .whenComplete(
-            (result, failure) -> {
-              searchFailure =
-                  Optional.ofNullable(failure)
-                      .map(cause -> RequestException.from(cause).getMessage());
-              if (result != null) {
-                identity.adoptMembership(result.membership());
-              }
-              loop.schedule(
-                  identity.getClusterId() == 0 ? SEARCH_RETRY_NANOS : 0,
-                  () -> searchCluster(hasCluster));
-            });
+            random),
+        (result, failure) -> {
+          searchFailure =
+              Optional.ofNullable(failure).map(cause -> RequestException.from(cause).getMessage());
+          if (result != null) {
+            identity.adoptMembership(result.membership());
+          }
+          loop.schedule(
+              identity.getClusterId() == 0 ? SEARCH_RETRY_NANOS : 0,
+              () -> searchCluster(hasCluster));
+        });
   }
 
   private void handleMetadataChange() {
@@ -230,7 +230,7 @@ public final class IdentityService implements ServerDirectory {
     long sum = view.getNodes().stream().mapToLong(NodeInfo::startId).sum();
     if (sum != startIdSum) {
       startIdSum = sum;
-      environment.getNetwork().recheckPeers();
+      environment.getNetwork().getPeerFilter().recheckPeers();
     }
   }
 

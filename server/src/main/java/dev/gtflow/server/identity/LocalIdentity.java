@@ -144,7 +144,7 @@ final class LocalIdentity {
 
   private void publishProcess() {
     process = describeProcess();
-    environment.getNetwork().recheckPeers();
+    environment.getNetwork().getPeerFilter().recheckPeers();
   }
 
   private ProcessIdentity describeProcess() {

@@ -11,6 +11,7 @@ import dev.gtflow.protocol.identity.PeerPolicy;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.Refusal;
 import dev.gtflow.protocol.identity.SupersededException;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.ServerAddress;
 import java.util.HashMap;
@@ -133,12 +134,9 @@ final class NodePeerPolicy implements PeerPolicy {
         && !address.isClient()
         && !isProbing) {
       isProbing = true;
-      environment
-          .getNetwork()
-          .probeAddress(address)
-          .whenComplete(
-              (result, failure) ->
-                  isProbing = result != null && trySwitchCluster(result.membership()));
+      Futures.onCompletion(
+          environment.getNetwork().probeAddress(address),
+          (result, failure) -> isProbing = result != null && trySwitchCluster(result.membership()));
     }
   }
 
@@ -177,21 +175,19 @@ final class NodePeerPolicy implements PeerPolicy {
     if (!isRegistered(server)) {
       recordContradiction(server.nodeId(), refusal);
     } else if (probedStartIds.add(server.startId())) {
-      environment
-          .getNetwork()
-          .probeAddress(address)
-          .whenComplete(
-              (result, failure) -> {
-                probedStartIds.remove(server.startId());
-                // The successor's disk is checked in its own handshake.
-                boolean hasSuccessor =
-                    result != null
-                        && result.process().nodeId().equals(server.nodeId())
-                        && result.process().startId() != server.startId();
-                if (!hasSuccessor) {
-                  recordContradiction(server.nodeId(), refusal);
-                }
-              });
+      Futures.onCompletion(
+          environment.getNetwork().probeAddress(address),
+          (result, failure) -> {
+            probedStartIds.remove(server.startId());
+            // The successor's disk is checked in its own handshake.
+            boolean hasSuccessor =
+                result != null
+                    && result.process().nodeId().equals(server.nodeId())
+                    && result.process().startId() != server.startId();
+            if (!hasSuccessor) {
+              recordContradiction(server.nodeId(), refusal);
+            }
+          });
     }
   }
 

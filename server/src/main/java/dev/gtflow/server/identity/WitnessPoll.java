@@ -7,6 +7,7 @@ import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.identity.SupersededException;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
@@ -93,13 +94,13 @@ final class WitnessPoll {
       return;
     }
     long knownIndex = identity.getClusterId() == 0 ? -1 : identity.getMembership().index();
-    messenger
-        .call(
+    Futures.onCompletion(
+        messenger.call(
             peer,
             new QueryWitness(identity.getLocalNode().nodeId(), knownIndex),
             WitnessReply.class,
-            TIMEOUT_NANOS)
-        .whenComplete((reply, failure) -> loop.execute(() -> handleReply(peer, reply)));
+            TIMEOUT_NANOS),
+        (reply, failure) -> loop.execute(() -> handleReply(peer, reply)));
   }
 
   private void handleReply(Peer peer, @Nullable WitnessReply reply) {
@@ -120,15 +121,13 @@ final class WitnessPoll {
   private void verifyAddress(Peer witness) {
     if (addressProblem.isPresent() && !isVerifyingAddress) {
       isVerifyingAddress = true;
-      messenger
-          .call(
+      Futures.onCompletion(
+          messenger.call(
               witness,
               new ProbeAddress(messenger.getLocalPeer()),
               ProcessIdentity.class,
-              TIMEOUT_NANOS)
-          .whenComplete(
-              (process, failure) ->
-                  loop.execute(() -> handleProbeResult(witness, process, failure)));
+              TIMEOUT_NANOS),
+          (process, failure) -> loop.execute(() -> handleProbeResult(witness, process, failure)));
     }
   }
 

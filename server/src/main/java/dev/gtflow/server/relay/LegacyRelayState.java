@@ -8,6 +8,7 @@ import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.runtime.source.HttpProducerTable;
@@ -106,7 +107,8 @@ final class LegacyRelayState {
                   start.sourceName(),
                   ProducerOptions.DEFAULT.withResumeToken(start),
                   epoch);
-          result.whenComplete((unused, cause) -> connection.getLoop().execute(producer::close));
+          Futures.onCompletion(
+              result, (unused, cause) -> connection.getLoop().execute(producer::close));
           producer
               .whenOpen()
               .thenCompose(

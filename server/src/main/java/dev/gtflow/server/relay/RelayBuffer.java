@@ -10,6 +10,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
@@ -133,7 +134,7 @@ final class RelayBuffer {
     }
     long callNumber = waitingCallCount++;
     waitingCalls.put(callNumber, call);
-    call.response().whenComplete((unused, cause) -> dequeueCall(callNumber));
+    Futures.onCompletion(call.response(), (unused, cause) -> dequeueCall(callNumber));
   }
 
   private void dequeueCall(long callNumber) {
@@ -198,7 +199,7 @@ final class RelayBuffer {
       context.requestCheckpoint();
       throw Retries.createUnavailable("the producer's position is not durable yet");
     }
-    context.confirmOwnership().thenRun(action);
+    Futures.reportFailure(context.confirmOwnership().thenRun(action));
   }
 
   private void admitRecords(Call call, RecordBuffer records, StreamPosition stored) {
@@ -224,8 +225,9 @@ final class RelayBuffer {
       }
     }
     CompletableFuture<Void> acknowledged = outbox.whenAcknowledged(call.partitions());
-    acknowledged.thenRun(() -> respond(call, producers.getDurableCount(producerId)));
-    call.response().whenComplete((unused, cause) -> acknowledged.cancel(false));
+    Futures.reportFailure(
+        acknowledged.thenRun(() -> respond(call, producers.getDurableCount(producerId))));
+    Futures.onCompletion(call.response(), (unused, cause) -> acknowledged.cancel(false));
   }
 
   private void respond(Call call, long recordCount) {

@@ -5,6 +5,7 @@ import dev.gtflow.client.producer.ProducerIds;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.ingest.SourcePartition;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -71,7 +72,7 @@ public final class RelayClient {
 
   private static <T> CompletableFuture<T> cancelAfter(
       CompletableFuture<?> result, CompletableFuture<T> call) {
-    result.whenComplete((unused, failure) -> call.cancel(false));
+    Futures.onCompletion(result, (unused, failure) -> call.cancel(false));
     return call;
   }
 }

@@ -14,6 +14,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamBatch;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
@@ -110,7 +111,8 @@ final class RelayOutbox implements CheckpointParticipant {
     accountMemory();
     if (legacyState.hasRecords()) {
       legacySend = legacyState.sendRecords(context, connection);
-      legacySend.whenComplete((unused, cause) -> taskLoop.execute(() -> finishLegacySend(cause)));
+      Futures.onCompletion(
+          legacySend, (unused, cause) -> taskLoop.execute(() -> finishLegacySend(cause)));
     } else if (groupId == source.getCurrentGeneration().groupId()) {
       forwardBatches(collectBatches(PartitionQueue::getBatches), /* isFlush= */ false);
       openQueues();
@@ -206,7 +208,8 @@ final class RelayOutbox implements CheckpointParticipant {
         partition = partitions.nextSetBit(partition + 1)) {
       waits.add(openQueues.get(partition).awaitAcknowledgment(action));
     }
-    result.whenComplete(
+    Futures.onCompletion(
+        result,
         (unused, cause) -> {
           if (cause != null) {
             waits.forEach(Cancellable::cancel);
@@ -229,7 +232,7 @@ final class RelayOutbox implements CheckpointParticipant {
         .execute(
             () -> {
               send.cancel(false);
-              forwarder.thenAccept(BatchForwarder::close);
+              Futures.reportFailure(forwarder.thenAccept(BatchForwarder::close));
             });
     memory.close();
   }
@@ -354,9 +357,11 @@ final class RelayOutbox implements CheckpointParticipant {
 
   /** A superseded relay's producer is fenced by its successor's, which is not an error. */
   private void suspendIfOwner(RequestException failure) {
-    context
-        .confirmOwnership()
-        .thenRun(() -> context.suspend("cannot forward HTTP records: " + failure.getMessage()));
+    Futures.reportFailure(
+        context
+            .confirmOwnership()
+            .thenRun(
+                () -> context.suspend("cannot forward HTTP records: " + failure.getMessage())));
   }
 
   private PartitionQueue getQueue(int partition) {

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.rpc.Messenger;
@@ -48,10 +49,10 @@ record LogContext(
    */
   <R extends Record> void callMember(
       Member member, Message request, Class<R> replyType, Consumer<Optional<R>> callback) {
-    findAddress(member)
-        .map(address -> messenger.call(address, request, replyType, CALL_TIMEOUT_NANOS))
-        .orElseGet(() -> CompletableFuture.completedFuture(null))
-        .whenComplete(
-            (reply, failure) -> loop.execute(() -> callback.accept(Optional.ofNullable(reply))));
+    Futures.onCompletion(
+        findAddress(member)
+            .map(address -> messenger.call(address, request, replyType, CALL_TIMEOUT_NANOS))
+            .orElseGet(() -> CompletableFuture.completedFuture(null)),
+        (reply, failure) -> loop.execute(() -> callback.accept(Optional.ofNullable(reply))));
   }
 }

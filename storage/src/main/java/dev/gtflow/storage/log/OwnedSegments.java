@@ -5,6 +5,7 @@ import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.cluster.SegmentList;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.storage.shard.ShardMessages.DiscardSegments;
 import java.util.ArrayDeque;
@@ -144,11 +145,11 @@ final class OwnedSegments {
       throw new IllegalStateException("log " + log + " is already publishing a segment list");
     }
     isPublishing = true;
-    context
-        .catalog()
-        .publishSegments(log, epoch, segmentList.version(), sliceFrom(segments, trimIndex))
-        .whenComplete(
-            (published, failure) -> context.loop().execute(() -> completePublication(published)));
+    Futures.onCompletion(
+        context
+            .catalog()
+            .publishSegments(log, epoch, segmentList.version(), sliceFrom(segments, trimIndex)),
+        (published, failure) -> context.loop().execute(() -> completePublication(published)));
   }
 
   private void completePublication(@Nullable SegmentList published) {

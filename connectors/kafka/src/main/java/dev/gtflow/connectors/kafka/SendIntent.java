@@ -32,7 +32,7 @@ record SendIntent(boolean isStored, List<Entry> entries, String text) {
     for (Entry entry : entries) {
       writer.writeVarLong(entry.offset - previous.offset);
       writer.writeSignedVarLong(entry.leaderEpoch - previous.leaderEpoch);
-      writer.writeInt(entry.routingHash);
+      writer.writeFixedInt(entry.routingHash);
       previous = entry;
     }
     return new SendIntent(
@@ -49,7 +49,7 @@ record SendIntent(boolean isStored, List<Entry> entries, String text) {
           new Entry(
               entry.offset + reader.readVarLong(),
               entry.leaderEpoch + (int) reader.readSignedVarLong(),
-              reader.readInt());
+              reader.readFixedInt());
       entries.add(entry);
     }
     return new SendIntent(isStored, entries, text);
