@@ -1,4 +1,12 @@
 package dev.gtflow.control.failure;
+import java.util.Collections;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import dev.gtflow.protocol.cluster.NodeInfo;
+import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.Random;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import java.util.stream.Collectors;
 
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Replica;
@@ -17,85 +25,108 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Tests links before tasks need them; the {@link ReachabilityTracker} reports the ones that fail.
+ * Opens and tests links before tasks need them, so that no recovery waits for a new connection. The
+ * {@link ReachabilityTracker} reports the ones that fail.
  *
- * <p>The target of a planned move connects to the owners of the job's other groups, and to the
- * servers of the task's logs. In a large cluster, each node with tasks also probes one random owner
- * per heartbeat. A stalled stage sends nothing, so each later stage's faults would otherwise cost a
- * detection delay of their own.
+ * <p>The target of a planned move probes all that the task will talk to. In a large cluster, each
+ * node with tasks also keeps probing those peers whose links are idle. A stalled stage sends
+ * nothing, so each later stage's faults would otherwise cost a detection delay of their own.
  */
 public final class LinkChecker {
-  /** Gets its response when every such owner has answered a probe or is down. */
-  @MessageType(id = 126, urgent = true)
-  public record CheckLinks(TaskId task) implements Message {}
+/** New connections cost both ends CPU time, so only this many are opened at once. */
+private static final int BATCH_SIZE = 8;
 
-  /** The response to {@link CheckLinks}. */
-  public record LinksChecked() {}
+/** Networks forget idle paths, and the next packet then waits for the path to be set up. */
+private static final long MAX_IDLE_NANOS = SECONDS.toNanos(15);
 
-  private final ControlContext context;
-  private final ReachabilityTracker reachability;
-  private final RandomGenerator random;
-  private boolean isSampling;
+/** Gets its response when every peer of the task has answered a probe or is down. */
+@MessageType(id = 126, urgent = true)
+public record CheckLinks(TaskId task) implements Message {}
 
-  public LinkChecker(ControlContext context, ReachabilityTracker reachability) {
-    this.context = context;
-    this.reachability = reachability;
-    random = new SplittableRandom(context.replica().getLocalStartId());
-  }
+/** The response to {@link CheckLinks}. */
+public record LinksChecked() {}
 
-  public void start() {
-    context
-        .messenger()
-        .serve(CheckLinks.class, Permission.NODE, (leader, request) -> checkLinks(request.task()));
-    context.replica().addListener(this::scheduleSample);
-  }
+private final ControlContext context;
+private final Replica replica;
+private final ReachabilityTracker reachability;
+private final Random random;
+private boolean isScheduled;
 
-  private void scheduleSample() {
-    ClusterView view = context.replica();
-    if (!isSampling
-        && view.getServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT
-        && !view.getLocalAssignments().isEmpty()) {
-      isSampling = true;
-      context.getLoop().schedule(context.timeouts().getHeartbeatNanos(), this::probeRandomOwner);
-    }
-  }
+public LinkChecker(ControlContext context, ReachabilityTracker reachability) {
+this.context = context;
+this.reachability = reachability;
+replica = context.replica();
+random = new Random(replica.getLocalStartId());
+}
 
-  private void probeRandomOwner() {
-    isSampling = false;
-    List<TaskAssignment> owners =
-        List.copyOf(context.replica().getMetadata().getJobTable().getAssignments());
-    if (!owners.isEmpty()) {
-      reachability.reportUnresponsive(owners.get(random.nextInt(owners.size())).nodeId());
-    }
-    scheduleSample();
-  }
+public void start() {
+context.messenger().serve(CheckLinks.class, Permission.NODE, (leader, request) -> checkLinks(request.task()));
+replica.addListener(this::scheduleProbes);
+}
 
-  private CompletableFuture<LinksChecked> checkLinks(TaskId movingTask) {
-    ClusterView view = context.replica();
-    return CompletableFuture.allOf(
-            Stream.concat(
-                    streamLogServerIds(movingTask),
-                    view.findJob(movingTask.jobId()).stream()
-                        .flatMap(job -> job.listTasks().stream())
-                        .filter(task -> task.groupId() != movingTask.groupId())
-                        .flatMap(task -> view.findAssignment(task).stream())
-                        .map(TaskAssignment::nodeId))
-                .distinct()
-                .flatMap(nodeId -> view.findNode(nodeId).stream())
-                .map(reachability::probeUntilResolved)
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> new LinksChecked());
-  }
+private void scheduleProbes() {
+if (!isScheduled && replica.getServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT && !replica.getLocalAssignments().isEmpty()) {
+isScheduled = true;
+context.getLoop().schedule(context.timeouts().getStepNanos(), this::probeIdleLinks);
+}
+}
 
-  /** Returns the servers that a takeover seals, and those of this node's stripe group. */
-  private Stream<String> streamLogServerIds(TaskId task) {
-    Replica replica = context.replica();
-    return Stream.concat(
-        replica.getStripeGroups().findGroup(replica.getLocalNodeId()).stream(),
-        replica.getMetadata().getJobTable().getSegmentLists().entrySet().stream()
-            .filter(log -> log.getKey().task().equals(task))
-            .flatMap(log -> log.getValue().segments().stream())
-            .flatMap(segment -> segment.members().stream())
-            .map(Member::nodeId));
-  }
+private void probeIdleLinks() {
+isScheduled = false;
+long oldestNanos = context.getLoop().nowNanos() - MAX_IDLE_NANOS;
+Stream<String> ownerIds = replica.getLocalAssignments().stream().flatMap(owner -> streamOwnerIds(owner.task()));
+listPeers(Stream.concat(streamStripeServerIds(), ownerIds)).stream()
+.filter(peer -> context.messenger().getLastReceiveNanos(peer.address()) < oldestNanos && !reachability.isSuspected(peer.id()))
+.limit(BATCH_SIZE)
+.forEach(peer -> reachability.reportUnresponsive(peer.id()));
+// A failover may give this node a task of any group.
+List<TaskAssignment> owners = List.copyOf(replica.getMetadata().getJobTable().getAssignments());
+if (!owners.isEmpty()) {
+reachability.reportUnresponsive(owners.get(random.nextInt(owners.size())).nodeId());
+}
+scheduleProbes();
+}
+
+private CompletableFuture<LinksChecked> checkLinks(TaskId task) {
+Iterator<NodeInfo> peers = listPeers(Stream.of(streamLogServerIds(task), streamStripeServerIds(), streamOwnerIds(task)).flatMap(nodeIds -> nodeIds)).iterator();
+return CompletableFuture.allOf(Stream.generate(() -> probeRemaining(peers)).limit(4L * BATCH_SIZE).toArray(CompletableFuture<?>[]::new)).thenApply(unused -> new LinksChecked());
+}
+
+private CompletableFuture<Void> probeRemaining(Iterator<NodeInfo> peers) {
+return peers.hasNext() ? reachability.probeUntilResolved(peers.next()).thenCompose(resolved -> probeRemaining(peers)) : CompletableFuture.completedFuture(null);
+}
+
+/** The order is random, so that nodes do not all dial the same peer at once. */
+private List<NodeInfo> listPeers(Stream<String> nodeIds) {
+List<NodeInfo> peers = nodeIds.distinct().flatMap(nodeId -> replica.findNode(nodeId).stream()).filter(NodeInfo::isRunning).collect(Collectors.toCollection(ArrayList::new));
+Collections.shuffle(peers, random);
+return peers;
+}
+
+/** Returns the owners of the job's other groups, if {@code task} exchanges records with any. */
+private Stream<String> streamOwnerIds(TaskId task) {
+return replica.findJob(task.jobId()).stream()
+.filter(job -> job.groups().stream().anyMatch(group -> group.id() == task.groupId() && group.kind() == TaskGroup.Kind.CHAIN))
+.flatMap(job -> job.groups().stream())
+.filter(group -> group.id() != task.groupId() && group.kind() == TaskGroup.Kind.CHAIN)
+.flatMap(group -> group.listTasks(task.jobId()).stream())
+.flatMap(other -> replica.findAssignment(other).stream())
+.map(TaskAssignment::nodeId);
+}
+
+/** Returns this node's stripe group, and the next, from which it replaces failed members. */
+private Stream<String> streamStripeServerIds() {
+List<List<String>> groups = replica.getStripeGroups().groups();
+int index = groups.indexOf(replica.getStripeGroups().findGroup(replica.getLocalNodeId()));
+return index < 0 ? Stream.empty() : Stream.concat(groups.get(index).stream(), groups.get((index + 1) % groups.size()).stream());
+}
+
+/** Returns the servers that a takeover seals and reads. */
+private Stream<String> streamLogServerIds(TaskId task) {
+return replica.getMetadata().getJobTable().getSegmentLists().entrySet().stream()
+.filter(log -> log.getKey().task().equals(task))
+.flatMap(log -> log.getValue().segments().stream())
+.flatMap(segment -> segment.members().stream())
+.map(Member::nodeId);
+}
 }

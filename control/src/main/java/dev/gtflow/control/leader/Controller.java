@@ -41,10 +41,9 @@ import org.slf4j.LoggerFactory;
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
-  /** After a restart of the whole cluster, nodes get this long after the last one that returned. */
-  private static final long RESTART_GRACE_NANOS = SECONDS.toNanos(3);
 
-  private static final long MAX_RESTART_GRACE_NANOS = SECONDS.toNanos(15);
+  /** After a restart of the whole cluster, each node that returns extends the grace up to this. */
+private static final long MAX_RESTART_GRACE_NANOS = SECONDS.toNanos(15);
 
   private final ControlContext context;
   private final EventLoop loop;
@@ -80,7 +79,7 @@ public final class Controller {
     this.raft = raft;
     term = replica.getMetadata().getTerm();
     startNanos = loop.nowNanos();
-    graceEndNanos = isClusterRestart ? startNanos + RESTART_GRACE_NANOS : startNanos;
+    graceEndNanos = isClusterRestart ? startNanos + Tuning.SETTLE_NANOS : startNanos;
     isFencingDue = isClusterRestart;
     health = new HealthMonitor(context, raft, prober, reachability, this::proposeCommand);
     preparer = new MovePreparer(context, () -> scheduleStep(0));
@@ -150,7 +149,7 @@ public final class Controller {
   private void proposeCommand(Command command) {
     long now = loop.nowNanos();
     if (command instanceof Command.Register && now < graceEndNanos) {
-      graceEndNanos = Math.min(now + RESTART_GRACE_NANOS, startNanos + MAX_RESTART_GRACE_NANOS);
+      graceEndNanos = Math.min(now + Tuning.SETTLE_NANOS, startNanos + MAX_RESTART_GRACE_NANOS);
     }
     proposals.addCommand(command);
     scheduleStep(0);

@@ -26,13 +26,8 @@ import java.util.random.RandomGenerator;
  * observers gets an answer to a probe, and at least one observer says so.
  */
 final class FailureDetector {
-  private static final int MIN_OBSERVER_COUNT = 3;
 
-  /** Beyond the minimum, only observers that need no new connection are asked. */
-  private static final int MAX_OBSERVER_COUNT = 6;
 
-  /** A silent worker on a machine without free cores is probably waiting for one. */
-  private static final int STARVED_TIMEOUT_FACTOR = 4;
 
   private static final class Suspicion {
     final NodeInfo node;
@@ -101,7 +96,7 @@ final class FailureDetector {
             && 3 * otherWorkers.stream().filter(other -> loads.isStarved(other.id())).count()
                 > otherWorkers.size();
     long timeoutNanos =
-        health.getFailureNanos(node.id()) * (isStarved ? STARVED_TIMEOUT_FACTOR : 1);
+        health.getFailureNanos(node.id()) * (isStarved ? Tuning.STARVED_TIMEOUT_FACTOR : 1);
     startProbes(
         suspicion, Math.max(context.timeouts().getMinProbeNanos(), timeoutNanos - silenceNanos));
     if (node.role() == NodeRole.SERVER) {
@@ -186,9 +181,10 @@ final class FailureDetector {
     candidates.sort(
         Comparator.<NodeInfo, Boolean>comparing(server -> !server.equals(successfulObserver))
             .thenComparing(server -> !isConnected(server)));
-    long connectedCount =
-        candidates.stream().filter(this::isConnected).limit(MAX_OBSERVER_COUNT).count();
-    return candidates.stream().limit(Math.max(MIN_OBSERVER_COUNT, connectedCount)).toList();
+    // Beyond the minimum, only observers that need no new connection are asked.
+long connectedCount =
+        candidates.stream().filter(this::isConnected).limit(2L * Tuning.OBSERVER_COUNT).count();
+    return candidates.stream().limit(Math.max(Tuning.OBSERVER_COUNT, connectedCount)).toList();
   }
 
   /**

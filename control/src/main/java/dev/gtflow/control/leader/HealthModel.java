@@ -28,33 +28,15 @@ import org.slf4j.LoggerFactory;
 final class HealthModel {
   private static final Logger LOG = LoggerFactory.getLogger(HealthModel.class);
 
-  private static final long SETTLE_NANOS = SECONDS.toNanos(3);
-
-  /** The penalty of a first incident. A node is quarantined while its penalty is higher. */
-  private static final long BASE_PENALTY_NANOS = MINUTES.toNanos(1);
-
-  private static final long MAX_QUARANTINE_NANOS = MINUTES.toNanos(10);
-
-  /** The quarantine after an incident, as a multiple of the penalty that the node had before. */
-  private static final double FAILURE_FACTOR = 0.25;
-
-  /** Higher, because only a task that stalls again can show that the cause remains. */
-  private static final double EVACUATION_FACTOR = 16;
-
-  /** If more than one node, and more than one in this many, are penalized, the cause is common. */
-  private static final int NODES_PER_PENALIZED_NODE = 8;
-
-  private static final int MIN_TOKEN_CAPACITY = 4;
-  private static final int NODES_PER_TOKEN = 16;
-  private static final long TOKEN_REFILL_NANOS = SECONDS.toNanos(10);
-
-  private static final class Observation {
+  
+private static final class Observation {
     long firstNanos;
     long lastNanos;
     boolean isConfirmed;
 
     Observation(long firstNanos) {
       this.firstNanos = firstNanos;
+lastNanos = firstNanos;
     }
   }
 
@@ -86,38 +68,34 @@ final class HealthModel {
     timeouts = context.timeouts();
   }
 
-  /**
-   * Records that {@code symptom} was reported at {@code reportNanos}, and returns whether that
-   * confirms it.
-   *
-   * @param extraDelayNanos prolongs the time until the confirmation
-   */
-  boolean recordSymptom(String nodeId, Symptom symptom, long reportNanos, long extraDelayNanos) {
-    Observation observation =
-        getHealth(nodeId).symptoms.computeIfAbsent(symptom, key -> new Observation(reportNanos));
-    observation.lastNanos = Math.max(observation.lastNanos, reportNanos);
-    long delayNanos =
-        toNanos(symptom.confirmationTimeouts)
-            + extraDelayNanos
-            + (symptom.isCausedByConnecting() ? timeouts.getConnectNanos(nodes.size()) : 0);
-    if (observation.isConfirmed
-        || reportNanos - observation.firstNanos < delayNanos
-        || isCommon(symptom)
-        || !tryTakeToken()) {
-      return false;
-    }
-    LOG.warn("moving tasks off node {}: {}", nodeId, symptom.description);
-    observation.isConfirmed = true;
-    if (symptom == Symptom.UNREACHABLE_FROM_CLIENT) {
-      // Those reports end when the tasks have left, not when the link works again.
-      setQuarantine(getHealth(nodeId), MAX_QUARANTINE_NANOS);
-    }
-    return true;
-  }
+  /** Records that {@code symptom} was present from {@code firstNanos} to {@code lastNanos}. */
+void recordSymptom(String nodeId, Symptom symptom, long firstNanos, long lastNanos) {
+Observation observation = getHealth(nodeId).symptoms.computeIfAbsent(symptom, key -> new Observation(firstNanos));
+observation.lastNanos = Math.max(observation.lastNanos, lastNanos);
+}
 
-  boolean recordSymptom(String nodeId, Symptom symptom) {
-    return recordSymptom(nodeId, symptom, loop.nowNanos(), 0);
-  }
+/** Records that {@code symptom} is present now, and returns whether that confirms it. */
+boolean reportSymptom(String nodeId, Symptom symptom) {
+recordSymptom(nodeId, symptom, loop.nowNanos(), loop.nowNanos());
+return tryConfirm(nodeId, symptom, 0);
+}
+
+/** Confirms a recorded symptom that has lasted {@code extraDelayNanos} longer than it must. */
+boolean tryConfirm(String nodeId, Symptom symptom, long extraDelayNanos) {
+Observation observation = requireNonNull(getHealth(nodeId).symptoms.get(symptom));
+long delayNanos = toNanos(symptom.confirmationTimeouts) + extraDelayNanos
+ + (symptom.isCausedByConnecting() ? timeouts.getConnectNanos(nodes.size()) : 0);
+if (observation.isConfirmed || observation.lastNanos - observation.firstNanos < delayNanos || isCommon(symptom) || !tryTakeToken()) {
+return false;
+}
+LOG.warn("moving tasks off node {}: {}", nodeId, symptom.description);
+observation.isConfirmed = true;
+if (symptom == Symptom.UNREACHABLE_FROM_CLIENT) {
+// Those reports end when the tasks have left, not when the link works again.
+setQuarantine(getHealth(nodeId), Tuning.MAX_QUARANTINE_NANOS);
+}
+return true;
+}
 
   /**
    * Records a report without {@code symptom}. One that is present a third of the time still
@@ -146,25 +124,24 @@ final class HealthModel {
     getHealth(nodeId).symptoms.remove(symptom);
   }
 
-  long getExpiryNanos(Symptom symptom) {
-    return Math.max(symptom.expiryNanos, timeouts.getFailureNanos());
+  long getExpiryNanos() { return Math.max(Tuning.REPORT_LIFETIME_NANOS, timeouts.getFailureNanos());
   }
 
   boolean hasSymptom(String nodeId, Symptom symptom) {
     return getHealth(nodeId).symptoms.containsKey(symptom);
   }
 
-  /** Records that the node, or one of its tasks, has failed. */
-  void recordFailure(String nodeId) {
-    addPenalty(getHealth(nodeId), FAILURE_FACTOR);
-  }
+  /** Records an incident, and quarantines the node for {@code factor} times its present penalty. */
+void addPenalty(String nodeId, double factor) {
+addPenalty(getHealth(nodeId), factor);
+getHealth(nodeId).settledNanos = loop.nowNanos() + Tuning.SETTLE_NANOS;
+}
 
-  /** Records the end of a fault for which the node's tasks had to leave. */
-  void recordEvacuation(String nodeId) {
-    addPenalty(getHealth(nodeId), EVACUATION_FACTOR);
-  }
+private void addPenalty(NodeHealth health, double factor) {
+setQuarantine(health, (long) (factor * (double) getPenaltyNanos(health)));
+}
 
-  /** Adapts to the nodes that have failed or returned, and to the passing of time. */
+/** Adapts to the nodes that have failed or returned, and to the passing of time. */
   void updateNodes() {
     nodes.keySet().removeIf(nodeId -> replica.findNode(nodeId).isEmpty());
     for (NodeInfo node : replica.getNodes()) {
@@ -174,7 +151,7 @@ final class HealthModel {
       if (node.isRunning()
           && node.hasFault()
           && (!node.fault().equals(NodeInfo.STARTING) || !isSettling(node))) {
-        recordSymptom(node.id(), Symptom.FAULT);
+        reportSymptom(node.id(), Symptom.FAULT);
       }
       expireSymptoms(health);
     }
@@ -214,9 +191,9 @@ final class HealthModel {
     if (health.state != NodeState.DOWN && !(node.isRunning() && isSameRun)) {
       health.downNanos = now;
       // A restart after a drain is planned.
-      addPenalty(health, health.state == NodeState.DRAINING ? 0 : FAILURE_FACTOR);
+      addPenalty(health, health.state == NodeState.DRAINING ? 0 : Tuning.FAILURE_FACTOR);
     } else if (health.state == NodeState.DOWN && node.isRunning()) {
-      health.settledNanos = now + SETTLE_NANOS;
+      health.settledNanos = now + Tuning.SETTLE_NANOS;
       health.wasFalselyDeclaredDown |=
           isSameRun && now - health.downNanos < getFailureNanos(node.id());
     }
@@ -231,36 +208,30 @@ final class HealthModel {
   private void expireSymptoms(NodeHealth health) {
     for (Symptom symptom : List.copyOf(health.symptoms.keySet())) {
       Observation observation = requireNonNull(health.symptoms.get(symptom));
-      if (loop.nowNanos() - observation.lastNanos > getExpiryNanos(symptom)) {
+      if (loop.nowNanos() - observation.lastNanos > getExpiryNanos()) {
         health.symptoms.remove(symptom);
         if (observation.isConfirmed && !isQuarantined(health)) {
-          addPenalty(health, EVACUATION_FACTOR);
+          addPenalty(health, Tuning.SYMPTOM_FACTOR);
         }
       }
     }
   }
 
-  private void addPenalty(NodeHealth health, double factor) {
-    setQuarantine(
-        health, Math.min(MAX_QUARANTINE_NANOS, (long) (factor * (double) getPenaltyNanos(health))));
-  }
-
   private void setQuarantine(NodeHealth health, long quarantineNanos) {
-    health.penaltyEndNanos = loop.nowNanos() + BASE_PENALTY_NANOS + quarantineNanos;
-    health.settledNanos = loop.nowNanos() + SETTLE_NANOS;
-  }
+health.penaltyEndNanos = loop.nowNanos() + Tuning.BASE_PENALTY_NANOS + Math.min(Tuning.MAX_QUARANTINE_NANOS, quarantineNanos);
+}
 
-  private long getPenaltyNanos(NodeHealth health) {
+private long getPenaltyNanos(NodeHealth health) {
     return Math.max(0, health.penaltyEndNanos - loop.nowNanos());
   }
 
   private boolean isQuarantined(NodeHealth health) {
-    return getPenaltyNanos(health) > BASE_PENALTY_NANOS;
+    return getPenaltyNanos(health) > Tuning.BASE_PENALTY_NANOS;
   }
 
   private boolean isPenaltyCommon(Predicate<NodeHealth> isPenalized) {
     return nodes.values().stream().filter(isPenalized).count()
-        > Math.max(1, nodes.size() / NODES_PER_PENALIZED_NODE);
+        > Math.max(1, nodes.size() / Tuning.NODES_PER_PENALIZED_NODE);
   }
 
   /** Returns whether most task owners, on most of their machines, have {@code symptom}. */
@@ -272,7 +243,10 @@ final class HealthModel {
             .flatMap(nodeId -> replica.findNode(nodeId).stream())
             .toList();
     List<NodeInfo> affected =
-        owners.stream().filter(node -> hasSymptom(node.id(), symptom)).toList();
+        owners.stream().filter(node -> {
+Observation observation = getHealth(node.id()).symptoms.get(symptom);
+return observation != null && loop.nowNanos() - observation.lastNanos <= Math.max(Tuning.SETTLE_NANOS, timeouts.getFailureNanos());
+}).toList();
     return affected.size() > Math.max(1, owners.size() / 2)
         && countMachines(affected) > countMachines(owners) / 2;
   }
@@ -285,8 +259,8 @@ final class HealthModel {
     long now = loop.nowNanos();
     long fullNanos =
         Math.max(bucketFullNanos, now)
-            + TOKEN_REFILL_NANOS / (MIN_TOKEN_CAPACITY + nodes.size() / NODES_PER_TOKEN);
-    if (fullNanos > now + TOKEN_REFILL_NANOS) {
+            + Tuning.RECOVERY_NANOS / (Tuning.MIN_CONFIRMATION_LIMIT + nodes.size() / Tuning.NODES_PER_MOVE);
+    if (fullNanos > now + Tuning.RECOVERY_NANOS) {
       return false;
     }
     bucketFullNanos = fullNanos;

@@ -66,7 +66,7 @@ final class HealthMonitor {
             .findNode(report.nodeId())
             .filter(node -> node.isRunning() && !detector.isSilent(node))
             .isPresent()
-        && model.recordSymptom(report.nodeId(), symptom)) {
+        && model.reportSymptom(report.nodeId(), symptom)) {
       proposer.accept(
           new Command.RecordFailover(
               report.nodeId(), symptom.description, context.environment().getWallClockMillis()));
@@ -75,12 +75,12 @@ final class HealthMonitor {
 
   /** Returns whether the stall of {@code owner}'s task has made moves due. */
   boolean addCommitStall(TaskAssignment owner) {
-    return model.recordSymptom(owner.nodeId(), Symptom.COMMIT_STALL);
+    return model.reportSymptom(owner.nodeId(), Symptom.COMMIT_STALL);
   }
 
   /** Returns whether {@code report} has made moves due. */
   boolean addLoad(LeaderInput.Load report) {
-    loads.addReport(report);
+    loads.addReport(report, context.getLoop().nowNanos());
     return slowNodes.addReport(report);
   }
 
@@ -101,16 +101,10 @@ final class HealthMonitor {
     jobs.getAssignments().stream()
         .flatMap(owner -> draft.getHealthTable().findFailure(owner).stream())
         .forEach(
-            failure -> {
-              if (failure.isNodeFault()) {
-                model.recordEvacuation(failure.nodeId());
-              } else {
-                model.recordFailure(failure.nodeId());
-              }
-            });
+            failure -> model.addPenalty(failure.nodeId(), failure.isNodeFault() ? Tuning.SYMPTOM_FACTOR : Tuning.FAILURE_FACTOR));
     brokenLinks.removeObsoleteReports(
         draft.getNodeTable(),
-        context.getLoop().nowNanos() - model.getExpiryNanos(Symptom.BROKEN_LINK));
+        context.getLoop().nowNanos() - model.getExpiryNanos());
     Map<String, Long> blamedNodes =
         brokenLinks.chooseBlamedNodes(
             node -> !detector.isSilent(node),
@@ -118,7 +112,7 @@ final class HealthMonitor {
                     nodeId -> model.hasSymptom(nodeId, Symptom.BROKEN_LINK))
                 .thenComparingInt(nodeId -> -jobs.countTasks(nodeId)));
     blamedNodes.forEach(
-        (nodeId, reportNanos) -> model.recordSymptom(nodeId, Symptom.BROKEN_LINK, reportNanos, 0));
+        (nodeId, reportNanos) -> { model.recordSymptom(nodeId, Symptom.BROKEN_LINK, reportNanos, reportNanos); model.tryConfirm(nodeId, Symptom.BROKEN_LINK, 0); });
   }
 
   Condition getCondition(Metadata draft, NodeInfo node) {

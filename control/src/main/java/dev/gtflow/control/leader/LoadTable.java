@@ -1,4 +1,6 @@
 package dev.gtflow.control.leader;
+import java.util.List;
+import java.util.Objects;
 
 import dev.gtflow.control.failure.LoadReporter;
 import dev.gtflow.control.follower.LeaderInput;
@@ -16,116 +18,133 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
-/** The latest load reports, and the medians with which each is compared. */
+/**
+ * The latest load reports. Every measure is compared with the median of its peers, so an overload
+ * of all machines shows nowhere.
+ */
 final class LoadTable {
-  /** A smaller state is not worth a metadata write. */
-  private static final long MIN_STATE_CHANGE_BYTES = 1 << 20;
+/** A smaller change of a state's size, or one under 5%, is not worth a metadata write. */
+private static final long MIN_STATE_CHANGE_BYTES = 1 << 20;
 
-  private static final int STATE_CHANGE_DIVISOR = 20;
+/** The medians over the active tasks of one group. */
+private record GroupLoad(long inputLagMillis, long inputBytesPerSecond, long commitMillis) {
+static GroupLoad of(List<TaskLoad> loads) {
+return new GroupLoad(computeMedian(loads, TaskLoad::inputLagMillis), computeMedian(loads, TaskLoad::inputBytesPerSecond), computeMedian(loads, TaskLoad::commitMillis));
+}
+}
 
-  /** The medians over the active tasks of one group. */
-  record GroupLoad(long inputLagMillis, long inputBytesPerSecond, long commitMillis) {}
+/** An epoch has recovered once it was on time after its {@link Tuning#RECOVERY_NANOS}. */
+private record TaskEntry(TaskLoad load, String nodeId, long recoveryEndNanos, boolean hasRecovered) {}
 
-  private record GroupId(long jobId, int groupId) {
-    static GroupId of(TaskLoad load) {
-      return new GroupId(load.task().jobId(), load.task().groupId());
-    }
-  }
+private final Map<String, LeaderInput.Load> nodeLoads = new TreeMap<>();
 
-  private final Map<String, LeaderInput.Load> nodeLoads = new TreeMap<>();
+/** A task keeps its last load until its next owner reports one. */
+private final Map<TaskId, TaskEntry> tasks = new TreeMap<>();
+private Map<TaskId, GroupLoad> groupLoadsByFirstTask = Map.of();
+private long medianPauseMillis;
+private long medianCpuPercent;
 
-  /** A task keeps its last load until its next owner reports one. */
-  private final Map<TaskId, TaskLoad> taskLoads = new TreeMap<>();
+void addReport(LeaderInput.Load report, long nowNanos) {
+nodeLoads.put(report.nodeId(), report);
+for (TaskLoad load : report.tasks()) {
+TaskEntry known = tasks.get(load.task());
+if (known == null || load.epoch() > known.load().epoch()) {
+tasks.put(load.task(), new TaskEntry(load, report.nodeId(), nowNanos + Tuning.RECOVERY_NANOS, /* hasRecovered= */ false));
+} else if (load.epoch() == known.load().epoch()) {
+boolean hasRecovered = known.hasRecovered() || (nowNanos >= known.recoveryEndNanos() && !isLate(load));
+tasks.put(load.task(), new TaskEntry(load, report.nodeId(), known.recoveryEndNanos(), hasRecovered));
+}
+}
+}
 
-  private final Map<GroupId, GroupLoad> groupLoads = new HashMap<>();
-  private long medianPauseMillis;
-  private long medianCpuPercent;
+/** Drops the reports of failed nodes and deleted tasks, and computes the medians. */
+void updateMedians(Metadata metadata) {
+nodeLoads.keySet().removeIf(nodeId -> metadata.getNodeTable().findNode(nodeId).filter(NodeInfo::isRunning).isEmpty());
+tasks.keySet().removeIf(metadata.getJobTable()::isDeleted);
+medianPauseMillis = computeMedian(nodeLoads.values(), LeaderInput.Load::pauseMillis);
+medianCpuPercent = computeMedian(nodeLoads.values(), LeaderInput.Load::cpuPercent);
+groupLoadsByFirstTask = tasks.values().stream().map(TaskEntry::load).filter(TaskLoad::isActive)
+.collect(Collectors.groupingBy(LoadTable::getFirstTask, Collectors.collectingAndThen(Collectors.toList(), GroupLoad::of)));
+}
 
-  void addReport(LeaderInput.Load report) {
-    nodeLoads.put(report.nodeId(), report);
-    report
-        .tasks()
-        .forEach(
-            load ->
-                taskLoads.merge(
-                    load.task(),
-                    load,
-                    (known, reported) -> reported.epoch() >= known.epoch() ? reported : known));
-  }
+long getMedianCpuPercent() {
+return medianCpuPercent;
+}
 
-  /** Drops the reports of failed nodes and deleted tasks, and computes the medians. */
-  void updateMedians(Metadata metadata) {
-    nodeLoads
-        .keySet()
-        .removeIf(
-            nodeId ->
-                metadata.getNodeTable().findNode(nodeId).filter(NodeInfo::isRunning).isEmpty());
-    taskLoads.keySet().removeIf(metadata.getJobTable()::isDeleted);
-    medianPauseMillis = computeMedian(nodeLoads.values(), LeaderInput.Load::pauseMillis);
-    medianCpuPercent = computeMedian(nodeLoads.values(), LeaderInput.Load::cpuPercent);
-    groupLoads.clear();
-    taskLoads.values().stream()
-        .filter(TaskLoad::isActive)
-        .collect(Collectors.groupingBy(GroupId::of))
-        .forEach(
-            (group, loads) ->
-                groupLoads.put(
-                    group,
-                    new GroupLoad(
-                        computeMedian(loads, TaskLoad::inputLagMillis),
-                        computeMedian(loads, TaskLoad::inputBytesPerSecond),
-                        computeMedian(loads, TaskLoad::commitMillis))));
-  }
+/** Returns the tasks that the node runs for its CPU time, relative to the median node. */
+double computeRelativeSpeed(LeaderInput.Load report) {
+long medianTaskCount = Math.max(1, computeMedian(nodeLoads.values(), node -> node.tasks().size()));
+return (double) report.tasks().size() * (double) Math.max(1, medianCpuPercent) / (double) (medianTaskCount * report.cpuPercent());
+}
 
-  long getMedianPauseMillis() {
-    return medianPauseMillis;
-  }
+boolean isLongPause(long pauseMillis) {
+return isOutlier(pauseMillis, medianPauseMillis);
+}
 
-  long getMedianCpuPercent() {
-    return medianCpuPercent;
-  }
+/** Returns whether the node's process last reported that it was kept from running. */
+boolean isStarved(String nodeId) {
+LeaderInput.Load load = nodeLoads.get(nodeId);
+return load != null && load.pauseMillis() > LoadReporter.NOTICEABLE_DELAY_MILLIS;
+}
 
-  Optional<GroupLoad> findGroupLoad(TaskLoad load) {
-    return Optional.ofNullable(groupLoads.get(GroupId.of(load)));
-  }
+/** Returns whether the task is late although it has had the time to recover from its move. */
+boolean isLateAfterRecovery(TaskLoad load, long nowNanos) {
+return isLate(load) && nowNanos >= Objects.requireNonNull(tasks.get(load.task())).recoveryEndNanos();
+}
 
-  /** Returns whether the node's process last reported that it was kept from running. */
-  boolean isStarved(String nodeId) {
-    LeaderInput.Load load = nodeLoads.get(nodeId);
-    return load != null && load.pauseMillis() > LoadReporter.NOTICEABLE_DELAY_MILLIS;
-  }
+/** Returns whether a task on another node has been late ever since it moved there. */
+boolean isOtherNodeRecovering(String nodeId) {
+return tasks.values().stream().anyMatch(task -> !task.hasRecovered() && !task.nodeId().equals(nodeId) && isLate(task.load()));
+}
 
-  int getBusyPermille(TaskId task) {
-    TaskLoad load = taskLoads.get(task);
-    return load == null ? 0 : load.busyPermille();
-  }
+boolean hasLateCommits(TaskLoad load) {
+return isOutlier(load.commitMillis(), getGroupLoad(load).commitMillis());
+}
 
-  /** Returns the mean input rate of the nodes that have input. */
-  long computeMeanInputBytesPerSecond() {
-    return (long)
-        nodeLoads.values().stream()
-            .mapToLong(node -> node.tasks().stream().mapToLong(TaskLoad::inputBytesPerSecond).sum())
-            .filter(rate -> rate > 0)
-            .average()
-            .orElse(0);
-  }
+boolean isHeavy(TaskLoad load) {
+return load.busyPermille() > Tuning.HEAVY_TASK_PERMILLE || load.inputBytesPerSecond() > 2 * getGroupLoad(load).inputBytesPerSecond();
+}
 
-  /** Returns the state sizes that differ noticeably from those in {@code recorded}. */
-  Map<TaskId, Long> listChangedStateBytes(HealthTable recorded) {
-    Map<TaskId, Long> changes = new LinkedHashMap<>();
-    taskLoads.forEach(
-        (task, load) -> {
-          long recordedBytes = recorded.getStateBytes(task);
-          if (Math.abs(load.stateBytes() - recordedBytes)
-              > Math.max(MIN_STATE_CHANGE_BYTES, recordedBytes / STATE_CHANGE_DIVISOR)) {
-            changes.put(task, load.stateBytes());
-          }
-        });
-    return changes;
-  }
+int getBusyPermille(TaskId task) {
+TaskEntry entry = tasks.get(task);
+return entry == null ? 0 : entry.load().busyPermille();
+}
 
-  private static <T> long computeMedian(Collection<T> samples, ToLongFunction<T> measure) {
-    long[] values = samples.stream().mapToLong(measure).sorted().toArray();
-    return values.length == 0 ? 0 : values[(values.length - 1) / 2];
-  }
+/** Returns the mean input rate of the nodes that have input. */
+long computeMeanInputBytesPerSecond() {
+return (long) nodeLoads.values().stream().mapToLong(node -> node.tasks().stream().mapToLong(TaskLoad::inputBytesPerSecond).sum()).filter(rate -> rate > 0).average().orElse(0);
+}
+
+/** Returns the state sizes that differ noticeably from those in {@code recorded}. */
+Map<TaskId, Long> listChangedStateBytes(HealthTable recorded) {
+Map<TaskId, Long> changes = new LinkedHashMap<>();
+tasks.forEach((task, entry) -> {
+long recordedBytes = recorded.getStateBytes(task);
+if (Math.abs(entry.load().stateBytes() - recordedBytes) > Math.max(MIN_STATE_CHANGE_BYTES, recordedBytes / 20)) {
+changes.put(task, entry.load().stateBytes());
+}
+});
+return changes;
+}
+
+private boolean isLate(TaskLoad load) {
+return hasLateCommits(load) || (load.inputBytesPerSecond() > 0 && isOutlier(load.inputLagMillis(), getGroupLoad(load).inputLagMillis()));
+}
+
+private GroupLoad getGroupLoad(TaskLoad load) {
+return Objects.requireNonNullElseGet(groupLoadsByFirstTask.get(getFirstTask(load)), () -> GroupLoad.of(List.of(load)));
+}
+
+private static TaskId getFirstTask(TaskLoad load) {
+return new TaskId(load.task().jobId(), load.task().groupId(), 0);
+}
+
+private static boolean isOutlier(long millis, long medianMillis) {
+return millis > 2 * medianMillis + LoadReporter.NOTICEABLE_DELAY_MILLIS;
+}
+
+private static <T> long computeMedian(Collection<T> samples, ToLongFunction<T> measure) {
+long[] values = samples.stream().mapToLong(measure).sorted().toArray();
+return values.length == 0 ? 0 : values[(values.length - 1) / 2];
+}
 }

@@ -8,8 +8,6 @@ import java.util.Comparator;
 
 /** A running node with the tasks that one round of {@link Placement} has given it so far. */
 final class NodeLoad {
-  /** Smaller differences of measured load are noise. */
-  private static final int BUSY_STEP_PERMILLE = 100;
 
   /** Orders nodes by their load after one more task of the group being placed. */
   static final Comparator<NodeLoad> BEST_TARGET_FIRST = createOrder(1);
@@ -69,7 +67,9 @@ final class NodeLoad {
 
   /** Returns whether this node, with one more task, would still be lighter than {@code source}. */
   boolean staysLighterThan(NodeLoad source, TaskGroup.Kind kind) {
-    int groupOrder =
+    // A last task that saturates its node would saturate the next one too.
+if (kind == TaskGroup.Kind.CHAIN && source.chainTaskCount == 1) { return false; }
+int groupOrder =
         Double.compare((groupTaskCount + 1) / capacity, source.groupTaskCount / source.capacity);
     return groupOrder < 0
         || (groupOrder == 0
@@ -81,7 +81,7 @@ final class NodeLoad {
     return Comparator.<NodeLoad>comparingDouble(
             load -> (load.groupTaskCount + addedCount) / load.capacity)
         .thenComparingDouble(load -> (load.chainTaskCount + addedCount) / load.capacity)
-        .thenComparingInt(load -> load.busyPermille / BUSY_STEP_PERMILLE)
+        .thenComparingInt(load -> load.busyPermille / Tuning.BUSY_STEP_PERMILLE)
         .thenComparingInt(load -> load.dutyCount)
         .thenComparingInt(load -> load.machine.chainTaskCount)
         .thenComparingInt(load -> load.taskCount);

@@ -32,11 +32,6 @@ import java.util.function.ToIntFunction;
  * chain tasks each node runs one. Relay and artifact tasks are mostly idle, and only break ties.
  */
 final class Placement {
-  /**
-   * A failover prefers a node only up to this multiple of an even share of the tasks. Losing half
-   * of the nodes takes two shares, and earlier failovers may not be rebalanced yet.
-   */
-  private static final int MAX_FAILOVER_SHARES = 3;
 
   /** Why a node suits a task, best first. */
   private enum Affinity {
@@ -195,19 +190,16 @@ final class Placement {
         owner == null
             ? previous.filter(node -> !node.isRunning()).isPresent()
             : owner.condition != Condition.DRAINING;
-    boolean isHeavy =
-        (long) busyPermille.applyAsInt(task) * chainTaskCount
-            > MAX_FAILOVER_SHARES * (totalBusyPermille + chainTaskCount);
+    
     Function<NodeLoad, Affinity> hostAffinity =
-        load -> isFailover && !isHeavy ? findHostAffinity(group, load) : Affinity.NONE;
+        load -> isFailover && !isHeavy(task) ? findHostAffinity(group, load) : Affinity.NONE;
     // These are connected to the servers that the takeover must seal.
     Set<String> stripeGroup =
         previous
             .filter(
                 node ->
                     isFailover
-                        && loads.size() > StripeGroups.MAX_WIDTH
-                        && metadata.getStripeGroups().groups().size() > 1)
+                        && loads.size() > StripeGroups.MAX_WIDTH && metadata.getStripeGroups().groups().size() > 1)
             .map(node -> Set.copyOf(metadata.getStripeGroups().findGroup(node.id())))
             .orElse(Set.of());
     return Comparator.<NodeLoad, Boolean>comparing(load -> load == owner)
@@ -223,7 +215,11 @@ final class Placement {
         .thenComparing(NodeLoad.BEST_TARGET_FIRST);
   }
 
-  private Affinity findHostAffinity(Group group, NodeLoad load) {
+  private boolean isHeavy(TaskId task) {
+return (long) busyPermille.applyAsInt(task) * chainTaskCount > Tuning.MAX_FAILOVER_SHARES * (totalBusyPermille + chainTaskCount);
+}
+
+private Affinity findHostAffinity(Group group, NodeLoad load) {
     if (load.groupTaskCount >= computeFailoverLimit(group.tasks().size())
         || load.chainTaskCount >= computeFailoverLimit(chainTaskCount)
         || !group.jobHosts().contains(load)) {
@@ -233,7 +229,7 @@ final class Placement {
   }
 
   private int computeFailoverLimit(int taskCount) {
-    return MAX_FAILOVER_SHARES * ((taskCount + loads.size() - 1) / loads.size());
+    return Tuning.MAX_FAILOVER_SHARES * ((taskCount + loads.size() - 1) / loads.size());
   }
 
   private boolean rebalanceTask(Group group, NodeLoad target) {
@@ -245,8 +241,7 @@ final class Placement {
                         && target.staysLighterThan(owners.get(task), group.kind())
                         && target.hasRoomFor(getStateBytes(task)))
             .max(
-                Comparator.comparing(
-                    task -> requireNonNull(owners.get(task)), NodeLoad.LIGHTEST_FIRST));
+                Comparator.comparing((TaskId task) -> requireNonNull(owners.get(task)), NodeLoad.LIGHTEST_FIRST).thenComparing(task -> !isHeavy(task)));
     heaviest.ifPresent(task -> moveTask(group, task, target));
     return heaviest.isPresent();
   }

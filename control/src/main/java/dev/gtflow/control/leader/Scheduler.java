@@ -10,10 +10,7 @@ import java.util.Map;
 
 /** Decides when tasks move. {@link Placement} chooses their targets. */
 final class Scheduler {
-  private static final int NODES_PER_REBALANCING_MOVE = 16;
 
-  /** A large cluster may never be free of faults, so they postpone rebalancing only this long. */
-  private static final long MAX_POSTPONEMENT_NANOS = MINUTES.toNanos(1);
 
   private final ControlContext context;
   private final MovePreparer preparer;
@@ -29,7 +26,7 @@ final class Scheduler {
   Map<TaskId, String> planMoves(Metadata draft, HealthMonitor health) {
     Timeouts timeouts = context.timeouts();
     int nodeCount = draft.getNodeTable().getRecords().size();
-    int stepMoveCount = 1 + nodeCount / NODES_PER_REBALANCING_MOVE;
+    int stepMoveCount = 1 + nodeCount / Tuning.NODES_PER_MOVE;
     Placement placement =
         new Placement(
             draft,
@@ -66,7 +63,7 @@ final class Scheduler {
   /** Delays the next step of rebalancing, whose moves would prolong a recovery. */
   void postponeRebalancing(long delayNanos) {
     long now = context.getLoop().nowNanos();
-    rebalanceDeadlineNanos = Math.min(rebalanceDeadlineNanos, now + MAX_POSTPONEMENT_NANOS);
+    rebalanceDeadlineNanos = Math.min(rebalanceDeadlineNanos, now + Tuning.BASE_PENALTY_NANOS);
     rebalanceNanos = Math.min(rebalanceDeadlineNanos, Math.max(rebalanceNanos, now + delayNanos));
   }
 }

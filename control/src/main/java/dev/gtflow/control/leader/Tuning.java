@@ -1,0 +1,58 @@
+package dev.gtflow.control.leader;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+/** The constants of health and placement. Those that follow the failure timeout are in Timeouts. */
+final class Tuning {
+  /** For how long a report of a symptom counts. */
+  static final long REPORT_LIFETIME_NANOS = SECONDS.toNanos(5);
+
+  /** Nodes that start or fail together do so within this time of one another. */
+  static final long SETTLE_NANOS = SECONDS.toNanos(3);
+
+  /** For this long after a move, a task may be late because it replays input on uncompiled code. */
+  static final long RECOVERY_NANOS = SECONDS.toNanos(10);
+
+  /** The penalty of a first incident, and the longest backoff of rebalancing and of tests. */
+  static final long BASE_PENALTY_NANOS = MINUTES.toNanos(1);
+
+  static final long MAX_QUARANTINE_NANOS = MINUTES.toNanos(10);
+
+  /** The quarantine after a failure, as a multiple of the penalty that the node had before. */
+  static final double FAILURE_FACTOR = 0.25;
+
+  /** Higher after a symptom, because only a task that stalls again can show that it remains. */
+  static final double SYMPTOM_FACTOR = 16;
+
+  /** If more than one node, and more than one in this many, are penalized, the cause is common. */
+  static final int NODES_PER_PENALIZED_NODE = 8;
+
+  /** A machine is saturated from this utilization on. */
+  static final int SATURATED_CPU_PERCENT = 75;
+
+  /** A task that works for more of the time causes its backlog itself. */
+  static final int HEAVY_TASK_PERMILLE = 500;
+
+  /** Smaller differences of measured load are noise. */
+  static final int BUSY_STEP_PERMILLE = 100;
+
+  /**
+   * A failover prefers a node only up to this multiple of an even share of the tasks. Losing half
+   * of the nodes takes two shares, and earlier failovers may not be rebalanced yet.
+   */
+  static final int MAX_FAILOVER_SHARES = 3;
+
+  /** The least number of peers that probe a silent node, or test a slow one. */
+  static final int OBSERVER_COUNT = 3;
+
+  /** A silent worker on a machine without free cores is probably waiting for one. */
+  static final int STARVED_TIMEOUT_FACTOR = 4;
+
+  /** The confirmations in {@link #RECOVERY_NANOS}, in the smallest cluster. */
+  static final int MIN_CONFIRMATION_LIMIT = 4;
+
+  /** This many nodes add one to the limits on confirmations and on simultaneous moves. */
+  static final int NODES_PER_MOVE = 16;
+
+  private Tuning() {}
+}
