@@ -1,4 +1,5 @@
 package dev.gtflow.client.route;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,10 +18,20 @@ import java.util.Set;
  * the other nodes reach them. It probes the node, because a silent task may only be restoring.
  */
 final class OwnerMonitor {
-  private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
+  private static final int PROBE_INTERVAL_MILLIS = 1000;
   private static final int PROBES_BEFORE_REPORT = 2;
 
-  private final RouteWatcher routes;
+  private static final class Suspicion {
+final Peer owner;
+int probeCount;
+long probeNanos = Long.MAX_VALUE;
+boolean hadInput;
+boolean hasAnswered;
+
+Suspicion(Peer owner) { this.owner = owner; }
+}
+
+private final RouteWatcher routes;
   private final ServerDirectory directory;
   private final EventLoop loop;
   private final Messenger messenger;
@@ -35,34 +46,42 @@ final class OwnerMonitor {
 
   void suspectOwner(Peer owner) {
     long nowNanos = loop.nowNanos();
-    if (nowNanos - messenger.getLastReceiveNanos(owner) >= PROBE_INTERVAL_NANOS
-        && suspects.add(owner)) {
-      probeOwner(owner, nowNanos, 0);
+    if (nowNanos - messenger.getLastReceiveNanos(owner) >= MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS) && suspects.add(owner)) {
+      probeOwner(new Suspicion(owner));
     }
   }
 
-  private void probeOwner(Peer owner, long startNanos, int probeCount) {
-    if (messenger.getLastReceiveNanos(owner) >= startNanos || !routes.isNeededOwner(owner)) {
-      suspects.remove(owner);
-      return;
-    }
-    // An overloaded node takes seconds to serve each of thousands of clients once.
-    long intervalNanos = Math.max(PROBE_INTERVAL_NANOS, routes.getRetryNanos());
+  /** An overloaded node takes seconds to serve each of thousands of clients once. */
+private long getIntervalNanos() {
+return Math.max(MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS), routes.getRetryNanos());
+}
+
+private void probeOwner(Suspicion suspicion) {
+Peer owner = suspicion.owner;
+// Input in one interval proves little: a path that loses large packets still reconnects.
+boolean hasInput = messenger.getLastReceiveNanos(owner) >= suspicion.probeNanos;
+if (suspicion.hasAnswered || (hasInput && suspicion.hadInput) || !routes.isNeededOwner(owner)) {
+suspects.remove(owner);
+return;
+}
+suspicion.hadInput = hasInput;
+suspicion.probeNanos = loop.nowNanos();
+suspicion.probeCount++;
     // A client that reaches few nodes has a problem of its own.
     boolean isCredible = suspects.size() <= Math.max(1, routes.getNodeCount() / 2);
     Peer localPeer = messenger.getLocalPeer();
     if (!localPeer.isClient()) {
       // The faulty end may be this node, so it reports the link and not the owner.
       messenger.send(localPeer, new UnreachableOwnerReport(owner));
-    } else if (isCredible && probeCount >= PROBES_BEFORE_REPORT) {
+    } else if (isCredible && suspicion.probeCount > PROBES_BEFORE_REPORT) {
       Peer server =
           Collections.max(
               directory.getServers(),
               Comparator.comparing((Peer peer) -> !suspects.contains(peer))
                   .thenComparingLong(messenger::getLastReceiveNanos));
-      messenger.send(server, new UnreachableOwnerReport(owner));
+      messenger.send(server, new UnreachableOwnerReport(owner, Math.min(suspicion.probeCount, 2 * PROBES_BEFORE_REPORT) * PROBE_INTERVAL_MILLIS));
     }
-    routes.requestRoutes(owner, 0);
-    loop.schedule(intervalNanos, () -> probeOwner(owner, startNanos, probeCount + 1));
+    routes.requestRoutes(owner, 0).thenRun(() -> suspicion.hasAnswered = true);
+loop.schedule(getIntervalNanos(), () -> probeOwner(suspicion));
   }
 }

@@ -81,7 +81,7 @@ public final class ReachabilityTracker implements FailureReporter {
                     .map(NodeInfo::id)
                     .forEach(
                         client.isClient()
-                            ? this::reportUnreachableFromClient
+                            ? nodeId -> reportUnreachableFromClient(nodeId, report.silenceMillis())
                             : this::reportUnresponsive));
     context
         .messenger()
@@ -125,11 +125,11 @@ public final class ReachabilityTracker implements FailureReporter {
         .toList();
   }
 
-  private void reportUnreachableFromClient(String nodeId) {
+  private void reportUnreachableFromClient(String nodeId, int silenceMillis) {
     if (!isSuspected(nodeId)
         && !listReportedByClients(context.timeouts().getHeartbeatNanos()).contains(nodeId)) {
       clientReportNanos.put(nodeId, loop.nowNanos());
-      channel.sendInput(new LeaderInput.BrokenClientLink(nodeId));
+      channel.sendInput(new LeaderInput.BrokenClientLink(nodeId, silenceMillis));
     }
   }
 

@@ -24,9 +24,9 @@ public sealed interface LeaderInput {
   @Tag(2)
   record CommitStall(TaskId task, long epoch) implements LeaderInput {}
 
-  /** A client cannot reach the node. */
+  /** A client has not reached the node for {@code silenceMillis}. */
   @Tag(0)
-  record BrokenClientLink(String nodeId) implements LeaderInput {}
+  record BrokenClientLink(String nodeId, int silenceMillis) implements LeaderInput {}
 
   /**
    * A node's measurements of itself.

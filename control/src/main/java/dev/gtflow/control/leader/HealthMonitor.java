@@ -1,4 +1,5 @@
 package dev.gtflow.control.leader;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.control.failure.Prober;
 import dev.gtflow.control.follower.LeaderInput;
@@ -65,8 +66,10 @@ final class HealthMonitor {
     if (replica
             .findNode(report.nodeId())
             .filter(node -> node.isRunning() && !detector.isSilent(node))
-            .isPresent()
-        && model.reportSymptom(report.nodeId(), symptom)) {
+            .isEmpty()) { return; }
+long now = context.getLoop().nowNanos();
+model.recordSymptom(report.nodeId(), symptom, now - MILLISECONDS.toNanos(Math.max(0, report.silenceMillis())), now);
+if (model.tryConfirm(report.nodeId(), symptom, 0)) {
       proposer.accept(
           new Command.RecordFailover(
               report.nodeId(), symptom.description, context.environment().getWallClockMillis()));

@@ -11,8 +11,8 @@ enum Symptom {
   SLOW("it is slower than the others", 0.7),
   /** Within the first timeout, a failed log member would be replaced. */
   COMMIT_STALL("its tasks cannot commit", 1.9),
-  /** Clients report every 2 s, and the third report confirms. */
-  UNREACHABLE_FROM_CLIENT("unreachable from a client", 1.5),
+  
+  UNREACHABLE_FROM_CLIENT("unreachable from a client", 1.9),
   /** Lowers the node's capacity instead of moving all its tasks. A JVM's warm-up is shorter. */
   SATURATED("its CPU is saturated", 7.5);
 
@@ -28,6 +28,6 @@ enum Symptom {
 
   /** Returns whether connections that are still being opened also cause it. */
   boolean isCausedByConnecting() {
-    return this == BROKEN_LINK || this == COMMIT_STALL;
+    return this == BROKEN_LINK || this == COMMIT_STALL || this == UNREACHABLE_FROM_CLIENT;
   }
 }

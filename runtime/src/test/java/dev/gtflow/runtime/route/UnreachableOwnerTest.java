@@ -37,8 +37,8 @@ class UnreachableOwnerTest {
       client.createReader("keyed-out", ReaderOptions.FOLLOW);
     }
 
-    cluster.simulator.runFor(Duration.ofSeconds(5));
-    assertThat(cluster.reportedOwners).isEmpty();
+    cluster.simulator.runFor(Duration.ofMillis(2900));
+assertThat(cluster.reportedOwners).isEmpty();
     cluster.simulator.runFor(Duration.ofSeconds(10));
     assertThat(cluster.reportedOwners).containsOnly(owner);
 
@@ -49,9 +49,9 @@ class UnreachableOwnerTest {
     assertThat(cluster.reportedOwners).isEmpty();
   }
 
-  /** With 8,000 clients waiting at each node, the probes are 4 s apart instead of 2 s. */
+  /** With 8,000 clients waiting at each node, the probes are 4 s apart instead of 1 s. */
   @ParameterizedTest
-  @CsvSource({"0, 4", "8000, 8"})
+  @CsvSource({"0, 2", "8000, 8"})
   void reportDelayGrowsWithClientCount(int clientCount, int expectedSeconds) {
     List<Peer> servers =
         IntStream.range(0, 3)
@@ -82,8 +82,26 @@ class UnreachableOwnerTest {
     assertThat(cluster.reportedOwners).containsExactly(owner);
   }
 
-  @Test
-  void clientThatReachesFewNodesReportsNone() {
+  /** A path that loses large packets carries a few small ones after each reconnection. */
+@Test
+void isolatedInputDoesNotEndASuspicion() {
+RouteWatcher routes = new RouteWatcher(client.connection(), "job");
+routes.addListener(() -> {});
+cluster.simulator.runFor(Duration.ofSeconds(3));
+Peer owner = disconnectOwner(0);
+routes.suspectOwner(owner);
+cluster.simulator.runFor(Duration.ofMillis(1500));
+
+cluster.simulator.getNetwork().heal();
+cluster.await(client.connection().getMessenger().call(owner, new RouteRequest("job", RouteVersion.NONE, 0), RouteRequest.Response.class, CopyJobCluster.TIMEOUT.toNanos()));
+disconnectOwner(0);
+cluster.simulator.runFor(Duration.ofSeconds(2));
+
+assertThat(cluster.reportedOwners).containsExactly(owner, owner);
+}
+
+@Test
+void clientThatReachesFewNodesReportsNone() {
     disconnectOwner(0);
     disconnectOwner(1);
 
