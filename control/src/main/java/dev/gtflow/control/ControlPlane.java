@@ -58,7 +58,7 @@ public final class ControlPlane {
   /** Identifiers stay exact in JSON. */
   private static final long START_ID_BOUND = 1L << 53;
 
-  private static final long CLIENT_REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(6);
+  private static final long CLIENT_REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final ControlSettings settings;
   private final ControlContext context;

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Who stands after a leader's loss, and how soon the winner finds the other failures. */
+/** Who is a candidate after a leader's loss, and how soon the winner finds the other failures. */
 class ElectionTest {
   private final TestCluster cluster = TestCluster.startCluster(1, 5, 0);
   private final TestNode leader = cluster.getLeader();

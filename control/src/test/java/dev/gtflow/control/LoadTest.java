@@ -45,6 +45,25 @@ class LoadTest {
   }
 
   @Test
+  void nodeWithLimitedCpuLosesItsTasksUntilTheLimitEnds() {
+    TestNode slow = cluster.listFollowers().get(0);
+    reportLoads(cluster, owner -> createLoad(owner, 300, 100, 0));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    slow.getProcess().limitCpu(Duration.ofMillis(70));
+
+    assertThat(cluster.waitUntilOwned(job, cluster.listNodesExcept(slow)))
+        .isLessThan(Duration.ofSeconds(5));
+    List<Long> epochs = cluster.listEpochs(job);
+    cluster.simulator.runFor(Duration.ofMinutes(3));
+    assertThat(cluster.listEpochs(job)).isEqualTo(epochs);
+    assertThat(cluster.getLeader().getView().getSlowNodes().get(slow.id)).startsWith("CPU");
+    slow.getProcess().limitCpu(Duration.ZERO);
+    cluster.simulator.runFor(Duration.ofSeconds(80));
+    assertThat(cluster.listTaskCounts()).containsOnly(2);
+  }
+
+  @Test
   void equalOverloadOfAllNodesMovesNothing() {
     for (long lagMillis : new long[] {300, 20_000, 300}) {
       reportLoads(cluster, owner -> createLoad(owner, lagMillis, 100, 0));

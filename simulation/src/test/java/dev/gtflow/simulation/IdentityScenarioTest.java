@@ -106,7 +106,7 @@ class IdentityScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void emptiedSoleFounderRejoinsTheGrownCluster(boolean isPredecessorPaused) {
+  void emptiedSoleBootstrapVoterRejoinsTheGrownCluster(boolean isPredecessorPaused) {
     startCluster(1);
     cluster.addServer();
     cluster.addServer();

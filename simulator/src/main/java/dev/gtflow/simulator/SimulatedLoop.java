@@ -99,7 +99,9 @@ final class SimulatedLoop implements EventLoop {
     if (!isAwake) {
       isAwake = true;
       long busyNanos = Math.max(0, busyUntilNanos - simulator.nowNanos());
-      simulator.schedule(busyNanos + random.nextLong(MAX_WAKE_UP_NANOS), this::runNextAction);
+      simulator.schedule(
+          busyNanos + process.reserveCpuNanos() + random.nextLong(MAX_WAKE_UP_NANOS),
+          this::runNextAction);
     }
   }
 
@@ -119,7 +121,7 @@ final class SimulatedLoop implements EventLoop {
     busyUntilNanos = simulator.nowNanos();
     isAwake = !actions.isEmpty();
     if (isAwake) {
-      simulator.schedule(ACTION_NANOS, this::runNextAction);
+      simulator.schedule(ACTION_NANOS + process.reserveCpuNanos(), this::runNextAction);
     }
   }
 }

@@ -31,6 +31,8 @@ public final class SimulatedProcess implements Environment {
   private long clockOffsetMillis;
   private long monotonicOffsetNanos;
   private int cpuPercent;
+  private long actionCostNanos;
+  private long cpuIdleNanos;
   private boolean isAlive = true;
   private boolean isPaused;
 
@@ -83,6 +85,20 @@ public final class SimulatedProcess implements Environment {
   @Override
   public int sampleCpuPercent() {
     return cpuPercent;
+  }
+
+  /** Gives all loops one shared core, which each action occupies for {@code actionCost}. */
+  public void limitCpu(Duration actionCost) {
+    actionCostNanos = actionCost.toNanos();
+  }
+
+  /** Queues an action for the limited core, and returns the time until it has had its turn. */
+  long reserveCpuNanos() {
+    if (actionCostNanos == 0) {
+      return 0;
+    }
+    cpuIdleNanos = Math.max(cpuIdleNanos, simulator.nowNanos()) + actionCostNanos;
+    return cpuIdleNanos - simulator.nowNanos();
   }
 
   public void setCpuPercent(int percent) {

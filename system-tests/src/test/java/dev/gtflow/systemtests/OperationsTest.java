@@ -92,7 +92,7 @@ class OperationsTest {
   }
 
   @Test
-  void toleratesLossOfTwoFoundersAfterTwoMachinesJoin() throws Exception {
+  void toleratesLossOfTwoBootstrapVotersAfterTwoMachinesJoin() throws Exception {
     scenario.startCluster(3);
     scenario.startSteadyLoad(true);
     List<LocalNode> added = List.of(describeNewServer("added-0"), describeNewServer("added-1"));

@@ -1,7 +1,6 @@
 package dev.gtflow.client.route;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.client.cluster.ServerDirectory;
 import dev.gtflow.protocol.env.EventLoop;
@@ -22,16 +21,18 @@ final class OwnerMonitor {
   private static final int PROBES_BEFORE_REPORT = 2;
 
   private static final class Suspicion {
-final Peer owner;
-int probeCount;
-long probeNanos = Long.MAX_VALUE;
-boolean hadInput;
-boolean hasAnswered;
+    final Peer owner;
+    int probeCount;
+    long probeNanos = Long.MAX_VALUE;
+    boolean hadInput;
+    boolean hasAnswered;
 
-Suspicion(Peer owner) { this.owner = owner; }
-}
+    Suspicion(Peer owner) {
+      this.owner = owner;
+    }
+  }
 
-private final RouteWatcher routes;
+  private final RouteWatcher routes;
   private final ServerDirectory directory;
   private final EventLoop loop;
   private final Messenger messenger;
@@ -46,27 +47,29 @@ private final RouteWatcher routes;
 
   void suspectOwner(Peer owner) {
     long nowNanos = loop.nowNanos();
-    if (nowNanos - messenger.getLastReceiveNanos(owner) >= MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS) && suspects.add(owner)) {
+    if (nowNanos - messenger.getLastReceiveNanos(owner)
+            >= MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS)
+        && suspects.add(owner)) {
       probeOwner(new Suspicion(owner));
     }
   }
 
   /** An overloaded node takes seconds to serve each of thousands of clients once. */
-private long getIntervalNanos() {
-return Math.max(MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS), routes.getRetryNanos());
-}
+  private long getIntervalNanos() {
+    return Math.max(MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS), routes.getRetryNanos());
+  }
 
-private void probeOwner(Suspicion suspicion) {
-Peer owner = suspicion.owner;
-// Input in one interval proves little: a path that loses large packets still reconnects.
-boolean hasInput = messenger.getLastReceiveNanos(owner) >= suspicion.probeNanos;
-if (suspicion.hasAnswered || (hasInput && suspicion.hadInput) || !routes.isNeededOwner(owner)) {
-suspects.remove(owner);
-return;
-}
-suspicion.hadInput = hasInput;
-suspicion.probeNanos = loop.nowNanos();
-suspicion.probeCount++;
+  private void probeOwner(Suspicion suspicion) {
+    Peer owner = suspicion.owner;
+    // Input in one interval proves little: a path that loses large packets still reconnects.
+    boolean hasInput = messenger.getLastReceiveNanos(owner) >= suspicion.probeNanos;
+    if (suspicion.hasAnswered || (hasInput && suspicion.hadInput) || !routes.isNeededOwner(owner)) {
+      suspects.remove(owner);
+      return;
+    }
+    suspicion.hadInput = hasInput;
+    suspicion.probeNanos = loop.nowNanos();
+    suspicion.probeCount++;
     // A client that reaches few nodes has a problem of its own.
     boolean isCredible = suspects.size() <= Math.max(1, routes.getNodeCount() / 2);
     Peer localPeer = messenger.getLocalPeer();
@@ -79,9 +82,13 @@ suspicion.probeCount++;
               directory.getServers(),
               Comparator.comparing((Peer peer) -> !suspects.contains(peer))
                   .thenComparingLong(messenger::getLastReceiveNanos));
-      messenger.send(server, new UnreachableOwnerReport(owner, Math.min(suspicion.probeCount, 2 * PROBES_BEFORE_REPORT) * PROBE_INTERVAL_MILLIS));
+      messenger.send(
+          server,
+          new UnreachableOwnerReport(
+              owner,
+              Math.min(suspicion.probeCount, 2 * PROBES_BEFORE_REPORT) * PROBE_INTERVAL_MILLIS));
     }
     routes.requestRoutes(owner, 0).thenRun(() -> suspicion.hasAnswered = true);
-loop.schedule(getIntervalNanos(), () -> probeOwner(suspicion));
+    loop.schedule(getIntervalNanos(), () -> probeOwner(suspicion));
   }
 }

@@ -45,8 +45,8 @@ public final class RouteWatcher {
   private static final int SILENT_RETRY_COUNT = 4;
   private static final int MAX_REFUSAL_QUORUM = 16;
 
-/** All connected servers may be on the minority side of a partition. */
-private static final int REQUESTS_PER_NEW_SERVER = 8;
+  /** All connected servers may be on the minority side of a partition. */
+  private static final int REQUESTS_PER_NEW_SERVER = 8;
 
   private static final long UNKNOWN_JOB_GRACE_NANOS = MILLISECONDS.toNanos(500);
 
@@ -387,11 +387,19 @@ private static final int REQUESTS_PER_NEW_SERVER = 8;
   Peer selectServer() {
     List<Peer> servers = directory.getServers();
     nextServerIndex = (nextServerIndex + 1) % servers.size();
-long oldestNanos = loop.nowNanos() - SILENCE_TIMEOUT_NANOS;
-List<Peer> responsiveServers = servers.stream().filter(server -> connection.getMessenger().getLastReceiveNanos(server) > oldestNanos).toList();
-// While enough connected servers answer, new routes need not wait for a new connection.
-List<Peer> candidates = responsiveServers.size() >= MAX_REFUSAL_QUORUM && refusingServers.isEmpty() && nextServerIndex % REQUESTS_PER_NEW_SERVER != 0 ? responsiveServers : servers;
-return candidates.get(nextServerIndex % candidates.size());
+    long oldestNanos = loop.nowNanos() - SILENCE_TIMEOUT_NANOS;
+    List<Peer> responsiveServers =
+        servers.stream()
+            .filter(server -> connection.getMessenger().getLastReceiveNanos(server) > oldestNanos)
+            .toList();
+    // While enough connected servers answer, new routes need not wait for a new connection.
+    List<Peer> candidates =
+        responsiveServers.size() >= MAX_REFUSAL_QUORUM
+                && refusingServers.isEmpty()
+                && nextServerIndex % REQUESTS_PER_NEW_SERVER != 0
+            ? responsiveServers
+            : servers;
+    return candidates.get(nextServerIndex % candidates.size());
   }
 
   CompletableFuture<RouteRequest.Response> requestRoutes(Peer server, int waitMillis) {

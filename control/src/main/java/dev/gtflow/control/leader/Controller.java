@@ -41,9 +41,8 @@ import org.slf4j.LoggerFactory;
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
-
   /** After a restart of the whole cluster, each node that returns extends the grace up to this. */
-private static final long MAX_RESTART_GRACE_NANOS = SECONDS.toNanos(15);
+  private static final long MAX_RESTART_GRACE_NANOS = SECONDS.toNanos(15);
 
   private final ControlContext context;
   private final EventLoop loop;

@@ -27,8 +27,6 @@ import java.util.random.RandomGenerator;
  */
 final class FailureDetector {
 
-
-
   private static final class Suspicion {
     final NodeInfo node;
     int pendingObserverCount;
@@ -182,7 +180,7 @@ final class FailureDetector {
         Comparator.<NodeInfo, Boolean>comparing(server -> !server.equals(successfulObserver))
             .thenComparing(server -> !isConnected(server)));
     // Beyond the minimum, only observers that need no new connection are asked.
-long connectedCount =
+    long connectedCount =
         candidates.stream().filter(this::isConnected).limit(2L * Tuning.OBSERVER_COUNT).count();
     return candidates.stream().limit(Math.max(Tuning.OBSERVER_COUNT, connectedCount)).toList();
   }

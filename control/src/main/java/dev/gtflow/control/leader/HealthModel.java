@@ -1,8 +1,6 @@
 package dev.gtflow.control.leader;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MINUTES;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Replica;
@@ -28,15 +26,14 @@ import org.slf4j.LoggerFactory;
 final class HealthModel {
   private static final Logger LOG = LoggerFactory.getLogger(HealthModel.class);
 
-  
-private static final class Observation {
+  private static final class Observation {
     long firstNanos;
     long lastNanos;
     boolean isConfirmed;
 
     Observation(long firstNanos) {
       this.firstNanos = firstNanos;
-lastNanos = firstNanos;
+      lastNanos = firstNanos;
     }
   }
 
@@ -69,33 +66,39 @@ lastNanos = firstNanos;
   }
 
   /** Records that {@code symptom} was present from {@code firstNanos} to {@code lastNanos}. */
-void recordSymptom(String nodeId, Symptom symptom, long firstNanos, long lastNanos) {
-Observation observation = getHealth(nodeId).symptoms.computeIfAbsent(symptom, key -> new Observation(firstNanos));
-observation.lastNanos = Math.max(observation.lastNanos, lastNanos);
-}
+  void recordSymptom(String nodeId, Symptom symptom, long firstNanos, long lastNanos) {
+    Observation observation =
+        getHealth(nodeId).symptoms.computeIfAbsent(symptom, key -> new Observation(firstNanos));
+    observation.lastNanos = Math.max(observation.lastNanos, lastNanos);
+  }
 
-/** Records that {@code symptom} is present now, and returns whether that confirms it. */
-boolean reportSymptom(String nodeId, Symptom symptom) {
-recordSymptom(nodeId, symptom, loop.nowNanos(), loop.nowNanos());
-return tryConfirm(nodeId, symptom, 0);
-}
+  /** Records that {@code symptom} is present now, and returns whether that confirms it. */
+  boolean reportSymptom(String nodeId, Symptom symptom) {
+    recordSymptom(nodeId, symptom, loop.nowNanos(), loop.nowNanos());
+    return tryConfirm(nodeId, symptom, 0);
+  }
 
-/** Confirms a recorded symptom that has lasted {@code extraDelayNanos} longer than it must. */
-boolean tryConfirm(String nodeId, Symptom symptom, long extraDelayNanos) {
-Observation observation = requireNonNull(getHealth(nodeId).symptoms.get(symptom));
-long delayNanos = toNanos(symptom.confirmationTimeouts) + extraDelayNanos
- + (symptom.isCausedByConnecting() ? timeouts.getConnectNanos(nodes.size()) : 0);
-if (observation.isConfirmed || observation.lastNanos - observation.firstNanos < delayNanos || isCommon(symptom) || !tryTakeToken()) {
-return false;
-}
-LOG.warn("moving tasks off node {}: {}", nodeId, symptom.description);
-observation.isConfirmed = true;
-if (symptom == Symptom.UNREACHABLE_FROM_CLIENT) {
-// Those reports end when the tasks have left, not when the link works again.
-setQuarantine(getHealth(nodeId), Tuning.MAX_QUARANTINE_NANOS);
-}
-return true;
-}
+  /** Confirms a recorded symptom that has lasted {@code extraDelayNanos} longer than it must. */
+  boolean tryConfirm(String nodeId, Symptom symptom, long extraDelayNanos) {
+    Observation observation = requireNonNull(getHealth(nodeId).symptoms.get(symptom));
+    long delayNanos =
+        toNanos(symptom.confirmationTimeouts)
+            + extraDelayNanos
+            + (symptom.isCausedByConnecting() ? timeouts.getConnectNanos(nodes.size()) : 0);
+    if (observation.isConfirmed
+        || observation.lastNanos - observation.firstNanos < delayNanos
+        || isCommon(symptom)
+        || !tryTakeToken()) {
+      return false;
+    }
+    LOG.warn("moving tasks off node {}: {}", nodeId, symptom.description);
+    observation.isConfirmed = true;
+    if (symptom == Symptom.UNREACHABLE_FROM_CLIENT) {
+      // Those reports end when the tasks have left, not when the link works again.
+      setQuarantine(getHealth(nodeId), Tuning.MAX_QUARANTINE_NANOS);
+    }
+    return true;
+  }
 
   /**
    * Records a report without {@code symptom}. One that is present a third of the time still
@@ -124,7 +127,8 @@ return true;
     getHealth(nodeId).symptoms.remove(symptom);
   }
 
-  long getExpiryNanos() { return Math.max(Tuning.REPORT_LIFETIME_NANOS, timeouts.getFailureNanos());
+  long getExpiryNanos() {
+    return Math.max(Tuning.REPORT_LIFETIME_NANOS, timeouts.getFailureNanos());
   }
 
   boolean hasSymptom(String nodeId, Symptom symptom) {
@@ -132,16 +136,16 @@ return true;
   }
 
   /** Records an incident, and quarantines the node for {@code factor} times its present penalty. */
-void addPenalty(String nodeId, double factor) {
-addPenalty(getHealth(nodeId), factor);
-getHealth(nodeId).settledNanos = loop.nowNanos() + Tuning.SETTLE_NANOS;
-}
+  void addPenalty(String nodeId, double factor) {
+    addPenalty(getHealth(nodeId), factor);
+    getHealth(nodeId).settledNanos = loop.nowNanos() + Tuning.SETTLE_NANOS;
+  }
 
-private void addPenalty(NodeHealth health, double factor) {
-setQuarantine(health, (long) (factor * (double) getPenaltyNanos(health)));
-}
+  private void addPenalty(NodeHealth health, double factor) {
+    setQuarantine(health, (long) (factor * (double) getPenaltyNanos(health)));
+  }
 
-/** Adapts to the nodes that have failed or returned, and to the passing of time. */
+  /** Adapts to the nodes that have failed or returned, and to the passing of time. */
   void updateNodes() {
     nodes.keySet().removeIf(nodeId -> replica.findNode(nodeId).isEmpty());
     for (NodeInfo node : replica.getNodes()) {
@@ -218,10 +222,13 @@ setQuarantine(health, (long) (factor * (double) getPenaltyNanos(health)));
   }
 
   private void setQuarantine(NodeHealth health, long quarantineNanos) {
-health.penaltyEndNanos = loop.nowNanos() + Tuning.BASE_PENALTY_NANOS + Math.min(Tuning.MAX_QUARANTINE_NANOS, quarantineNanos);
-}
+    health.penaltyEndNanos =
+        loop.nowNanos()
+            + Tuning.BASE_PENALTY_NANOS
+            + Math.min(Tuning.MAX_QUARANTINE_NANOS, quarantineNanos);
+  }
 
-private long getPenaltyNanos(NodeHealth health) {
+  private long getPenaltyNanos(NodeHealth health) {
     return Math.max(0, health.penaltyEndNanos - loop.nowNanos());
   }
 
@@ -243,10 +250,15 @@ private long getPenaltyNanos(NodeHealth health) {
             .flatMap(nodeId -> replica.findNode(nodeId).stream())
             .toList();
     List<NodeInfo> affected =
-        owners.stream().filter(node -> {
-Observation observation = getHealth(node.id()).symptoms.get(symptom);
-return observation != null && loop.nowNanos() - observation.lastNanos <= Math.max(Tuning.SETTLE_NANOS, timeouts.getFailureNanos());
-}).toList();
+        owners.stream()
+            .filter(
+                node -> {
+                  Observation observation = getHealth(node.id()).symptoms.get(symptom);
+                  return observation != null
+                      && loop.nowNanos() - observation.lastNanos
+                          <= Math.max(Tuning.SETTLE_NANOS, timeouts.getFailureNanos());
+                })
+            .toList();
     return affected.size() > Math.max(1, owners.size() / 2)
         && countMachines(affected) > countMachines(owners) / 2;
   }
@@ -259,7 +271,8 @@ return observation != null && loop.nowNanos() - observation.lastNanos <= Math.ma
     long now = loop.nowNanos();
     long fullNanos =
         Math.max(bucketFullNanos, now)
-            + Tuning.RECOVERY_NANOS / (Tuning.MIN_CONFIRMATION_LIMIT + nodes.size() / Tuning.NODES_PER_MOVE);
+            + Tuning.RECOVERY_NANOS
+                / (Tuning.MIN_CONFIRMATION_LIMIT + nodes.size() / Tuning.NODES_PER_MOVE);
     if (fullNanos > now + Tuning.RECOVERY_NANOS) {
       return false;
     }

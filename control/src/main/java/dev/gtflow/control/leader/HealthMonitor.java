@@ -1,4 +1,5 @@
 package dev.gtflow.control.leader;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.control.failure.Prober;
@@ -64,12 +65,18 @@ final class HealthMonitor {
   void addBrokenClientLink(LeaderInput.BrokenClientLink report) {
     Symptom symptom = Symptom.UNREACHABLE_FROM_CLIENT;
     if (replica
-            .findNode(report.nodeId())
-            .filter(node -> node.isRunning() && !detector.isSilent(node))
-            .isEmpty()) { return; }
-long now = context.getLoop().nowNanos();
-model.recordSymptom(report.nodeId(), symptom, now - MILLISECONDS.toNanos(Math.max(0, report.silenceMillis())), now);
-if (model.tryConfirm(report.nodeId(), symptom, 0)) {
+        .findNode(report.nodeId())
+        .filter(node -> node.isRunning() && !detector.isSilent(node))
+        .isEmpty()) {
+      return;
+    }
+    long now = context.getLoop().nowNanos();
+    model.recordSymptom(
+        report.nodeId(),
+        symptom,
+        now - MILLISECONDS.toNanos(Math.max(0, report.silenceMillis())),
+        now);
+    if (model.tryConfirm(report.nodeId(), symptom, 0)) {
       proposer.accept(
           new Command.RecordFailover(
               report.nodeId(), symptom.description, context.environment().getWallClockMillis()));
@@ -104,10 +111,12 @@ if (model.tryConfirm(report.nodeId(), symptom, 0)) {
     jobs.getAssignments().stream()
         .flatMap(owner -> draft.getHealthTable().findFailure(owner).stream())
         .forEach(
-            failure -> model.addPenalty(failure.nodeId(), failure.isNodeFault() ? Tuning.SYMPTOM_FACTOR : Tuning.FAILURE_FACTOR));
+            failure ->
+                model.addPenalty(
+                    failure.nodeId(),
+                    failure.isNodeFault() ? Tuning.SYMPTOM_FACTOR : Tuning.FAILURE_FACTOR));
     brokenLinks.removeObsoleteReports(
-        draft.getNodeTable(),
-        context.getLoop().nowNanos() - model.getExpiryNanos());
+        draft.getNodeTable(), context.getLoop().nowNanos() - model.getExpiryNanos());
     Map<String, Long> blamedNodes =
         brokenLinks.chooseBlamedNodes(
             node -> !detector.isSilent(node),
@@ -115,7 +124,10 @@ if (model.tryConfirm(report.nodeId(), symptom, 0)) {
                     nodeId -> model.hasSymptom(nodeId, Symptom.BROKEN_LINK))
                 .thenComparingInt(nodeId -> -jobs.countTasks(nodeId)));
     blamedNodes.forEach(
-        (nodeId, reportNanos) -> { model.recordSymptom(nodeId, Symptom.BROKEN_LINK, reportNanos, reportNanos); model.tryConfirm(nodeId, Symptom.BROKEN_LINK, 0); });
+        (nodeId, reportNanos) -> {
+          model.recordSymptom(nodeId, Symptom.BROKEN_LINK, reportNanos, reportNanos);
+          model.tryConfirm(nodeId, Symptom.BROKEN_LINK, 0);
+        });
   }
 
   Condition getCondition(Metadata draft, NodeInfo node) {

@@ -1,6 +1,4 @@
 package dev.gtflow.control.leader;
-import java.util.List;
-import java.util.Objects;
 
 import dev.gtflow.control.failure.LoadReporter;
 import dev.gtflow.control.follower.LeaderInput;
@@ -10,10 +8,10 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -23,128 +21,169 @@ import java.util.stream.Collectors;
  * of all machines shows nowhere.
  */
 final class LoadTable {
-/** A smaller change of a state's size, or one under 5%, is not worth a metadata write. */
-private static final long MIN_STATE_CHANGE_BYTES = 1 << 20;
+  /** A smaller change of a state's size, or one under 5%, is not worth a metadata write. */
+  private static final long MIN_STATE_CHANGE_BYTES = 1 << 20;
 
-/** The medians over the active tasks of one group. */
-private record GroupLoad(long inputLagMillis, long inputBytesPerSecond, long commitMillis) {
-static GroupLoad of(List<TaskLoad> loads) {
-return new GroupLoad(computeMedian(loads, TaskLoad::inputLagMillis), computeMedian(loads, TaskLoad::inputBytesPerSecond), computeMedian(loads, TaskLoad::commitMillis));
-}
-}
+  /** The medians over the active tasks of one group. */
+  private record GroupLoad(long inputLagMillis, long inputBytesPerSecond, long commitMillis) {
+    static GroupLoad of(List<TaskLoad> loads) {
+      return new GroupLoad(
+          computeMedian(loads, TaskLoad::inputLagMillis),
+          computeMedian(loads, TaskLoad::inputBytesPerSecond),
+          computeMedian(loads, TaskLoad::commitMillis));
+    }
+  }
 
-/** An epoch has recovered once it was on time after its {@link Tuning#RECOVERY_NANOS}. */
-private record TaskEntry(TaskLoad load, String nodeId, long recoveryEndNanos, boolean hasRecovered) {}
+  /** An epoch has recovered once it was on time after its {@link Tuning#RECOVERY_NANOS}. */
+  private record TaskEntry(
+      TaskLoad load, String nodeId, long recoveryEndNanos, boolean hasRecovered) {}
 
-private final Map<String, LeaderInput.Load> nodeLoads = new TreeMap<>();
+  private final Map<String, LeaderInput.Load> nodeLoads = new TreeMap<>();
 
-/** A task keeps its last load until its next owner reports one. */
-private final Map<TaskId, TaskEntry> tasks = new TreeMap<>();
-private Map<TaskId, GroupLoad> groupLoadsByFirstTask = Map.of();
-private long medianPauseMillis;
-private long medianCpuPercent;
+  /** A task keeps its last load until its next owner reports one. */
+  private final Map<TaskId, TaskEntry> tasks = new TreeMap<>();
 
-void addReport(LeaderInput.Load report, long nowNanos) {
-nodeLoads.put(report.nodeId(), report);
-for (TaskLoad load : report.tasks()) {
-TaskEntry known = tasks.get(load.task());
-if (known == null || load.epoch() > known.load().epoch()) {
-tasks.put(load.task(), new TaskEntry(load, report.nodeId(), nowNanos + Tuning.RECOVERY_NANOS, /* hasRecovered= */ false));
-} else if (load.epoch() == known.load().epoch()) {
-boolean hasRecovered = known.hasRecovered() || (nowNanos >= known.recoveryEndNanos() && !isLate(load));
-tasks.put(load.task(), new TaskEntry(load, report.nodeId(), known.recoveryEndNanos(), hasRecovered));
-}
-}
-}
+  private Map<TaskId, GroupLoad> groupLoadsByFirstTask = Map.of();
+  private long medianPauseMillis;
+  private long medianCpuPercent;
 
-/** Drops the reports of failed nodes and deleted tasks, and computes the medians. */
-void updateMedians(Metadata metadata) {
-nodeLoads.keySet().removeIf(nodeId -> metadata.getNodeTable().findNode(nodeId).filter(NodeInfo::isRunning).isEmpty());
-tasks.keySet().removeIf(metadata.getJobTable()::isDeleted);
-medianPauseMillis = computeMedian(nodeLoads.values(), LeaderInput.Load::pauseMillis);
-medianCpuPercent = computeMedian(nodeLoads.values(), LeaderInput.Load::cpuPercent);
-groupLoadsByFirstTask = tasks.values().stream().map(TaskEntry::load).filter(TaskLoad::isActive)
-.collect(Collectors.groupingBy(LoadTable::getFirstTask, Collectors.collectingAndThen(Collectors.toList(), GroupLoad::of)));
-}
+  void addReport(LeaderInput.Load report, long nowNanos) {
+    nodeLoads.put(report.nodeId(), report);
+    for (TaskLoad load : report.tasks()) {
+      TaskEntry known = tasks.get(load.task());
+      if (known == null || load.epoch() > known.load().epoch()) {
+        tasks.put(
+            load.task(),
+            new TaskEntry(
+                load,
+                report.nodeId(),
+                nowNanos + Tuning.RECOVERY_NANOS,
+                /* hasRecovered= */ false));
+      } else if (load.epoch() == known.load().epoch()) {
+        boolean hasRecovered =
+            known.hasRecovered() || (nowNanos >= known.recoveryEndNanos() && !isLate(load));
+        tasks.put(
+            load.task(),
+            new TaskEntry(load, report.nodeId(), known.recoveryEndNanos(), hasRecovered));
+      }
+    }
+  }
 
-long getMedianCpuPercent() {
-return medianCpuPercent;
-}
+  /** Drops the reports of failed nodes and deleted tasks, and computes the medians. */
+  void updateMedians(Metadata metadata) {
+    nodeLoads
+        .keySet()
+        .removeIf(
+            nodeId ->
+                metadata.getNodeTable().findNode(nodeId).filter(NodeInfo::isRunning).isEmpty());
+    tasks.keySet().removeIf(metadata.getJobTable()::isDeleted);
+    medianPauseMillis = computeMedian(nodeLoads.values(), LeaderInput.Load::pauseMillis);
+    medianCpuPercent = computeMedian(nodeLoads.values(), LeaderInput.Load::cpuPercent);
+    groupLoadsByFirstTask =
+        tasks.values().stream()
+            .map(TaskEntry::load)
+            .filter(TaskLoad::isActive)
+            .collect(
+                Collectors.groupingBy(
+                    LoadTable::getFirstTask,
+                    Collectors.collectingAndThen(Collectors.toList(), GroupLoad::of)));
+  }
 
-/** Returns the tasks that the node runs for its CPU time, relative to the median node. */
-double computeRelativeSpeed(LeaderInput.Load report) {
-long medianTaskCount = Math.max(1, computeMedian(nodeLoads.values(), node -> node.tasks().size()));
-return (double) report.tasks().size() * (double) Math.max(1, medianCpuPercent) / (double) (medianTaskCount * report.cpuPercent());
-}
+  long getMedianCpuPercent() {
+    return medianCpuPercent;
+  }
 
-boolean isLongPause(long pauseMillis) {
-return isOutlier(pauseMillis, medianPauseMillis);
-}
+  /** Returns the tasks that the node runs for its CPU time, relative to the median node. */
+  double computeRelativeSpeed(LeaderInput.Load report) {
+    long medianTaskCount =
+        Math.max(1, computeMedian(nodeLoads.values(), node -> node.tasks().size()));
+    return (double) report.tasks().size()
+        * (double) Math.max(1, medianCpuPercent)
+        / (double) (medianTaskCount * report.cpuPercent());
+  }
 
-/** Returns whether the node's process last reported that it was kept from running. */
-boolean isStarved(String nodeId) {
-LeaderInput.Load load = nodeLoads.get(nodeId);
-return load != null && load.pauseMillis() > LoadReporter.NOTICEABLE_DELAY_MILLIS;
-}
+  boolean isLongPause(long pauseMillis) {
+    return isOutlier(pauseMillis, medianPauseMillis);
+  }
 
-/** Returns whether the task is late although it has had the time to recover from its move. */
-boolean isLateAfterRecovery(TaskLoad load, long nowNanos) {
-return isLate(load) && nowNanos >= Objects.requireNonNull(tasks.get(load.task())).recoveryEndNanos();
-}
+  /** Returns whether the node's process last reported that it was kept from running. */
+  boolean isStarved(String nodeId) {
+    LeaderInput.Load load = nodeLoads.get(nodeId);
+    return load != null && load.pauseMillis() > LoadReporter.NOTICEABLE_DELAY_MILLIS;
+  }
 
-/** Returns whether a task on another node has been late ever since it moved there. */
-boolean isOtherNodeRecovering(String nodeId) {
-return tasks.values().stream().anyMatch(task -> !task.hasRecovered() && !task.nodeId().equals(nodeId) && isLate(task.load()));
-}
+  /** Returns whether the task is late although it has had the time to recover from its move. */
+  boolean isLateAfterRecovery(TaskLoad load, long nowNanos) {
+    return isLate(load)
+        && nowNanos >= Objects.requireNonNull(tasks.get(load.task())).recoveryEndNanos();
+  }
 
-boolean hasLateCommits(TaskLoad load) {
-return isOutlier(load.commitMillis(), getGroupLoad(load).commitMillis());
-}
+  /** Returns whether a task on another node has been late ever since it moved there. */
+  boolean isOtherNodeRecovering(String nodeId) {
+    return tasks.values().stream()
+        .anyMatch(
+            task -> !task.hasRecovered() && !task.nodeId().equals(nodeId) && isLate(task.load()));
+  }
 
-boolean isHeavy(TaskLoad load) {
-return load.busyPermille() > Tuning.HEAVY_TASK_PERMILLE || load.inputBytesPerSecond() > 2 * getGroupLoad(load).inputBytesPerSecond();
-}
+  boolean hasLateCommits(TaskLoad load) {
+    return isOutlier(load.commitMillis(), getGroupLoad(load).commitMillis());
+  }
 
-int getBusyPermille(TaskId task) {
-TaskEntry entry = tasks.get(task);
-return entry == null ? 0 : entry.load().busyPermille();
-}
+  boolean isHeavy(TaskLoad load) {
+    return load.busyPermille() > Tuning.HEAVY_TASK_PERMILLE
+        || load.inputBytesPerSecond() > 2 * getGroupLoad(load).inputBytesPerSecond();
+  }
 
-/** Returns the mean input rate of the nodes that have input. */
-long computeMeanInputBytesPerSecond() {
-return (long) nodeLoads.values().stream().mapToLong(node -> node.tasks().stream().mapToLong(TaskLoad::inputBytesPerSecond).sum()).filter(rate -> rate > 0).average().orElse(0);
-}
+  int getBusyPermille(TaskId task) {
+    TaskEntry entry = tasks.get(task);
+    return entry == null ? 0 : entry.load().busyPermille();
+  }
 
-/** Returns the state sizes that differ noticeably from those in {@code recorded}. */
-Map<TaskId, Long> listChangedStateBytes(HealthTable recorded) {
-Map<TaskId, Long> changes = new LinkedHashMap<>();
-tasks.forEach((task, entry) -> {
-long recordedBytes = recorded.getStateBytes(task);
-if (Math.abs(entry.load().stateBytes() - recordedBytes) > Math.max(MIN_STATE_CHANGE_BYTES, recordedBytes / 20)) {
-changes.put(task, entry.load().stateBytes());
-}
-});
-return changes;
-}
+  /** Returns the mean input rate of the nodes that have input. */
+  long computeMeanInputBytesPerSecond() {
+    return (long)
+        nodeLoads.values().stream()
+            .mapToLong(node -> node.tasks().stream().mapToLong(TaskLoad::inputBytesPerSecond).sum())
+            .filter(rate -> rate > 0)
+            .average()
+            .orElse(0);
+  }
 
-private boolean isLate(TaskLoad load) {
-return hasLateCommits(load) || (load.inputBytesPerSecond() > 0 && isOutlier(load.inputLagMillis(), getGroupLoad(load).inputLagMillis()));
-}
+  /** Returns the state sizes that differ noticeably from those in {@code recorded}. */
+  Map<TaskId, Long> listChangedStateBytes(HealthTable recorded) {
+    Map<TaskId, Long> changes = new LinkedHashMap<>();
+    tasks.forEach(
+        (task, entry) -> {
+          long recordedBytes = recorded.getStateBytes(task);
+          if (Math.abs(entry.load().stateBytes() - recordedBytes)
+              > Math.max(MIN_STATE_CHANGE_BYTES, recordedBytes / 20)) {
+            changes.put(task, entry.load().stateBytes());
+          }
+        });
+    return changes;
+  }
 
-private GroupLoad getGroupLoad(TaskLoad load) {
-return Objects.requireNonNullElseGet(groupLoadsByFirstTask.get(getFirstTask(load)), () -> GroupLoad.of(List.of(load)));
-}
+  private boolean isLate(TaskLoad load) {
+    return hasLateCommits(load)
+        || (load.inputBytesPerSecond() > 0
+            && isOutlier(load.inputLagMillis(), getGroupLoad(load).inputLagMillis()));
+  }
 
-private static TaskId getFirstTask(TaskLoad load) {
-return new TaskId(load.task().jobId(), load.task().groupId(), 0);
-}
+  private GroupLoad getGroupLoad(TaskLoad load) {
+    return Objects.requireNonNullElseGet(
+        groupLoadsByFirstTask.get(getFirstTask(load)), () -> GroupLoad.of(List.of(load)));
+  }
 
-private static boolean isOutlier(long millis, long medianMillis) {
-return millis > 2 * medianMillis + LoadReporter.NOTICEABLE_DELAY_MILLIS;
-}
+  private static TaskId getFirstTask(TaskLoad load) {
+    return new TaskId(load.task().jobId(), load.task().groupId(), 0);
+  }
 
-private static <T> long computeMedian(Collection<T> samples, ToLongFunction<T> measure) {
-long[] values = samples.stream().mapToLong(measure).sorted().toArray();
-return values.length == 0 ? 0 : values[(values.length - 1) / 2];
-}
+  private static boolean isOutlier(long millis, long medianMillis) {
+    return millis > 2 * medianMillis + LoadReporter.NOTICEABLE_DELAY_MILLIS;
+  }
+
+  private static <T> long computeMedian(Collection<T> samples, ToLongFunction<T> measure) {
+    long[] values = samples.stream().mapToLong(measure).sorted().toArray();
+    return values.length == 0 ? 0 : values[(values.length - 1) / 2];
+  }
 }

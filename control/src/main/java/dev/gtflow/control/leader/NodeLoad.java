@@ -68,8 +68,10 @@ final class NodeLoad {
   /** Returns whether this node, with one more task, would still be lighter than {@code source}. */
   boolean staysLighterThan(NodeLoad source, TaskGroup.Kind kind) {
     // A last task that saturates its node would saturate the next one too.
-if (kind == TaskGroup.Kind.CHAIN && source.chainTaskCount == 1) { return false; }
-int groupOrder =
+    if (kind == TaskGroup.Kind.CHAIN && source.chainTaskCount == 1) {
+      return false;
+    }
+    int groupOrder =
         Double.compare((groupTaskCount + 1) / capacity, source.groupTaskCount / source.capacity);
     return groupOrder < 0
         || (groupOrder == 0

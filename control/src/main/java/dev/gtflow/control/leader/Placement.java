@@ -190,7 +190,7 @@ final class Placement {
         owner == null
             ? previous.filter(node -> !node.isRunning()).isPresent()
             : owner.condition != Condition.DRAINING;
-    
+
     Function<NodeLoad, Affinity> hostAffinity =
         load -> isFailover && !isHeavy(task) ? findHostAffinity(group, load) : Affinity.NONE;
     // These are connected to the servers that the takeover must seal.
@@ -199,7 +199,8 @@ final class Placement {
             .filter(
                 node ->
                     isFailover
-                        && loads.size() > StripeGroups.MAX_WIDTH && metadata.getStripeGroups().groups().size() > 1)
+                        && loads.size() > StripeGroups.MAX_WIDTH
+                        && metadata.getStripeGroups().groups().size() > 1)
             .map(node -> Set.copyOf(metadata.getStripeGroups().findGroup(node.id())))
             .orElse(Set.of());
     return Comparator.<NodeLoad, Boolean>comparing(load -> load == owner)
@@ -216,10 +217,11 @@ final class Placement {
   }
 
   private boolean isHeavy(TaskId task) {
-return (long) busyPermille.applyAsInt(task) * chainTaskCount > Tuning.MAX_FAILOVER_SHARES * (totalBusyPermille + chainTaskCount);
-}
+    return (long) busyPermille.applyAsInt(task) * chainTaskCount
+        > Tuning.MAX_FAILOVER_SHARES * (totalBusyPermille + chainTaskCount);
+  }
 
-private Affinity findHostAffinity(Group group, NodeLoad load) {
+  private Affinity findHostAffinity(Group group, NodeLoad load) {
     if (load.groupTaskCount >= computeFailoverLimit(group.tasks().size())
         || load.chainTaskCount >= computeFailoverLimit(chainTaskCount)
         || !group.jobHosts().contains(load)) {
@@ -241,7 +243,9 @@ private Affinity findHostAffinity(Group group, NodeLoad load) {
                         && target.staysLighterThan(owners.get(task), group.kind())
                         && target.hasRoomFor(getStateBytes(task)))
             .max(
-                Comparator.comparing((TaskId task) -> requireNonNull(owners.get(task)), NodeLoad.LIGHTEST_FIRST).thenComparing(task -> !isHeavy(task)));
+                Comparator.comparing(
+                        (TaskId task) -> requireNonNull(owners.get(task)), NodeLoad.LIGHTEST_FIRST)
+                    .thenComparing(task -> !isHeavy(task)));
     heaviest.ifPresent(task -> moveTask(group, task, target));
     return heaviest.isPresent();
   }

@@ -1,6 +1,5 @@
 package dev.gtflow.control.leader;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
 
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Metadata;
@@ -10,7 +9,6 @@ import java.util.Map;
 
 /** Decides when tasks move. {@link Placement} chooses their targets. */
 final class Scheduler {
-
 
   private final ControlContext context;
   private final MovePreparer preparer;

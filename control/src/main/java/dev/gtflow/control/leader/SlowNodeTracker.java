@@ -1,11 +1,8 @@
 package dev.gtflow.control.leader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.control.failure.BandwidthTester;
-import dev.gtflow.control.failure.LoadReporter;
 import dev.gtflow.control.follower.LeaderInput;
 import dev.gtflow.control.metadata.Command;
 import dev.gtflow.control.metadata.ControlContext;
@@ -13,7 +10,6 @@ import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.metadata.StateLimits;
 import dev.gtflow.protocol.cluster.NodeInfo;
-import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.EventLoop;
 import java.util.HashMap;
@@ -23,148 +19,184 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Empties slow nodes, and lowers the capacity of saturated ones. Only a measurement undoes that. */
+/**
+ * Empties slow nodes, and lowers the capacity of saturated ones. Only a measurement undoes that.
+ */
 final class SlowNodeTracker {
-private static final Logger LOG = LoggerFactory.getLogger(SlowNodeTracker.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SlowNodeTracker.class);
 
-private final ControlContext context;
-private final EventLoop loop;
-private final Replica replica;
-private final HealthModel health;
-private final LoadTable loads;
-private final RandomGenerator random;
-private final Map<String, Double> capacities = new HashMap<>();
-private final Set<String> testedNodeIds = new HashSet<>();
-private final Map<String, String> pendingCauses = new TreeMap<>();
+  private final ControlContext context;
+  private final EventLoop loop;
+  private final Replica replica;
+  private final HealthModel health;
+  private final LoadTable loads;
+  private final RandomGenerator random;
+  private final Map<String, Double> capacities = new HashMap<>();
+  private final Set<String> testedNodeIds = new HashSet<>();
+  private final Map<String, String> pendingCauses = new TreeMap<>();
 
-SlowNodeTracker(ControlContext context, HealthModel health, LoadTable loads) {
-this.context = context;
-this.health = health;
-this.loads = loads;
-loop = context.getLoop();
-replica = context.replica();
-random = context.environment().createRandom();
-}
+  SlowNodeTracker(ControlContext context, HealthModel health, LoadTable loads) {
+    this.context = context;
+    this.health = health;
+    this.loads = loads;
+    loop = context.getLoop();
+    replica = context.replica();
+    random = context.environment().createRandom();
+  }
 
-/** Returns the node's share of tasks, relative to that of a normal node. */
-double getCapacity(String nodeId) {
-return capacities.getOrDefault(nodeId, 1.0);
-}
+  /** Returns the node's share of tasks, relative to that of a normal node. */
+  double getCapacity(String nodeId) {
+    return capacities.getOrDefault(nodeId, 1.0);
+  }
 
-/** Returns whether {@code report} confirms that its node is slow. */
-boolean addReport(LeaderInput.Load report) {
-String nodeId = report.nodeId();
-long now = loop.nowNanos();
-List<TaskLoad> lateTasks = report.tasks().stream().filter(load -> loads.isLateAfterRecovery(load, now)).toList();
-updateCapacity(report, !lateTasks.isEmpty());
-Optional<String> cause = findCause(report, lateTasks);
-if (cause.isEmpty() || replica.getSlowNodes().containsKey(nodeId)) { health.weakenSymptom(nodeId, Symptom.SLOW);
-return false;
-}
-// A pause began before its report. The bound keeps a single one from being confirmed.
-long pauseNanos = Math.min(MILLISECONDS.toNanos(report.pauseMillis()), context.timeouts().getHeartbeatNanos());
-health.recordSymptom(nodeId, Symptom.SLOW, now - pauseNanos, now);
-// A move must not cost more than the slowness has cost so far.
-if (!canSpareNode(nodeId) || !health.tryConfirm(nodeId, Symptom.SLOW, estimateRestoreNanos(nodeId))) {
-return false;
-}
-// The metadata holds it from now on, and the penalty follows the test that ends it.
-health.clearSymptom(nodeId, Symptom.SLOW);
-pendingCauses.put(nodeId, cause.get());
-return true;
-}
+  /** Returns whether {@code report} confirms that its node is slow. */
+  boolean addReport(LeaderInput.Load report) {
+    String nodeId = report.nodeId();
+    long now = loop.nowNanos();
+    List<TaskLoad> lateTasks =
+        report.tasks().stream().filter(load -> loads.isLateAfterRecovery(load, now)).toList();
+    updateCapacity(report, !lateTasks.isEmpty());
+    Optional<String> cause = findCause(report, lateTasks);
+    if (cause.isEmpty() || replica.getSlowNodes().containsKey(nodeId)) {
+      health.weakenSymptom(nodeId, Symptom.SLOW);
+      return false;
+    }
+    // A pause began before its report. The bound keeps a single one from being confirmed.
+    long pauseNanos =
+        Math.min(
+            MILLISECONDS.toNanos(report.pauseMillis()), context.timeouts().getHeartbeatNanos());
+    health.recordSymptom(nodeId, Symptom.SLOW, now - pauseNanos, now);
+    // A move must not cost more than the slowness has cost so far.
+    if (!canSpareNode(nodeId)
+        || !health.tryConfirm(nodeId, Symptom.SLOW, estimateRestoreNanos(nodeId))) {
+      return false;
+    }
+    // The metadata holds it from now on, and the penalty follows the test that ends it.
+    health.clearSymptom(nodeId, Symptom.SLOW);
+    pendingCauses.put(nodeId, cause.get());
+    return true;
+  }
 
-/** Appends the pending changes to {@code batch}, and starts to test each slow node. */
-void publishChanges(Metadata draft, Consumer<Command> batch) {
-pendingCauses.forEach((nodeId, cause) -> {
-LOG.warn("node {} is {}", nodeId, cause.isEmpty() ? "no longer slow" : "slow: " + cause);
-batch.accept(new Command.SetSlowness(nodeId, cause));
-});
-pendingCauses.clear();
-capacities.keySet().removeIf(nodeId -> draft.getNodeTable().findNode(nodeId).filter(NodeInfo::isRunning).isEmpty());
-for (String nodeId : draft.getHealthTable().getSlowNodes().keySet()) {
-if (testedNodeIds.add(nodeId)) {
-scheduleTest(nodeId, Tuning.REPORT_LIFETIME_NANOS);
-}
-}
-}
+  /** Appends the pending changes to {@code batch}, and starts to test each slow node. */
+  void publishChanges(Metadata draft, Consumer<Command> batch) {
+    pendingCauses.forEach(
+        (nodeId, cause) -> {
+          LOG.warn("node {} is {}", nodeId, cause.isEmpty() ? "no longer slow" : "slow: " + cause);
+          batch.accept(new Command.SetSlowness(nodeId, cause));
+        });
+    pendingCauses.clear();
+    capacities
+        .keySet()
+        .removeIf(
+            nodeId -> draft.getNodeTable().findNode(nodeId).filter(NodeInfo::isRunning).isEmpty());
+    for (String nodeId : draft.getHealthTable().getSlowNodes().keySet()) {
+      if (testedNodeIds.add(nodeId)) {
+        scheduleTest(nodeId, Tuning.REPORT_LIFETIME_NANOS);
+      }
+    }
+  }
 
-/** Returns whether the other nodes have shown room for this one's tasks. */
-private boolean canSpareNode(String nodeId) {
-// Among starved processes, some always pause longer than the median.
-int maxSlowCount = Math.min((replica.getNodes().size() - 1) / 2, isSaturated(loads.getMedianCpuPercent()) ? 1 : Integer.MAX_VALUE);
-return  replica.getSlowNodes().size() + pendingCauses.size() < maxSlowCount
-&& !loads.isOtherNodeRecovering(nodeId);
-}
+  /** Returns whether the other nodes have shown room for this one's tasks. */
+  private boolean canSpareNode(String nodeId) {
+    // Among starved processes, some always pause longer than the median.
+    int maxSlowCount =
+        Math.min(
+            (replica.getNodes().size() - 1) / 2,
+            isSaturated(loads.getMedianCpuPercent()) ? 1 : Integer.MAX_VALUE);
+    return replica.getSlowNodes().size() + pendingCauses.size() < maxSlowCount
+        && !loads.isOtherNodeRecovering(nodeId);
+  }
 
-private long estimateRestoreNanos(String nodeId) {
-return StateLimits.estimateRestoreNanos(replica.getMetadata().getJobTable().getAssignments().stream()
-.filter(owner -> owner.nodeId().equals(nodeId)).mapToLong(owner -> replica.getStateBytes(owner.task())).sum());
-}
+  private long estimateRestoreNanos(String nodeId) {
+    return StateLimits.estimateRestoreNanos(
+        replica.getMetadata().getJobTable().getAssignments().stream()
+            .filter(owner -> owner.nodeId().equals(nodeId))
+            .mapToLong(owner -> replica.getStateBytes(owner.task()))
+            .sum());
+  }
 
-private Optional<String> findCause(LeaderInput.Load report, List<TaskLoad> lateTasks) {
-// Lag and short pauses are normal on a saturated machine, whose capacity is lowered instead.
-boolean isSaturated = isSaturated(report.cpuPercent());
-if (loads.isLongPause(report.pauseMillis() / (isSaturated ? 3 : 1))) {
-return Optional.of("CPU: its process paused for " + report.pauseMillis() + " ms");
-}
-return lateTasks.stream().filter(load -> !isSaturated && !loads.isHeavy(load)).findFirst()
-.map(load -> loads.hasLateCommits(load) ? "network: its commits took " + load.commitMillis() + " ms" : "network: its input waited " + load.inputLagMillis() + " ms at producers");
-}
+  private Optional<String> findCause(LeaderInput.Load report, List<TaskLoad> lateTasks) {
+    // Lag and short pauses are normal on a saturated machine, whose capacity is lowered instead.
+    boolean isSaturated = isSaturated(report.cpuPercent());
+    if (loads.isLongPause(report.pauseMillis() / (isSaturated ? 3 : 1))) {
+      return Optional.of("CPU: its process paused for " + report.pauseMillis() + " ms");
+    }
+    return lateTasks.stream()
+        .filter(load -> !isSaturated && !loads.isHeavy(load))
+        .findFirst()
+        .map(
+            load ->
+                loads.hasLateCommits(load)
+                    ? "network: its commits took " + load.commitMillis() + " ms"
+                    : "network: its input waited " + load.inputLagMillis() + " ms at producers");
+  }
 
-private void updateCapacity(LeaderInput.Load report, boolean hasLateTask) {
-String nodeId = report.nodeId();
-long medianPercent = loads.getMedianCpuPercent();
-if (!hasLateTask || !isSaturated(report.cpuPercent()) || isSaturated(medianPercent)) {
-health.weakenSymptom(nodeId, Symptom.SATURATED);
-} else if (health.reportSymptom(nodeId, Symptom.SATURATED)) {
-capacities.put(nodeId, Math.min(1, loads.computeRelativeSpeed(report)));
-health.clearSymptom(nodeId, Symptom.SATURATED);
-health.addPenalty(nodeId, Tuning.SYMPTOM_FACTOR);
-}
-// It would still have headroom at a load that saturates the median node.
-if (!isSaturated(100L * report.cpuPercent() / Math.max(1, medianPercent))) {
-capacities.remove(nodeId);
-}
-}
+  private void updateCapacity(LeaderInput.Load report, boolean hasLateTask) {
+    String nodeId = report.nodeId();
+    long medianPercent = loads.getMedianCpuPercent();
+    if (!hasLateTask || !isSaturated(report.cpuPercent()) || isSaturated(medianPercent)) {
+      health.weakenSymptom(nodeId, Symptom.SATURATED);
+    } else if (health.reportSymptom(nodeId, Symptom.SATURATED)) {
+      capacities.put(nodeId, Math.min(1, loads.computeRelativeSpeed(report)));
+      health.clearSymptom(nodeId, Symptom.SATURATED);
+      health.addPenalty(nodeId, Tuning.SYMPTOM_FACTOR);
+    }
+    // It would still have headroom at a load that saturates the median node.
+    if (!isSaturated(100L * report.cpuPercent() / Math.max(1, medianPercent))) {
+      capacities.remove(nodeId);
+    }
+  }
 
-private static boolean isSaturated(long cpuPercent) {
-return cpuPercent >= Tuning.SATURATED_CPU_PERCENT;
-}
+  private static boolean isSaturated(long cpuPercent) {
+    return cpuPercent >= Tuning.SATURATED_CPU_PERCENT;
+  }
 
-private void scheduleTest(String nodeId, long delayNanos) {
-int term = replica.getMetadata().getTerm();
-loop.schedule(delayNanos, () -> {
-Optional<NodeInfo> node = replica.findNode(nodeId);
-if (node.isEmpty() || replica.getMetadata().getTerm() != term) {
-testedNodeIds.remove(nodeId);
-} else {
-testNode(node.get(), Tuning.OBSERVER_COUNT, Math.min(2 * delayNanos, Tuning.BASE_PENALTY_NANOS));
-}
-});
-}
+  private void scheduleTest(String nodeId, long delayNanos) {
+    int term = replica.getMetadata().getTerm();
+    loop.schedule(
+        delayNanos,
+        () -> {
+          Optional<NodeInfo> node = replica.findNode(nodeId);
+          if (node.isEmpty() || replica.getMetadata().getTerm() != term) {
+            testedNodeIds.remove(nodeId);
+          } else {
+            testNode(
+                node.get(),
+                Tuning.OBSERVER_COUNT,
+                Math.min(2 * delayNanos, Tuning.BASE_PENALTY_NANOS));
+          }
+        });
+  }
 
-private void testNode(NodeInfo node, int remainingCount, long retryNanos) {
-List<NodeInfo> peers = replica.getNodes().stream().filter(peer -> peer.isRunning() && !testedNodeIds.contains(peer.id())).toList();
-if (!node.isRunning() || peers.isEmpty() || loads.isStarved(node.id())) {
-scheduleTest(node.id(), retryNanos);
-} else if (remainingCount == 0) {
-testedNodeIds.remove(node.id());
-health.addPenalty(node.id(), Tuning.SYMPTOM_FACTOR);
-pendingCauses.put(node.id(), "");
-} else {
-// Half as much again covers shards and shuffles.
-long bytesPerSecond = loads.computeMeanInputBytesPerSecond() * 3 / 2;
-BandwidthTester.testNode(context, node, peers.get(random.nextInt(peers.size())), bytesPerSecond)
-.thenAccept(hasPassed -> {
-if (hasPassed) { testNode(node, remainingCount - 1, retryNanos); } else { scheduleTest(node.id(), retryNanos); }
-});
-}
-}
+  private void testNode(NodeInfo node, int remainingCount, long retryNanos) {
+    List<NodeInfo> peers =
+        replica.getNodes().stream()
+            .filter(peer -> peer.isRunning() && !testedNodeIds.contains(peer.id()))
+            .toList();
+    if (!node.isRunning() || peers.isEmpty() || loads.isStarved(node.id())) {
+      scheduleTest(node.id(), retryNanos);
+    } else if (remainingCount == 0) {
+      testedNodeIds.remove(node.id());
+      health.addPenalty(node.id(), Tuning.SYMPTOM_FACTOR);
+      pendingCauses.put(node.id(), "");
+    } else {
+      // Half as much again covers shards and shuffles.
+      long bytesPerSecond = loads.computeMeanInputBytesPerSecond() * 3 / 2;
+      BandwidthTester.testNode(
+              context, node, peers.get(random.nextInt(peers.size())), bytesPerSecond)
+          .thenAccept(
+              hasPassed -> {
+                if (hasPassed) {
+                  testNode(node, remainingCount - 1, retryNanos);
+                } else {
+                  scheduleTest(node.id(), retryNanos);
+                }
+              });
+    }
+  }
 }

@@ -1,6 +1,5 @@
 package dev.gtflow.control.leader;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** Evidence against a node that still answers probes. */
 enum Symptom {
@@ -11,7 +10,7 @@ enum Symptom {
   SLOW("it is slower than the others", 0.7),
   /** Within the first timeout, a failed log member would be replaced. */
   COMMIT_STALL("its tasks cannot commit", 1.9),
-  
+
   UNREACHABLE_FROM_CLIENT("unreachable from a client", 1.9),
   /** Lowers the node's capacity instead of moving all its tasks. A JVM's warm-up is shorter. */
   SATURATED("its CPU is saturated", 7.5);

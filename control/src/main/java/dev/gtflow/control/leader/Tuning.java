@@ -1,6 +1,7 @@
 package dev.gtflow.control.leader;
-import static java.util.concurrent.TimeUnit.SECONDS;
+
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** The constants of health and placement. Those that follow the failure timeout are in Timeouts. */
 final class Tuning {

@@ -12,5 +12,7 @@ import dev.gtflow.protocol.net.Peer;
  */
 @MessageType(id = 401, urgent = true)
 public record UnreachableOwnerReport(Peer owner, int silenceMillis) implements Message {
-public UnreachableOwnerReport(Peer owner) { this(owner, 0); }
+  public UnreachableOwnerReport(Peer owner) {
+    this(owner, 0);
+  }
 }

@@ -82,9 +82,9 @@ final class Handshake {
   private record Challenge(ProcessIdentity process, long instanceId, Bytes nonce) implements Step {}
 
   @Tag(2)
-  private record Proof(Verdict verdict, byte[] mac) implements Step {}
+  private record Proof(Admission admission, byte[] mac) implements Step {}
 
-  private record Verdict(Optional<Refusal> refusal, Optional<Membership> membership) {}
+  private record Admission(Optional<Refusal> refusal, Optional<Membership> membership) {}
 
   private final NetworkSettings settings;
   private final long instanceId;
@@ -165,7 +165,7 @@ final class Handshake {
       challenge = received;
       localRefusal =
           session.isProbe() ? Optional.empty() : policy.findRefusal(node, received.process());
-      sendProof(settings.token(), "connect", new Verdict(localRefusal, Optional.empty()));
+      sendProof(settings.token(), "connect", new Admission(localRefusal, Optional.empty()));
       return null;
     }
     if (challenge != null
@@ -176,8 +176,8 @@ final class Handshake {
           challenge.process(),
           Objects.requireNonNull(hello).process(),
           localRefusal,
-          proof.verdict().refusal(),
-          proof.verdict().membership());
+          proof.admission().refusal(),
+          proof.admission().membership());
     }
     throw reject("the process at " + node + " does not know this cluster's token");
   }
@@ -211,25 +211,25 @@ final class Handshake {
       Hello caller, Proof proof, Permission permission, String token) {
     if (caller.isProbe()) {
       sendProof(
-          token, "accept", new Verdict(Optional.empty(), Optional.of(policy.getMembership())));
+          token, "accept", new Admission(Optional.empty(), Optional.of(policy.getMembership())));
       return null;
     }
     ProcessIdentity remote = caller.process();
     Identity identity = new Identity(remote.address(), caller.instanceId(), permission);
     localRefusal =
         policy.findRefusal(remote.address(), remote).or(() -> addressCheck.apply(identity));
-    sendProof(token, "accept", new Verdict(localRefusal, Optional.empty()));
+    sendProof(token, "accept", new Admission(localRefusal, Optional.empty()));
     return new Result(
         identity,
         remote,
         Objects.requireNonNull(challenge).process(),
         localRefusal,
-        proof.verdict().refusal(),
+        proof.admission().refusal(),
         Optional.empty());
   }
 
-  private void sendProof(String token, String side, Verdict verdict) {
-    sendStep(new Proof(verdict, computeMac(token, side, verdict)));
+  private void sendProof(String token, String side, Admission admission) {
+    sendStep(new Proof(admission, computeMac(token, side, admission)));
   }
 
   private boolean isLocalPort(int port) {
@@ -238,13 +238,13 @@ final class Handshake {
   }
 
   private boolean isValid(Proof proof, String token, String side) {
-    return MessageDigest.isEqual(proof.mac(), computeMac(token, side, proof.verdict()));
+    return MessageDigest.isEqual(proof.mac(), computeMac(token, side, proof.admission()));
   }
 
-  private byte[] computeMac(String token, String side, Verdict verdict) {
+  private byte[] computeMac(String token, String side, Admission admission) {
     WireWriter transcript = new WireWriter();
     transcript.writeString(side);
-    WireFormat.of(Verdict.class).write(transcript, verdict);
+    WireFormat.of(Admission.class).write(transcript, admission);
     WireFormat.of(Step.class).write(transcript, Objects.requireNonNull(hello));
     WireFormat.of(Step.class).write(transcript, Objects.requireNonNull(challenge));
     try {

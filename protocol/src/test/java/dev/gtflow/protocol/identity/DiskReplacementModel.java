@@ -26,7 +26,7 @@ record DiskReplacementModel(int serverCount, Rule rule)
      * An empty disk of which no witness knows takes the bootstrap voter's incarnation after a
      * timeout.
      */
-    EMPTY_FOUNDER_VOTES
+    EMPTY_BOOTSTRAP_VOTER_VOTES
   }
 
   enum Disk {
@@ -122,7 +122,7 @@ record DiskReplacementModel(int serverCount, Rule rule)
 
   private boolean isVoting(Server server) {
     if (server.mounted() == Disk.REPLACEMENT) {
-      return isCurrent(server) || rule == Rule.EMPTY_FOUNDER_VOTES;
+      return isCurrent(server) || rule == Rule.EMPTY_BOOTSTRAP_VOTER_VOTES;
     }
     return isCurrent(server) && !server.isOriginalSuperseded();
   }

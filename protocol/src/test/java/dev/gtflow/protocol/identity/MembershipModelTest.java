@@ -42,7 +42,7 @@ class MembershipModelTest {
   @CsvSource({
     "START_SUPERSEDES, a majority of current disks cannot resume",
     "REGISTRATION_SUPERSEDES, a majority of current disks cannot resume",
-    "EMPTY_FOUNDER_VOTES, a majority without the last commit votes"
+    "EMPTY_BOOTSTRAP_VOTER_VOTES, a majority without the last commit votes"
   })
   void otherAdmissionRuleHasCounterexample(DiskReplacementModel.Rule rule, String violation) {
 

@@ -38,7 +38,7 @@ class UnreachableOwnerTest {
     }
 
     cluster.simulator.runFor(Duration.ofMillis(2900));
-assertThat(cluster.reportedOwners).isEmpty();
+    assertThat(cluster.reportedOwners).isEmpty();
     cluster.simulator.runFor(Duration.ofSeconds(10));
     assertThat(cluster.reportedOwners).containsOnly(owner);
 
@@ -83,25 +83,33 @@ assertThat(cluster.reportedOwners).isEmpty();
   }
 
   /** A path that loses large packets carries a few small ones after each reconnection. */
-@Test
-void isolatedInputDoesNotEndASuspicion() {
-RouteWatcher routes = new RouteWatcher(client.connection(), "job");
-routes.addListener(() -> {});
-cluster.simulator.runFor(Duration.ofSeconds(3));
-Peer owner = disconnectOwner(0);
-routes.suspectOwner(owner);
-cluster.simulator.runFor(Duration.ofMillis(1500));
+  @Test
+  void isolatedInputDoesNotEndASuspicion() {
+    RouteWatcher routes = new RouteWatcher(client.connection(), "job");
+    routes.addListener(() -> {});
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    Peer owner = disconnectOwner(0);
+    routes.suspectOwner(owner);
+    cluster.simulator.runFor(Duration.ofMillis(1500));
 
-cluster.simulator.getNetwork().heal();
-cluster.await(client.connection().getMessenger().call(owner, new RouteRequest("job", RouteVersion.NONE, 0), RouteRequest.Response.class, CopyJobCluster.TIMEOUT.toNanos()));
-disconnectOwner(0);
-cluster.simulator.runFor(Duration.ofSeconds(2));
+    cluster.simulator.getNetwork().heal();
+    cluster.await(
+        client
+            .connection()
+            .getMessenger()
+            .call(
+                owner,
+                new RouteRequest("job", RouteVersion.NONE, 0),
+                RouteRequest.Response.class,
+                CopyJobCluster.TIMEOUT.toNanos()));
+    disconnectOwner(0);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
 
-assertThat(cluster.reportedOwners).containsExactly(owner, owner);
-}
+    assertThat(cluster.reportedOwners).containsExactly(owner, owner);
+  }
 
-@Test
-void clientThatReachesFewNodesReportsNone() {
+  @Test
+  void clientThatReachesFewNodesReportsNone() {
     disconnectOwner(0);
     disconnectOwner(1);
 

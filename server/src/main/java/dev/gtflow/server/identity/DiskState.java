@@ -37,8 +37,8 @@ record DiskState(RaftStoreState raft, JournalState journals) {
             .flatMap(seen -> claim.findJournalLoss(seen).stream())
             .findFirst()
             .filter(loss -> journalDamage.isEmpty());
-    Optional<String> journalDoubt = journalDamage.or(() -> rollback);
-    Optional<String> voterDoubt =
+    Optional<String> journalLossCause = journalDamage.or(() -> rollback);
+    Optional<String> voterLossCause =
         findRaftDamage(claimed)
             .or(
                 () ->
@@ -48,9 +48,9 @@ record DiskState(RaftStoreState raft, JournalState journals) {
             .or(() -> rollback);
     return new Decision(
         new Incarnations(
-            journalDoubt.isPresent() ? Incarnations.UNASSIGNED : claimed.journal(),
-            voterDoubt.isPresent() ? Incarnations.UNASSIGNED : claimed.voter()),
-        voterDoubt.or(() -> journalDoubt));
+            journalLossCause.isPresent() ? Incarnations.UNASSIGNED : claimed.journal(),
+            voterLossCause.isPresent() ? Incarnations.UNASSIGNED : claimed.voter()),
+        voterLossCause.or(() -> journalLossCause));
   }
 
   private Optional<String> findRaftDamage(Incarnations claimed) {

@@ -32,9 +32,9 @@ final class StartupCheck {
   private static final long MISSING_WITNESS_TIMEOUT_NANOS = SECONDS.toNanos(12);
 
   /** Long enough for the controller of an existing cluster to call a server that it lists. */
-  private static final long SOLE_FOUNDER_DELAY_NANOS = MILLISECONDS.toNanos(1200);
+  private static final long SOLE_VOTER_BOOTSTRAP_DELAY_NANOS = MILLISECONDS.toNanos(1200);
 
-  private static final int MAX_FOUNDING_QUORUM = 4;
+  private static final int MAX_BOOTSTRAP_QUORUM = 4;
 
   private static final Decision BOOTSTRAP_VOTER =
       new Decision(
@@ -68,7 +68,7 @@ final class StartupCheck {
     poll = new WitnessPoll(environment, messenger, identity, this::advanceCheck);
     identity.addMembershipListener(this::updateWitnesses);
     updateWitnesses();
-    loop.schedule(SOLE_FOUNDER_DELAY_NANOS, this::advanceCheck);
+    loop.schedule(SOLE_VOTER_BOOTSTRAP_DELAY_NANOS, this::advanceCheck);
     loop.schedule(MISSING_WITNESS_TIMEOUT_NANOS, this::advanceCheck);
   }
 
@@ -185,13 +185,13 @@ final class StartupCheck {
   }
 
   private Optional<Decision> decideBootstrap(ClusterSelector selector) {
-    int quorum = Math.min(configuredServers.size() / 2, MAX_FOUNDING_QUORUM);
+    int quorum = Math.min(configuredServers.size() / 2, MAX_BOOTSTRAP_QUORUM);
     if (selector.hasAnyCluster()) {
       return deferDecision(selector.describeAmbiguity());
     } else if (!configuredServers.contains(identity.getLocalNode())) {
       return deferDecision("waiting for a configured server that belongs to a cluster");
     } else if (poll.getReplies().size() < quorum
-        || (witnesses.isEmpty() && !hasElapsed(SOLE_FOUNDER_DELAY_NANOS))) {
+        || (witnesses.isEmpty() && !hasElapsed(SOLE_VOTER_BOOTSTRAP_DELAY_NANOS))) {
       return deferDecision(
           "waiting for a majority of the configured servers; " + describeMissingWitnesses());
     }
@@ -219,7 +219,7 @@ final class StartupCheck {
                 ownObservations.stream(),
                 replies.stream().flatMap(reply -> reply.observations().stream()))
             .toList();
-    if (!wasInCluster && observations.isEmpty() && isFounder()) {
+    if (!wasInCluster && observations.isEmpty() && isBootstrapVoter()) {
       // Only the controller can tell a bootstrap voter that is late from one that has lost its
       // disk.
       boolean isInterrupted =
@@ -242,7 +242,7 @@ final class StartupCheck {
     return Optional.empty();
   }
 
-  private boolean isFounder() {
+  private boolean isBootstrapVoter() {
     return configuredServers.contains(identity.getLocalNode())
         && Set.copyOf(configuredServers).equals(Set.copyOf(identity.getMembership().servers()));
   }
