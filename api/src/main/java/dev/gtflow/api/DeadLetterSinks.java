@@ -1,8 +1,8 @@
 package dev.gtflow.api;
 
-import dev.gtflow.api.graph.Delivery;
-import dev.gtflow.api.graph.Stage;
-import dev.gtflow.api.graph.StageKind;
+import dev.gtflow.api.internal.graph.Delivery;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.Output;
 

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.graph.Stage;
-import dev.gtflow.api.graph.StateSpec;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;

@@ -1,12 +1,12 @@
 package dev.gtflow.api;
 
 import dev.gtflow.api.codec.Codec;
-import dev.gtflow.api.compile.ClassCopier;
-import dev.gtflow.api.graph.ChannelType;
-import dev.gtflow.api.graph.Delivery;
-import dev.gtflow.api.graph.Ordering;
-import dev.gtflow.api.graph.StageKind;
-import dev.gtflow.api.graph.TypeRules;
+import dev.gtflow.api.internal.compile.ClassCopier;
+import dev.gtflow.api.internal.graph.ChannelType;
+import dev.gtflow.api.internal.graph.Delivery;
+import dev.gtflow.api.internal.graph.Ordering;
+import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.graph.TypeRules;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;

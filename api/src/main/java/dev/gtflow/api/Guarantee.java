@@ -1,9 +1,9 @@
 package dev.gtflow.api;
 
 import dev.gtflow.api.codec.Schema;
-import dev.gtflow.api.graph.ChannelType;
-import dev.gtflow.api.graph.Delivery;
-import dev.gtflow.api.graph.Ordering;
+import dev.gtflow.api.internal.graph.ChannelType;
+import dev.gtflow.api.internal.graph.Delivery;
+import dev.gtflow.api.internal.graph.Ordering;
 import java.util.stream.Stream;
 
 /**

@@ -1,6 +1,6 @@
 package dev.gtflow.api;
 
-import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

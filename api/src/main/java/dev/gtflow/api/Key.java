@@ -3,7 +3,7 @@ package dev.gtflow.api;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
-import dev.gtflow.api.graph.KeySpec;
+import dev.gtflow.api.internal.graph.KeySpec;
 
 /**
  * A named key by which records are partitioned and ordered. Channel types compare keys by name, so

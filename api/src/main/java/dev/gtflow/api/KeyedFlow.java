@@ -1,14 +1,14 @@
 package dev.gtflow.api;
 
 import dev.gtflow.api.codec.Codec;
-import dev.gtflow.api.graph.ChannelType;
-import dev.gtflow.api.graph.Delivery;
-import dev.gtflow.api.graph.Ordering;
-import dev.gtflow.api.graph.StageKind;
-import dev.gtflow.api.library.DeduplicateOperator;
-import dev.gtflow.api.library.LookupJoinOperator;
-import dev.gtflow.api.library.ReduceOperator;
-import dev.gtflow.api.library.ReorderOperator;
+import dev.gtflow.api.internal.graph.ChannelType;
+import dev.gtflow.api.internal.graph.Delivery;
+import dev.gtflow.api.internal.graph.Ordering;
+import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.operator.DeduplicateOperator;
+import dev.gtflow.api.internal.operator.LookupJoinOperator;
+import dev.gtflow.api.internal.operator.ReduceOperator;
+import dev.gtflow.api.internal.operator.ReorderOperator;
 import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.api.library.WindowOperator;
 import dev.gtflow.api.library.Windows;

@@ -1,9 +1,9 @@
 package dev.gtflow.api;
 
-import dev.gtflow.api.graph.Channel;
-import dev.gtflow.api.graph.ChannelType;
-import dev.gtflow.api.graph.Stage;
-import dev.gtflow.api.graph.TypeRules;
+import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.graph.ChannelType;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.TypeRules;
 import org.jspecify.annotations.Nullable;
 
 /**

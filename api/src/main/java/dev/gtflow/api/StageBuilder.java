@@ -1,18 +1,18 @@
 package dev.gtflow.api;
 
 import dev.gtflow.api.codec.Codec;
-import dev.gtflow.api.graph.Channel;
-import dev.gtflow.api.graph.ChannelType;
 import dev.gtflow.api.graph.JobRejectedException;
-import dev.gtflow.api.graph.SourceKeyRule;
-import dev.gtflow.api.graph.Stage;
-import dev.gtflow.api.graph.StageKind;
-import dev.gtflow.api.graph.StateSpec;
+import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.graph.ChannelType;
+import dev.gtflow.api.internal.graph.SourceKeyRule;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.graph.StateSpec;
+import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
-import dev.gtflow.api.plan.StageCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

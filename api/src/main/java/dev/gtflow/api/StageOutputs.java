@@ -1,8 +1,8 @@
 package dev.gtflow.api;
 
-import dev.gtflow.api.graph.ChannelType;
-import dev.gtflow.api.graph.Stage;
-import dev.gtflow.api.graph.TypeRules;
+import dev.gtflow.api.internal.graph.ChannelType;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.TypeRules;
 import dev.gtflow.api.operator.Output;
 import java.util.List;
 

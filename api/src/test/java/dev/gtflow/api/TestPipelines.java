@@ -2,7 +2,7 @@ package dev.gtflow.api;
 
 import static dev.gtflow.api.Guarantee.orderedBy;
 
-import dev.gtflow.api.graph.JobGraph;
+import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.operator.Output;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -1,9 +1,9 @@
 package dev.gtflow.cli;
 
-import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.PlanOptions;
-import dev.gtflow.api.plan.PlanReport;
-import dev.gtflow.api.plan.Planner;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.PlanOptions;
+import dev.gtflow.api.internal.plan.PlanReport;
+import dev.gtflow.api.internal.plan.Planner;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.server.artifact.JobBuilder;
 import dev.gtflow.server.artifact.JobClassLoader;

@@ -1,6 +1,6 @@
 package dev.gtflow.cli;
 
-import dev.gtflow.api.plan.PlanOptions;
+import dev.gtflow.api.internal.plan.PlanOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.gtflow.client;
 
-import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.HistoryRun;

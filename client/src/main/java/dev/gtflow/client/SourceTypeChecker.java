@@ -7,8 +7,8 @@ import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.format.CsvColumns;
 import dev.gtflow.api.format.SourceFormat;
-import dev.gtflow.api.graph.SourceKeyRule;
-import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.api.internal.graph.SourceKeyRule;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 
 /** Refuses records and keys that a source would misread. Failures are illegal arguments. */
 record SourceTypeChecker(JobEndpoints.Endpoint source) {

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.graph.KeySpec;
-import dev.gtflow.api.graph.SourceKeyRule;
-import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.api.internal.graph.KeySpec;
+import dev.gtflow.api.internal.graph.SourceKeyRule;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

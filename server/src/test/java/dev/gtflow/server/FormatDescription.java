@@ -75,7 +75,7 @@ final class FormatDescription {
 
   private boolean isPresent(RecordComponent component) {
     var since = component.getAnnotation(Since.class);
-    var apiSince = component.getAnnotation(dev.gtflow.api.graph.Since.class);
+    var apiSince = component.getAnnotation(dev.gtflow.api.internal.graph.Since.class);
     return (since == null || since.value() <= level)
         && (apiSince == null || apiSince.value() <= level);
   }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.api.Job;
 import dev.gtflow.api.Jobs;
 import dev.gtflow.api.codec.Codec;
-import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.ProducerOptions;

@@ -4,11 +4,11 @@ import static dev.gtflow.simulation.DeployedJob.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.Jobs;
-import dev.gtflow.api.graph.JobGraph;
-import dev.gtflow.api.graph.Stage;
-import dev.gtflow.api.graph.StageKind;
+import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.operator.DeadLetter;
-import dev.gtflow.api.plan.ExecutionPlan;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;

@@ -1,6 +1,6 @@
 package dev.gtflow.testkit;
 
-import dev.gtflow.api.graph.Delivery;
+import dev.gtflow.api.internal.graph.Delivery;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.gtflow.testkit;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
-import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainInput;

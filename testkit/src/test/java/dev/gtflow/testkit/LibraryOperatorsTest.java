@@ -16,7 +16,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.Job;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.library.LookupJoinOperator;
+import dev.gtflow.api.internal.operator.LookupJoinOperator;
 import dev.gtflow.api.library.StateExpiry;
 import dev.gtflow.api.library.Window;
 import dev.gtflow.api.library.WindowAggregate;

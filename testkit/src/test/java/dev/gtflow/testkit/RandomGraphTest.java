@@ -3,9 +3,9 @@ package dev.gtflow.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.Jobs;
-import dev.gtflow.api.graph.TypeChecker;
-import dev.gtflow.api.plan.LoadedJob;
-import dev.gtflow.api.plan.PlanOptions;
+import dev.gtflow.api.internal.graph.TypeChecker;
+import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.testkit.RandomGraph.Event;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package dev.gtflow.api.codec;
 
 import static java.lang.invoke.MethodType.methodType;
 
-import dev.gtflow.api.compile.ClassCopier;
+import dev.gtflow.api.internal.compile.ClassCopier;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.ParameterizedType;

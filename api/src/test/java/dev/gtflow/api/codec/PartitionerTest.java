@@ -3,7 +3,7 @@ package dev.gtflow.api.codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gtflow.api.graph.SourceKeyRule;
+import dev.gtflow.api.internal.graph.SourceKeyRule;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

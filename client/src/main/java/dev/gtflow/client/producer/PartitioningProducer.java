@@ -3,9 +3,9 @@ package dev.gtflow.client.producer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.api.graph.KeyExtractor;
-import dev.gtflow.api.graph.SourceKeyRule;
-import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.api.internal.graph.KeyExtractor;
+import dev.gtflow.api.internal.graph.SourceKeyRule;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;

@@ -2,8 +2,8 @@ package dev.gtflow.client.producer;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gtflow.api.plan.JobDefinition;
-import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.TaskId;

@@ -2,7 +2,7 @@ package dev.gtflow.client.producer;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;

@@ -1,7 +1,7 @@
 package dev.gtflow.runtime.chain;
 
+import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.operator.MetricCounter;
-import dev.gtflow.api.plan.ChannelPlan;
 
 /** What an operator chain needs from the task or the test that runs it. */
 public interface ChainEnvironment {

@@ -1,10 +1,11 @@
 package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
-import dev.gtflow.api.compile.ClassCopier;
-import dev.gtflow.api.graph.Stage;
-import dev.gtflow.api.graph.StageKind;
-import dev.gtflow.api.graph.StateSpec;
+import dev.gtflow.api.internal.compile.ClassCopier;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.graph.StateSpec;
+import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
@@ -13,7 +14,6 @@ import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
-import dev.gtflow.api.plan.StageCode;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;

@@ -1,6 +1,6 @@
 package dev.gtflow.runtime.chain;
 
-import dev.gtflow.api.graph.Stage;
+import dev.gtflow.api.internal.graph.Stage;
 
 /** The names under which checkpoints store a stage's states, timers and resumptions. */
 public final class StateNames {

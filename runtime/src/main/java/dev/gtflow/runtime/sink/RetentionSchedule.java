@@ -2,7 +2,7 @@ package dev.gtflow.runtime.sink;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskAssignment;

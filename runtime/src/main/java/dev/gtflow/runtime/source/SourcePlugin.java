@@ -2,7 +2,7 @@ package dev.gtflow.runtime.source;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;

@@ -1,6 +1,6 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;

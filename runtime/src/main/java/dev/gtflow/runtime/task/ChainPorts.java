@@ -1,7 +1,7 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.operator.MetricCounter;
-import dev.gtflow.api.plan.ChannelPlan;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.channel.ChannelContext;

@@ -2,10 +2,10 @@ package dev.gtflow.runtime.task;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gtflow.api.graph.JobGraph;
-import dev.gtflow.api.graph.Stage;
-import dev.gtflow.api.plan.ChainPlan;
-import dev.gtflow.api.plan.ChannelPlan;
+import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.runtime.chain.ChainInput;

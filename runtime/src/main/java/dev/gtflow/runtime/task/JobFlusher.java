@@ -1,7 +1,7 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.plan.ChainPlan;
-import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;

@@ -1,12 +1,12 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.api.codec.Partitioner;
-import dev.gtflow.api.graph.JobGraph;
-import dev.gtflow.api.graph.StageKind;
-import dev.gtflow.api.plan.ChainPlan;
-import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.JobDefinition;
-import dev.gtflow.api.plan.Routing;
+import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;

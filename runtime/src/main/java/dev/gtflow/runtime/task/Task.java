@@ -1,6 +1,6 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskAssignment;

@@ -1,8 +1,8 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.graph.JobGraph;
-import dev.gtflow.api.plan.ChannelPlan;
-import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.plan.ChannelPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;

@@ -1,8 +1,8 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.plan.ChainPlan;
-import dev.gtflow.api.plan.ChannelPlan;
-import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ChannelPlan;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;

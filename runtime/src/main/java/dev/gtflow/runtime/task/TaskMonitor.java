@@ -1,6 +1,6 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.runtime.guard.JobThread;

@@ -1,8 +1,8 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.plan.CarriedChannels;
-import dev.gtflow.api.plan.JobDefinition;
-import dev.gtflow.api.plan.Reconfiguration;
+import dev.gtflow.api.internal.plan.CarriedChannels;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import java.util.Set;

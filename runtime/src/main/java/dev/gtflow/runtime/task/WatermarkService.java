@@ -1,7 +1,7 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.plan.ChannelPlan;
-import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.ChannelPlan;
+import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;

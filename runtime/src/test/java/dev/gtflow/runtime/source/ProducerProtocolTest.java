@@ -4,7 +4,7 @@ import static dev.gtflow.runtime.route.CopyJobCluster.appendLines;
 import static dev.gtflow.runtime.route.CopyJobCluster.createLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gtflow.api.graph.SourceKeyRule;
+import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Partitioner;
-import dev.gtflow.api.graph.StateSpec;
+import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;

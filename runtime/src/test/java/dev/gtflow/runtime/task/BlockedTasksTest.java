@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.Jobs;
 import dev.gtflow.api.graph.JobRejectedException;
-import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.LoadedJob;
-import dev.gtflow.api.plan.PlanOptions;
-import dev.gtflow.api.plan.Planner;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.PlanOptions;
+import dev.gtflow.api.internal.plan.Planner;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskAssignment;

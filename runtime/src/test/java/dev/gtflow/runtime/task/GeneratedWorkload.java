@@ -1,7 +1,7 @@
 package dev.gtflow.runtime.task;
 
-import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireWriter;

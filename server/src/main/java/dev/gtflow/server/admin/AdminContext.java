@@ -1,6 +1,6 @@
 package dev.gtflow.server.admin;
 
-import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.FindJob;

@@ -1,6 +1,6 @@
 package dev.gtflow.server.admin;
 
-import dev.gtflow.api.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobCatalog;

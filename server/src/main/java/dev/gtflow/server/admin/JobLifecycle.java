@@ -1,7 +1,7 @@
 package dev.gtflow.server.admin;
 
-import dev.gtflow.api.plan.JobDefinition;
-import dev.gtflow.api.plan.Reconfiguration;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.FindJob;

@@ -1,6 +1,6 @@
 package dev.gtflow.server.admin;
 
-import dev.gtflow.api.plan.Reconfiguration;
+import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;

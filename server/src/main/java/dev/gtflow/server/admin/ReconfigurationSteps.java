@@ -1,9 +1,9 @@
 package dev.gtflow.server.admin;
 
-import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.JobDefinition;
-import dev.gtflow.api.plan.Reconfiguration;
-import dev.gtflow.api.plan.Routing;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.Reconfiguration;
+import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.JobInfo;

@@ -1,9 +1,9 @@
 package dev.gtflow.server.admin;
 
-import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.JobDefinition;
-import dev.gtflow.api.plan.PlanOptions;
-import dev.gtflow.api.plan.Planner;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.PlanOptions;
+import dev.gtflow.api.internal.plan.Planner;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.RepartitionJob;
 import dev.gtflow.protocol.net.RequestException;

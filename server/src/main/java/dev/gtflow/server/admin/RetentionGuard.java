@@ -2,7 +2,7 @@ package dev.gtflow.server.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.Ages;
 import dev.gtflow.protocol.cluster.JobInfo;

@@ -1,7 +1,7 @@
 package dev.gtflow.server.admin;
 
-import dev.gtflow.api.plan.ChainPlan;
-import dev.gtflow.api.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.control.metadata.JobTable;
 import dev.gtflow.control.metadata.StateLimits;
 import dev.gtflow.protocol.admin.AdminErrors;

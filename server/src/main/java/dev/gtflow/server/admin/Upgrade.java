@@ -2,10 +2,10 @@ package dev.gtflow.server.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.api.graph.JobGraph;
-import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.JobDefinition;
-import dev.gtflow.api.plan.Reconfiguration;
+import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.admin.UpgradeOptions;

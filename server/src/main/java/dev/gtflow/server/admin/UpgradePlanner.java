@@ -1,15 +1,15 @@
 package dev.gtflow.server.admin;
 
-import dev.gtflow.api.graph.Channel;
-import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.graph.JobRejectedException;
-import dev.gtflow.api.plan.ChainPlan;
-import dev.gtflow.api.plan.ChannelPlan;
-import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.JobDefinition;
-import dev.gtflow.api.plan.PlanOptions;
-import dev.gtflow.api.plan.Planner;
-import dev.gtflow.api.plan.UpgradeChecker;
+import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ChannelPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.PlanOptions;
+import dev.gtflow.api.internal.plan.Planner;
+import dev.gtflow.api.internal.plan.UpgradeChecker;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

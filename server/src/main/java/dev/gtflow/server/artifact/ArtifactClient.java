@@ -1,6 +1,6 @@
 package dev.gtflow.server.artifact;
 
-import dev.gtflow.api.plan.JobDefinition.Artifact;
+import dev.gtflow.api.internal.plan.JobDefinition.Artifact;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskId;

@@ -1,6 +1,6 @@
 package dev.gtflow.server.artifact;
 
-import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.Map;
 

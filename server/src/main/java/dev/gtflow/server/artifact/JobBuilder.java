@@ -1,7 +1,7 @@
 package dev.gtflow.server.artifact;
 
 import dev.gtflow.api.graph.JobRejectedException;
-import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;

@@ -1,7 +1,7 @@
 package dev.gtflow.server.artifact;
 
 import dev.gtflow.api.Jobs;
-import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.guard.JobGuard;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.gtflow.server.artifact;
 
-import dev.gtflow.api.plan.JobDefinition;
-import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;

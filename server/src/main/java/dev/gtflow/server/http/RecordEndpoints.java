@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.format.InvalidRecordException;
 import dev.gtflow.api.format.SourceFormat;
-import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.RecordSplitter;
 import dev.gtflow.client.UnsupportedInputException;

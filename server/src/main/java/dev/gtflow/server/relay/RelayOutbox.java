@@ -2,8 +2,8 @@ package dev.gtflow.server.relay;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.api.graph.SourceKeyRule;
-import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.api.internal.graph.SourceKeyRule;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.producer.BatchForwarder;
 import dev.gtflow.client.producer.BatchSplitter;
 import dev.gtflow.client.producer.RecordBuffer;

@@ -1,6 +1,6 @@
 package dev.gtflow.server.salvage;
 
-import dev.gtflow.api.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.raft.StoredMetadata;

@@ -2,14 +2,14 @@ package dev.gtflow.server.status;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gtflow.api.graph.Channel;
-import dev.gtflow.api.graph.Stage;
-import dev.gtflow.api.graph.StageKind;
-import dev.gtflow.api.graph.TypeChecker;
-import dev.gtflow.api.plan.ChainPlan;
-import dev.gtflow.api.plan.ChannelPlan;
-import dev.gtflow.api.plan.ExecutionPlan;
-import dev.gtflow.api.plan.PlanReport;
+import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.graph.TypeChecker;
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ChannelPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.PlanReport;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.JobSummary.ChannelSummary;
 import dev.gtflow.protocol.admin.JobSummary.StageSummary;

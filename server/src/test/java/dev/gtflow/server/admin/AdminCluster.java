@@ -3,7 +3,7 @@ package dev.gtflow.server.admin;
 import dev.gtflow.api.Job;
 import dev.gtflow.api.Jobs;
 import dev.gtflow.api.codec.Codecs;
-import dev.gtflow.api.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.Cursor;

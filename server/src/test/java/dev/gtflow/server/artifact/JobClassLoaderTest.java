@@ -7,7 +7,7 @@ import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Job;
 import dev.gtflow.api.JobParameters;
 import dev.gtflow.api.Pipeline;
-import dev.gtflow.api.graph.JobGraph;
+import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.guard.JobLimitError;
 import java.io.ByteArrayOutputStream;

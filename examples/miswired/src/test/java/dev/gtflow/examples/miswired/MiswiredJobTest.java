@@ -3,9 +3,9 @@ package dev.gtflow.examples.miswired;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.Jobs;
-import dev.gtflow.api.graph.JobGraph;
 import dev.gtflow.api.graph.JobRejectedException;
-import dev.gtflow.api.graph.TypeChecker;
+import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.TypeChecker;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

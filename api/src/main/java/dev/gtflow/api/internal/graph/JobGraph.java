@@ -1,0 +1,80 @@
+package dev.gtflow.api.internal.graph;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The stages and channels of a job as plain data. It may be ill-typed until it is checked. */
+public record JobGraph(List<Stage> stages, List<Channel> channels) {
+  public Optional<Stage> findStage(String stageName) {
+    return stages.stream().filter(stage -> stage.name().equals(stageName)).findFirst();
+  }
+
+  public Stage getStage(String stageName) {
+    return findStage(stageName)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "the job has no stage \""
+                        + stageName
+                        + "\"; its stages are "
+                        + stages.stream().map(Stage::name).toList()));
+  }
+
+  public List<Channel> getChannelsInto(String stageName) {
+    return channels.stream().filter(channel -> channel.toStage().equals(stageName)).toList();
+  }
+
+  public List<Channel> getChannelsFrom(String stageName) {
+    return channels.stream().filter(channel -> channel.fromStage().equals(stageName)).toList();
+  }
+
+  /**
+   * Counts the channels before {@code channelId} with its ends, as a flow merged with itself has.
+   */
+  public long countEarlierParallelChannels(int channelId) {
+    Channel channel = channels.get(channelId);
+    return channels.subList(0, channelId).stream()
+        .filter(
+            other ->
+                other.fromStage().equals(channel.fromStage())
+                    && other.outputIndex() == channel.outputIndex()
+                    && other.toStage().equals(channel.toStage())
+                    && other.inputIndex() == channel.inputIndex())
+        .count();
+  }
+
+  /**
+   * Returns whether this graph equals {@code deployed}, apart from the states that a later release
+   * has added to built-in operators.
+   */
+  public boolean implementsGraph(JobGraph deployed) {
+    return channels.equals(deployed.channels)
+        && stages.size() == deployed.stages.size()
+        && IntStream.range(0, stages.size())
+            .allMatch(index -> stages.get(index).implementsStage(deployed.stages.get(index)));
+  }
+
+  /**
+   * Names a channel by its ends, because an upgrade may change its index. Checkpoints store this
+   * name.
+   */
+  public String getStableChannelName(int channelId) {
+    Channel channel = channels.get(channelId);
+    String output = getStage(channel.fromStage()).outputs().get(channel.outputIndex()).name();
+    return "%s/%s>%s/%s#%s"
+        .formatted(
+            channel.fromStage(),
+            output,
+            channel.toStage(),
+            channel.inputIndex(),
+            countEarlierParallelChannels(channelId));
+  }
+
+  public Optional<Integer> findChannelId(String stableName) {
+    return IntStream.range(0, channels.size())
+        .filter(id -> getStableChannelName(id).equals(stableName))
+        .boxed()
+        .findFirst();
+  }
+}

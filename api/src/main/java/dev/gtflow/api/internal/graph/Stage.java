@@ -1,0 +1,52 @@
+package dev.gtflow.api.internal.graph;
+
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.operator.DeadLetter;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A named vertex of a job graph, without its code.
+ *
+ * @param key the key by which a keyed stage or a keyed source is partitioned
+ * @param keyRule how a source's producers partition; {@link SourceKeyRule#NONE} for other stages
+ */
+public record Stage(
+    String name,
+    StageKind kind,
+    Optional<KeySpec> key,
+    SourceKeyRule keyRule,
+    List<InputPort> inputs,
+    List<OutputPort> outputs,
+    List<StateSpec> states) {
+  /** An input and the weakest channel type that it accepts. */
+  public record InputPort(String name, ChannelType requiredType) {}
+
+  /** An output and its element type. */
+  public record OutputPort(String name, Schema element) {}
+
+  /** Returns the index of an output, or -1 if the stage has none of that name. */
+  public int findOutputIndex(String outputName) {
+    return outputs.stream().map(OutputPort::name).toList().indexOf(outputName);
+  }
+
+  /** Returns the index of the dead-letter output, or -1 if the stage declares none. */
+  public int findDeadLetterIndex() {
+    return findOutputIndex(DeadLetter.OUTPUT.name());
+  }
+
+  /** Returns the schema of the records that clients send to this source or read from this sink. */
+  public Schema getExternalSchema() {
+    return switch (kind) {
+      case SOURCE -> outputs.get(0).element();
+      case SINK -> inputs.get(0).requiredType().element();
+      default ->
+          throw new IllegalStateException("stage \"" + name + "\" is neither a source nor a sink");
+    };
+  }
+
+  boolean implementsStage(Stage deployed) {
+    return states.containsAll(deployed.states)
+        && deployed.equals(new Stage(name, kind, key, keyRule, inputs, outputs, deployed.states));
+  }
+}

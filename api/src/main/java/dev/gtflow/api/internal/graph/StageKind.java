@@ -1,0 +1,35 @@
+package dev.gtflow.api.internal.graph;
+
+/** Selects the type rule of a stage. Every kind except SOURCE and SINK runs an operator. */
+public enum StageKind {
+  /** Receives producers' records. It has no input and one output. */
+  SOURCE,
+  /** Stores records for readers. It has one input and no output. */
+  SINK,
+  /** A deterministic stateless function: map, filter or flat-map. */
+  TRANSFORM,
+  /** Arbitrary user code, with state if it is keyed. */
+  PROCESS,
+  /** Drops repeats by an increasing identifier, which makes ordered input exactly-once. */
+  DEDUPLICATE,
+  /** Sorts by a contiguous per-key sequence, which makes any input ordered and exactly-once. */
+  REORDER,
+  /** Checkpoints the order of arrival, which becomes the order of the stage's key. */
+  COMMIT_ORDER,
+  /** A fold whose final value does not depend on order. */
+  COMMUTATIVE_AGGREGATE,
+  /** A fold whose final value depends on neither order nor repeats. */
+  IDEMPOTENT_AGGREGATE,
+  /** User code with two inputs, whose output does not depend on how they interleave. */
+  COMMUTATIVE_PROCESS;
+
+  /** Returns whether the stage runs arbitrary user code. */
+  public boolean isProcess() {
+    return this == PROCESS || this == COMMUTATIVE_PROCESS;
+  }
+
+  /** Returns whether such a stage makes at-least-once input exactly-once. */
+  public boolean removesRepeats() {
+    return this == DEDUPLICATE || this == REORDER || this == IDEMPOTENT_AGGREGATE;
+  }
+}

@@ -1,0 +1,116 @@
+package dev.gtflow.api.internal.operator;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.internal.graph.StateSpec;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.RowState;
+import java.util.function.ToLongFunction;
+
+/** Emits each key's records once, in the order of a sequence without gaps. */
+public final class ReorderOperator<T> implements OneInputOperator<T> {
+  private enum Field {
+    /**
+     * If negative, the complement of the next sequence, which an upgrade that changes firstSequence
+     * cannot shift. Otherwise its distance from firstSequence: for new keys, negative sequences and
+     * rows of release 0.1.0. The name is part of the stored schema.
+     */
+    EMITTED_COUNT
+  }
+
+  private final KeyedContext<?> context;
+  private final Emitter<T> emitter;
+  private final Emitter<T> heldRecords;
+  private final Emitter<T> droppedRecords;
+  private final MetricCounter droppedCount;
+  private final RowState<Field> progress;
+  private final MapState<Long, T> earlyRecords;
+  private final ToLongFunction<? super T> sequenceSelector;
+  private final long firstSequence;
+  private final int maxLookahead;
+
+  public ReorderOperator(
+      KeyedContext<?> context,
+      Emitter<T> emitter,
+      Emitter<T> heldRecords,
+      Emitter<T> droppedRecords,
+      Codec<T> codec,
+      ToLongFunction<? super T> sequenceSelector,
+      long firstSequence,
+      int maxLookahead) {
+    this.context = context;
+    this.emitter = emitter;
+    this.heldRecords = heldRecords;
+    this.droppedRecords = droppedRecords;
+    this.droppedCount = context.getRecordCount("dropped");
+    this.progress = context.getRowState("progress", Field.class);
+    this.earlyRecords = context.getMapState(StateSpec.HELD_RECORDS_NAME, Codecs.LONG, codec);
+    this.sequenceSelector = sequenceSelector;
+    this.firstSequence = firstSequence;
+    this.maxLookahead = maxLookahead;
+  }
+
+  @Override
+  public void process(T record) {
+    long sequence = sequenceSelector.applyAsLong(record);
+    if (sequence < firstSequence && !hasStartedBeforeFirstSequence()) {
+      throw new IllegalArgumentException(
+          "sequence " + sequence + " is below firstSequence " + firstSequence);
+    }
+    long lookahead = Math.subtractExact(sequence, getNextSequence());
+    if (lookahead > maxLookahead) {
+      throw new IllegalStateException(
+          "sequence %d is more than maxLookahead %d ahead of missing sequence %d; raise maxLookahead"
+              .formatted(sequence, maxLookahead, getNextSequence()));
+    }
+    if (lookahead == 0 && earlyRecords.isEmpty()) {
+      emitNext(record);
+      return;
+    }
+    if (lookahead < 0 || earlyRecords.get(sequence) != null) {
+      droppedCount.add(1);
+      droppedRecords.emit(record);
+    } else {
+      earlyRecords.put(sequence, record);
+      if (lookahead > 0) {
+        heldRecords.emit(record);
+      }
+    }
+    onResume();
+  }
+
+  @Override
+  public void onResume() {
+    for (T record = earlyRecords.get(getNextSequence());
+        record != null;
+        record = earlyRecords.get(getNextSequence())) {
+      earlyRecords.remove(getNextSequence());
+      emitNext(record);
+      if (context.shouldYield()) {
+        context.resumeLater();
+        return;
+      }
+    }
+  }
+
+  /** Returns whether an upgrade has raised firstSequence to or past the key's position. */
+  private boolean hasStartedBeforeFirstSequence() {
+    return progress.get(Field.EMITTED_COUNT) < 0 && getNextSequence() <= firstSequence;
+  }
+
+  private long getNextSequence() {
+    long stored = progress.get(Field.EMITTED_COUNT);
+    return stored < 0 ? ~stored : firstSequence + stored;
+  }
+
+  private void emitNext(T record) {
+    long nextSequence = getNextSequence() + 1;
+    progress.set(
+        Field.EMITTED_COUNT, nextSequence < 0 ? nextSequence - firstSequence : ~nextSequence);
+    emitter.emit(record);
+  }
+}

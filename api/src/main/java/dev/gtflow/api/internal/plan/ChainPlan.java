@@ -1,0 +1,34 @@
+package dev.gtflow.api.internal.plan;
+
+import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
+import java.util.List;
+
+/**
+ * Stages that run together, one task for each partition. All keyed stages of a chain share one key.
+ *
+ * @param stages in topological order, sources and sinks included
+ * @param fusedChannels the channels within the chain, which are method calls
+ * @param checkpointed false only for deterministic stateless stages with at-least-once outputs
+ */
+public record ChainPlan(
+    int groupId,
+    int partitionCount,
+    List<Stage> stages,
+    List<Channel> fusedChannels,
+    List<ChannelPlan> inboundChannels,
+    List<ChannelPlan> outboundChannels,
+    boolean checkpointed) {
+  public List<String> getStageNames() {
+    return stages.stream().map(Stage::name).toList();
+  }
+
+  public List<Stage> getSources() {
+    return stages.stream().filter(stage -> stage.kind() == StageKind.SOURCE).toList();
+  }
+
+  public List<Stage> getSinks() {
+    return stages.stream().filter(stage -> stage.kind() == StageKind.SINK).toList();
+  }
+}

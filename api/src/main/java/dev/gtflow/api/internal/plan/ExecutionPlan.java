@@ -1,0 +1,79 @@
+package dev.gtflow.api.internal.plan;
+
+import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A checked job graph, divided into chains. It is plain data, so nodes and clients use it without
+ * the job's classes.
+ *
+ * @param chains in topological order
+ */
+public record ExecutionPlan(JobGraph graph, PlanOptions options, List<ChainPlan> chains) {
+  static final ExecutionPlan EMPTY =
+      new ExecutionPlan(new JobGraph(List.of(), List.of()), PlanOptions.of(1, true), List.of());
+
+  public Optional<ChainPlan> findChain(int groupId) {
+    // Tasks call this for every frame and wake-up, where a stream was measurable.
+    for (ChainPlan chain : chains) {
+      if (chain.groupId() == groupId) {
+        return Optional.of(chain);
+      }
+    }
+    return Optional.empty();
+  }
+
+  public ChainPlan getChain(int groupId) {
+    return findChain(groupId)
+        .orElseThrow(() -> new IllegalArgumentException("the plan has no group " + groupId));
+  }
+
+  /** Returns the chain that runs a stage, source or sink. */
+  public ChainPlan getChainOf(String stageName) {
+    Stage stage = graph.getStage(stageName);
+    return chains.stream()
+        .filter(chain -> chain.stages().contains(stage))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  public int countTasks() {
+    return chains.stream().mapToInt(ChainPlan::partitionCount).sum();
+  }
+
+  public Optional<Stage> findSink(String sinkName) {
+    return graph.findStage(sinkName).filter(stage -> stage.kind() == StageKind.SINK);
+  }
+
+  int computeNextGroupId() {
+    return chains.stream().mapToInt(chain -> chain.groupId() + 1).max().orElse(0);
+  }
+
+  /** Returns only the sources and sinks, which is all that a retired plan is needed for. */
+  public ExecutionPlan retainEndpoints() {
+    List<Stage> stages = new ArrayList<>();
+    List<ChainPlan> endpointChains = new ArrayList<>();
+    for (ChainPlan chain : chains) {
+      List<Stage> endpoints =
+          Stream.concat(chain.getSources().stream(), chain.getSinks().stream()).toList();
+      if (!endpoints.isEmpty()) {
+        stages.addAll(endpoints);
+        endpointChains.add(
+            new ChainPlan(
+                chain.groupId(),
+                chain.partitionCount(),
+                endpoints,
+                List.of(),
+                List.of(),
+                List.of(),
+                true));
+      }
+    }
+    return new ExecutionPlan(new JobGraph(stages, List.of()), EMPTY.options, endpointChains);
+  }
+}

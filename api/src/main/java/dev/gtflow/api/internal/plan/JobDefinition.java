@@ -1,0 +1,131 @@
+package dev.gtflow.api.internal.plan;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What the cluster's metadata records about a deployed job.
+ *
+ * @param deploymentId identifies the deploy or upgrade that supplied the jar and the parameters
+ * @param retentionMillis by sink name, the age at which records are deleted; other sinks keep all
+ * @param retiredPlans the sources and sinks of earlier plans, oldest first, whose tasks still serve
+ *     their positions and records
+ */
+public record JobDefinition(
+    int formatVersion,
+    long deploymentId,
+    ExecutionPlan plan,
+    Map<String, String> parameters,
+    Map<String, Long> retentionMillis,
+    Artifact artifact,
+    List<ExecutionPlan> retiredPlans,
+    Optional<Reconfiguration> reconfiguration) {
+
+  public static final int FORMAT_VERSION = 2;
+
+  /** The task group that relays HTTP input. Chains have lower ids, and artifacts higher ones. */
+  public static final int RELAY_GROUP_ID = 1_000_000;
+
+  /** The job's jar, which is stored in the log of the only task of group {@code groupId}. */
+  public record Artifact(int groupId, int sizeBytes) {}
+
+  public JobDefinition {
+    // A definition that was read in an older format is written in the current one.
+    formatVersion = FORMAT_VERSION;
+    parameters = Collections.unmodifiableMap(new TreeMap<>(parameters));
+    retentionMillis = Collections.unmodifiableMap(new TreeMap<>(retentionMillis));
+  }
+
+  /** Returns a definition without a jar, for a job whose classes are already loaded. */
+  public static JobDefinition of(ExecutionPlan plan) {
+    return new JobDefinition(
+        FORMAT_VERSION,
+        0,
+        plan,
+        Map.of(),
+        Map.of(),
+        new Artifact(RELAY_GROUP_ID + 1, 0),
+        List.of(),
+        Optional.empty());
+  }
+
+  /** Returns an id above that of every chain that the job has ever had. */
+  public int computeNextGroupId() {
+    int pendingId =
+        reconfiguration
+            .map(change -> Math.max(change.nextGroupId(), change.plan().computeNextGroupId()))
+            .orElse(0);
+    return Math.max(plan.computeNextGroupId(), pendingId);
+  }
+
+  /** Returns whether the unfinished change moves the state to new tasks. */
+  public boolean isReplacingTasks() {
+    return reconfiguration.orElseThrow().plan().findChain(plan.chains().get(0).groupId()).isEmpty();
+  }
+
+  public JobDefinition withRetention(Map<String, Long> newRetentionMillis) {
+    return new JobDefinition(
+        formatVersion,
+        deploymentId,
+        plan,
+        parameters,
+        newRetentionMillis,
+        artifact,
+        retiredPlans,
+        reconfiguration);
+  }
+
+  public JobDefinition withReconfiguration(Reconfiguration change) {
+    return new JobDefinition(
+        formatVersion,
+        deploymentId,
+        plan,
+        parameters,
+        retentionMillis,
+        artifact,
+        retiredPlans,
+        Optional.of(change));
+  }
+
+  /** Returns the definition after the unfinished change has succeeded. */
+  public JobDefinition commitReconfiguration() {
+    Reconfiguration change = reconfiguration.orElseThrow();
+    Reconfiguration.Upgrade code =
+        change
+            .upgrade()
+            .orElse(new Reconfiguration.Upgrade(parameters, retentionMillis, artifact, false));
+    List<ExecutionPlan> retired = new ArrayList<>(retiredPlans);
+    if (isReplacingTasks()) {
+      retired.add(plan);
+    }
+    return new JobDefinition(
+            formatVersion,
+            change.upgrade().isPresent() ? change.operationId() : deploymentId,
+            change.plan(),
+            code.parameters(),
+            code.retentionMillis(),
+            code.artifact(),
+            retired.stream().map(ExecutionPlan::retainEndpoints).toList(),
+            reconfiguration)
+        .finishReconfiguration(change.operationId(), "", Optional.empty());
+  }
+
+  /** Replaces any unfinished change with the outcome of operation {@code operationId}. */
+  public JobDefinition finishReconfiguration(
+      long operationId, String failureCode, Optional<String> failure) {
+    return withReconfiguration(
+        new Reconfiguration(
+            operationId,
+            ExecutionPlan.EMPTY,
+            failure,
+            failureCode,
+            Optional.empty(),
+            false,
+            0,
+            computeNextGroupId()));
+  }
+}

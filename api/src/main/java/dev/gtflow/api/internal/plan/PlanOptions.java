@@ -1,0 +1,38 @@
+package dev.gtflow.api.internal.plan;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The deployment choices that turn a graph into a plan.
+ *
+ * @param stagePartitionCounts overrides of {@code defaultPartitionCount}, by stage name
+ * @param fusion whether processing stages may share a task
+ * @param firstGroupId the group id of the first chain; the others follow consecutively
+ */
+public record PlanOptions(
+    int defaultPartitionCount,
+    Map<String, Integer> stagePartitionCounts,
+    boolean fusion,
+    int firstGroupId) {
+  public static final int MAX_PARTITION_COUNT = 4096;
+
+  public PlanOptions {
+    stagePartitionCounts = Collections.unmodifiableMap(new TreeMap<>(stagePartitionCounts));
+    checkPartitionCount(defaultPartitionCount);
+    stagePartitionCounts.values().forEach(PlanOptions::checkPartitionCount);
+  }
+
+  /** Returns options with one partition count for all stages and group ids from 0. */
+  public static PlanOptions of(int partitionCount, boolean fusion) {
+    return new PlanOptions(partitionCount, Map.of(), fusion, 0);
+  }
+
+  private static void checkPartitionCount(int partitionCount) {
+    if (partitionCount < 1 || partitionCount > MAX_PARTITION_COUNT) {
+      throw new IllegalArgumentException(
+          "partition count " + partitionCount + " must be from 1 to " + MAX_PARTITION_COUNT);
+    }
+  }
+}

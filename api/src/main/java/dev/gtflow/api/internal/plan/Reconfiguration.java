@@ -1,0 +1,47 @@
+package dev.gtflow.api.internal.plan;
+
+import dev.gtflow.api.internal.graph.Since;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A job's latest upgrade or repartitioning, unfinished or finished.
+ *
+ * @param plan becomes the job's plan once its tasks have restored. It is empty after the end.
+ * @param failure why the change was abandoned, if it was
+ * @param failureCode the error code that goes with {@code failure}
+ * @param upgrade empty for a repartitioning
+ * @param wasStopped whether the job stops again after the end
+ * @param startMillis the cluster's steady time at the start
+ * @param nextGroupId above the group ids of all abandoned plans
+ */
+public record Reconfiguration(
+    long operationId,
+    ExecutionPlan plan,
+    Optional<String> failure,
+    @Since(2) String failureCode,
+    @Since(2) Optional<Upgrade> upgrade,
+    @Since(2) boolean wasStopped,
+    @Since(2) long startMillis,
+    @Since(2) int nextGroupId) {
+  /**
+   * The parts of the {@link JobDefinition} that an upgrade replaces besides the plan.
+   *
+   * @param allowsMixedVersions whether the new code may get channel records that cannot drain
+   */
+  public record Upgrade(
+      Map<String, String> parameters,
+      Map<String, Long> retentionMillis,
+      JobDefinition.Artifact artifact,
+      boolean allowsMixedVersions) {}
+
+  public Reconfiguration withPlan(ExecutionPlan newPlan) {
+    return new Reconfiguration(
+        operationId, newPlan, failure, failureCode, upgrade, wasStopped, startMillis, nextGroupId);
+  }
+
+  public Reconfiguration withStartMillis(long newStartMillis) {
+    return new Reconfiguration(
+        operationId, plan, failure, failureCode, upgrade, wasStopped, newStartMillis, nextGroupId);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.gtflow.api.internal.plan;
+
+import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.graph.JobGraph;
+
+/** How a sender chooses the receiving partition of a record. */
+public enum Routing {
+  /** By {@link dev.gtflow.api.codec.Partitioner}, on the key of the receiving stage. */
+  HASH,
+  /** The sender's partition modulo the receiver count, which is a fixed route for every key. */
+  FORWARD,
+  /** Any receiver with credit. */
+  ANY;
+
+  /** Returns the routing that {@code channel} has whenever it is not fused. */
+  public static Routing of(JobGraph graph, Channel channel) {
+    if (graph.getStage(channel.toStage()).key().isPresent()) {
+      return HASH;
+    }
+    return channel.type().ordering().isOrdered() ? FORWARD : ANY;
+  }
+}
