@@ -219,14 +219,18 @@ public final class ReachabilityTracker implements FailureReporter {
     if (now < nextLinkReportNanos) {
       return;
     }
+    // A connection gets two attempts.
+    long brokenNanos =
+        Math.max(failureNanos, 2 * context.timeouts().getConnectNanos(replica.getNodes().size()));
     List<String> nodeIds =
         suspicions.values().stream()
             .filter(
                 suspicion ->
                     suspicion.isUnreachable
                         && now - suspicion.sinceNanos
-                            > failureNanos
-                                * (suspicion.hasExited ? TIMEOUTS_UNTIL_REFUSAL_REPORT : 1)
+                            > (suspicion.hasExited
+                                ? TIMEOUTS_UNTIL_REFUSAL_REPORT * failureNanos
+                                : brokenNanos)
                         && isRunning(suspicion.node))
             .map(suspicion -> suspicion.node.id())
             .toList();

@@ -1,9 +1,8 @@
 package dev.gtflow.control.leader;
 
-
 /** Evidence against a node that still answers probes. */
 enum Symptom {
-  /** Nodes report a link only after a failure timeout. */
+  /** Nodes report a link only after its own timeout. */
   BROKEN_LINK("its links to other nodes are broken", 0),
   /** Disks often fill together, and a task that moved then could not open its logs. */
   FAULT("it fails its self-check", 0.7),
@@ -27,6 +26,6 @@ enum Symptom {
 
   /** Returns whether connections that are still being opened also cause it. */
   boolean isCausedByConnecting() {
-    return this == BROKEN_LINK || this == COMMIT_STALL || this == UNREACHABLE_FROM_CLIENT;
+    return this == COMMIT_STALL || this == UNREACHABLE_FROM_CLIENT;
   }
 }
