@@ -17,6 +17,7 @@ final class BatchBundler {
   private final ProducerSession session;
   private List<ProduceBatch> batches = new ArrayList<>();
 
+  private int byteCount;
   private int peakSenderCount;
   private boolean isSmall;
 
@@ -46,10 +47,17 @@ final class BatchBundler {
       session.connection.getLoop().execute(() -> sendBundle(proxy));
     }
     batches.add(batch);
+    byteCount += batch.batch().records().length();
+    if (byteCount >= BatchBundle.MAX_RECORD_BYTES) {
+      sendBundle(proxy);
+    }
   }
 
   private void sendBundle(Peer proxy) {
-    session.connection.getMessenger().send(proxy, new BatchBundle(batches));
-    batches = new ArrayList<>();
+    if (!batches.isEmpty()) {
+      session.connection.getMessenger().send(proxy, new BatchBundle(batches));
+      batches = new ArrayList<>();
+      byteCount = 0;
+    }
   }
 }

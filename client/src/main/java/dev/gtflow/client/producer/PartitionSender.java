@@ -52,8 +52,8 @@ final class PartitionSender {
   /** Exceeds the longest extended checkpoint interval, during which silence is normal. */
   private static final long MAX_PROBE_INTERVAL_NANOS = SECONDS.toNanos(4);
 
-  /** After this many probes that a responsive proxy has not delivered, batches bypass it. */
-  private static final int MAX_LOST_PROBE_COUNT = 3;
+  /** If a responsive proxy brings no status for this long, batches bypass it. */
+  private static final long PROXY_TIMEOUT_NANOS = SECONDS.toNanos(4);
 
   private static final long DIRECT_PERIOD_NANOS = SECONDS.toNanos(60);
 
@@ -78,7 +78,11 @@ final class PartitionSender {
   private @Nullable Peer proxy;
 
   private long directEndNanos;
-  private int lostProbeCount;
+  private int proxySelectionCount;
+
+  /** When the oldest unanswered probe was sent. */
+  private long probeStartNanos;
+
   private long taskEpoch;
   private long grantId;
   private StreamPosition acknowledged;
@@ -182,6 +186,7 @@ final class PartitionSender {
         proxy = null;
       } else if (inFlight.isEmpty()) {
         proxy = loop.nowNanos() < directEndNanos ? null : session.bundler.findProxy();
+        proxySelectionCount = session.routes.getProxySelectionCount();
       }
       inFlight.add(batch);
       inFlightBytes += batch.records().length();
@@ -208,9 +213,10 @@ final class PartitionSender {
         && (hasGrant() || unsent.isEmpty())) {
       return;
     }
-    if (proxy != null && !proxy.equals(session.routes.findProxy())) {
+    if (proxy != null && proxySelectionCount != session.routes.getProxySelectionCount()) {
       proxy = session.routes.findProxy();
-      lostProbeCount = 0;
+      proxySelectionCount = session.routes.getProxySelectionCount();
+      probeStartNanos = loop.nowNanos();
       sendProbe();
     } else if (isProbeUnanswered && proxy != null) {
       session.routes.refreshRoutes();
@@ -219,11 +225,13 @@ final class PartitionSender {
     }
 
     long minIntervalNanos =
-        Math.max(
-            session.fanIn.getMinProbeIntervalNanos(),
-            proxy == null ? session.routes.getRetryNanos() : getProxyRetryNanos());
+        Math.max(session.fanIn.getMinProbeIntervalNanos(), session.routes.getRetryNanos());
     if (loop.nowNanos() - lastContactNanos >= Math.max(probeIntervalNanos, minIntervalNanos)) {
-      countLostProbe();
+      if (isProbeUnanswered) {
+        bypassProxyIfIneffective();
+      } else {
+        probeStartNanos = loop.nowNanos();
+      }
       lastContactNanos = loop.nowNanos();
       isProbeUnanswered = true;
       sendProbe();
@@ -243,7 +251,7 @@ final class PartitionSender {
 
   /** Applies a status, or throws the {@link RequestException} that ends the producer. */
   void handleStatus(ProduceStatus status) {
-    lostProbeCount = 0;
+    probeStartNanos = loop.nowNanos();
     if (status.code() == ProduceStatus.Code.UNAVAILABLE) {
       session.routes.refreshRoutes();
       handleRefusal(status);
@@ -332,16 +340,14 @@ final class PartitionSender {
     unprocessedBytes -= batch.records().length();
   }
 
-  /** Longer than the interval of route requests, which normally end the wait first. */
-  private long getProxyRetryNanos() {
-    return 3 * session.routes.getRetryNanos();
-  }
-
-  private void countLostProbe() {
+  /**
+   * A failover normally ends the silence first, so thousands of clients need not dial the owner.
+   */
+  private void bypassProxyIfIneffective() {
     if (proxy != null
-        && isProbeUnanswered
         && messenger.getLastReceiveNanos(proxy) > lastContactNanos
-        && ++lostProbeCount >= MAX_LOST_PROBE_COUNT) {
+        && loop.nowNanos() - probeStartNanos
+            >= PROXY_TIMEOUT_NANOS + 2 * session.routes.getRetryNanos()) {
       proxy = null;
       directEndNanos = loop.nowNanos() + DIRECT_PERIOD_NANOS;
     }
@@ -364,10 +370,7 @@ final class PartitionSender {
     if (status.code() != ProduceStatus.Code.GAP) {
       // Try a single batch after the pause, until a status reopens the window.
       windowBytes = 0;
-      long delayNanos =
-          Math.max(
-              backoff.takeDelayNanos(),
-              proxy == null ? session.fanIn.getMinRetryNanos() : getProxyRetryNanos());
+      long delayNanos = Math.max(backoff.takeDelayNanos(), session.fanIn.getMinRetryNanos());
       pauseSending(delayNanos + session.connection.getRandom().nextLong(delayNanos));
     }
   }

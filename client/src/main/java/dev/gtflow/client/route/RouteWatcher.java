@@ -9,7 +9,6 @@ import dev.gtflow.client.cluster.ServerDirectory;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
-import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
@@ -42,7 +41,7 @@ public final class RouteWatcher {
   private static final long RETRY_NANOS_PER_CLIENT = 500_000;
   private static final long MAX_RETRY_NANOS = SECONDS.toNanos(5);
   private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(1);
-  private static final int SILENT_RETRY_COUNT = 4;
+
   private static final int MAX_REFUSAL_QUORUM = 16;
 
   /** All connected servers may be on the minority side of a partition. */
@@ -207,7 +206,9 @@ public final class RouteWatcher {
     if (proxySelector == null) {
       proxySelector =
           new ProxySelector(
-              polledServers.stream().findAny().orElseGet(this::selectServer), this::selectServer);
+              this,
+              polledServers.stream().findAny().orElseGet(this::selectServer),
+              this::startPolls);
     }
   }
 
@@ -215,12 +216,16 @@ public final class RouteWatcher {
     return proxySelector == null ? null : proxySelector.getProxy();
   }
 
+  /** Returns a number that rises whenever frames to or from the proxy may have been lost. */
+  public int getProxySelectionCount() {
+    return proxySelector == null ? 0 : proxySelector.getSelectionCount();
+  }
+
   /** Asks further nodes, at a limited rate, until one answers. For when an owner is silent. */
   public void refreshRoutes() {
+    // The request that waits at a responsive proxy brings any change.
     if (proxySelector != null
-        && polledServers.contains(selectContact())
-        && isAliveOrConnecting(selectContact())) {
-      // The request that waits there brings any change.
+        && (proxySelector.isSearching() || !isSilent(proxySelector.getProxy()))) {
       return;
     }
     if (!isStopped && loop.nowNanos() >= nextRefreshNanos && !directory.getServers().isEmpty()) {
@@ -258,6 +263,17 @@ public final class RouteWatcher {
 
   boolean isStopped() {
     return isStopped;
+  }
+
+  /** Ends a watcher that has no listeners, and returns whether it has ended. */
+  boolean stopIfUnused() {
+    isStopped |= listeners.isEmpty();
+    return isStopped;
+  }
+
+  /** Thousands of clients see a failure at the same time, and must not retry together. */
+  long drawRetryDelayNanos() {
+    return retryNanos / 2 + connection.getRandom().nextLong(retryNanos / 2);
   }
 
   boolean isNeededOwner(Peer node) {
@@ -336,7 +352,9 @@ public final class RouteWatcher {
 
   private void startPolls() {
     if (proxySelector != null) {
-      startPoll(proxySelector.getProxy());
+      if (!proxySelector.isSearching()) {
+        startPoll(proxySelector.getProxy());
+      }
       return;
     }
     while (!isStopped
@@ -356,12 +374,9 @@ public final class RouteWatcher {
     }
   }
 
-  /** A connection that is still being opened has a timeout of its own. */
-  private boolean isAliveOrConnecting(Peer server) {
-    long lastReceiveNanos = connection.getMessenger().getLastReceiveNanos(server);
-    return lastReceiveNanos == Network.NEVER
-        ? connection.getMessenger().getQueuedBytes(server) > 0
-        : loop.nowNanos() - lastReceiveNanos < SILENT_RETRY_COUNT * retryNanos;
+  private boolean isSilent(Peer server) {
+    return connection.getMessenger().getLastReceiveNanos(server)
+        < loop.nowNanos() - SILENCE_TIMEOUT_NANOS - retryNanos;
   }
 
   private Peer selectContact() {
@@ -378,9 +393,7 @@ public final class RouteWatcher {
 
   private void renewPoll(Peer previousServer) {
     polledServers.remove(previousServer);
-    if (listeners.isEmpty()) {
-      isStopped = true;
-    }
+    stopIfUnused();
     startPolls();
   }
 
@@ -421,9 +434,7 @@ public final class RouteWatcher {
                     if (waitMillis > 0 || response.routes().isPresent()) {
                       refusingServers.remove(server);
                     }
-                    if (proxySelector != null) {
-                      proxySelector.recordResponse(server);
-                    }
+
                     recordClientCount(response.clientCount());
                     response.routes().ifPresent(this::adoptRoutes);
                   } else {
@@ -465,10 +476,12 @@ public final class RouteWatcher {
     if (!isStopped) {
       directory.findPermanentFailure().ifPresent(this::fail);
     }
-    boolean isBusy =
-        cause.getCode().equals(RequestException.TIMEOUT) && isAliveOrConnecting(server);
-    if (proxySelector != null && !isBusy) {
-      proxySelector.recordFailure(server, cause, loop.nowNanos(), retryNanos);
+    if (proxySelector != null && !isStopped) {
+      if (!cause.getCode().equals(RequestException.TIMEOUT)) {
+        proxySelector.recordFailure(server, cause);
+      } else if (server.equals(proxySelector.getProxy()) && isSilent(server)) {
+        proxySelector.recordSilence();
+      }
     }
     if (isStopped || cause.isTransient()) {
       return;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.runtime.route.CopyJobCluster;
 import dev.gtflow.simulator.NetworkFaults;
@@ -31,7 +32,7 @@ class ManyProducersTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void forwardedRecordsArriveOnceAndInOrderThroughFaults(long seed) {
-    openProducers(seed, PRODUCER_COUNT);
+    openProducers(seed, PRODUCER_COUNT, 3);
     Peer proxy = client.connection().watchRoutes("job").findProxy();
     Map<Boolean, List<SimulatedProcess>> nodes =
         IntStream.range(0, 3)
@@ -67,7 +68,7 @@ class ManyProducersTest {
 
   @Test
   void backlogIsNotLimitedToAnEqualShareOrToOneWindowATick() {
-    openProducers(1, 16);
+    openProducers(1, 16, 3);
     AsyncProducer busy = producers.get(0);
     long expectedCount = busy.getAcknowledgedCount() + 2_000;
 
@@ -79,8 +80,41 @@ class ManyProducersTest {
     assertThat(busy.getAcknowledgedCount()).isEqualTo(expectedCount);
   }
 
-  private void openProducers(long seed, int producerCount) {
-    cluster = new CopyJobCluster(seed, 3);
+  @Test
+  void flushedBacklogAboveTheFrameLimitIsSentInSeveralBundles() {
+    openProducers(1, PRODUCER_COUNT, 12);
+    AsyncProducer producer = producers.get(0);
+    cluster.simulator.getNetwork().setFaults(new NetworkFaults(1, 0, 0, Duration.ZERO));
+    for (int index = 0; index < 900; index++) {
+      CopyJobCluster.appendLines(producer, List.of(index + "," + "x".repeat(30_000)));
+    }
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    cluster.simulator.getNetwork().setFaults(NetworkFaults.NONE);
+
+    cluster.await(producer.flush());
+
+    assertThat(producer.getAcknowledgedCount()).isEqualTo(3 * 12 + 900);
+  }
+
+  @Test
+  void producersLeaveASilentProxyAndReturnToItLater() {
+    openProducers(1, PRODUCER_COUNT, 3);
+    RouteWatcher routes = client.connection().watchRoutes("job");
+    Peer homeServer = routes.findProxy();
+    cluster.simulator.getNetwork().blockLink(client.process().getAddress(), homeServer);
+    sendRounds(1);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    assertThat(routes.findProxy()).isNotEqualTo(homeServer);
+    assertThat(producers).allMatch(producer -> producer.getAcknowledgedCount() == 4 * 12);
+
+    cluster.simulator.getNetwork().heal();
+    cluster.simulator.runFor(Duration.ofSeconds(90));
+
+    assertThat(routes.findProxy()).isEqualTo(homeServer);
+  }
+
+  private void openProducers(long seed, int producerCount, int partitionCount) {
+    cluster = new CopyJobCluster(seed, partitionCount);
     client = cluster.startClient();
     producers =
         Stream.generate(() -> client.createProducer("keyed", ProducerOptions.DEFAULT))

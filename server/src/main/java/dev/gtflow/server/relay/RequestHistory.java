@@ -1,5 +1,7 @@
 package dev.gtflow.server.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.protocol.ingest.RunningPosition;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
@@ -101,7 +103,7 @@ final class RequestHistory implements CheckpointParticipant {
   private final Map<String, ProducerHistory> producers = new LinkedHashMap<>();
 
   /** Oldest first. */
-  private final Map<RowKey, ProducerHistory> hashedRowOwners = new LinkedHashMap<>();
+  private final Map<RowKey, Row> hashedRowsByAge = new LinkedHashMap<>();
 
   private final List<Row> addedRows = new ArrayList<>();
   private final List<String> removedIds = new ArrayList<>();
@@ -202,10 +204,7 @@ final class RequestHistory implements CheckpointParticipant {
 
   @Override
   public CheckpointSection writeSection() {
-    List<Row> rows =
-        isSnapshotDue
-            ? producers.values().stream().flatMap(ProducerHistory::streamRows).toList()
-            : addedRows;
+    List<Row> rows = isSnapshotDue ? listRows() : addedRows;
     Bytes section = FORMAT.encode(new Section(FORMAT_VERSION, isSnapshotDue, removedIds, rows));
     addedRows.clear();
     removedIds.clear();
@@ -235,19 +234,30 @@ final class RequestHistory implements CheckpointParticipant {
     return !isSnapshotDue;
   }
 
+  /**
+   * Lists rows with hashes by age, which is the order in which a restored history discards them.
+   */
+  private List<Row> listRows() {
+    return Stream.concat(
+            producers.values().stream().flatMap(history -> history.unhashedRows.stream()),
+            hashedRowsByAge.values().stream())
+        .toList();
+  }
+
   private void addRow(Row row) {
     ProducerHistory history =
         producers.computeIfAbsent(row.producerId(), unused -> new ProducerHistory());
     history.hashedRows.add(row);
     history.hashCost += row.computeCost();
     hashCost += row.computeCost();
-    hashedRowOwners.put(new RowKey(row), history);
+    hashedRowsByAge.put(new RowKey(row), row);
     while (history.hashCost > MAX_HASHES_PER_PRODUCER
         || history.hashedRows.size() > MAX_REQUESTS_PER_PRODUCER) {
       discardOldestHashes(history);
     }
     while (hashCost > MAX_HASH_COUNT) {
-      discardOldestHashes(hashedRowOwners.values().iterator().next());
+      discardOldestHashes(
+          requireNonNull(producers.get(hashedRowsByAge.values().iterator().next().producerId())));
     }
   }
 
@@ -255,7 +265,7 @@ final class RequestHistory implements CheckpointParticipant {
     Row row = history.hashedRows.remove();
     history.hashCost -= row.computeCost();
     hashCost -= row.computeCost();
-    hashedRowOwners.remove(new RowKey(row));
+    hashedRowsByAge.remove(new RowKey(row));
     history.unhashedRows.add(row.withHashes(Bytes.EMPTY));
     history.unhashedRequestCount += row.isContinuation() ? 0 : 1;
     while (history.unhashedRequestCount > MIN_REQUESTS_PER_PRODUCER

@@ -67,6 +67,23 @@ class RequestHistoryTest {
         .isLessThan(5 * RequestHistory.MAX_HASH_COUNT);
   }
 
+  @Test
+  void restoredHistoryEvictsTheOldestHashesFirst() {
+    addRecords("a", 10);
+    for (int index = 0; index < 4; index++) {
+      addRecords("bulk" + index, 120_000);
+    }
+    addRecords("a", 10);
+    history.beginSnapshot();
+    Bytes section = Bytes.concatenate(history.writeSection().parts());
+    history = new RequestHistory();
+    history.restoreSection(section);
+
+    addRecords("bulk4", 120_000);
+
+    assertThat(compareRecords("a", 13, 25, -1)).isEqualTo(Comparison.EQUAL);
+  }
+
   private void addRecords(String producerId, int recordCount) {
     StreamPosition start = positions.getOrDefault(producerId, StreamPosition.START);
     Bytes records =
