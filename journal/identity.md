@@ -109,6 +109,37 @@ Members used to learn an epoch only from its seal, which left the old owner time
 which includes their own registration and therefore the new epochs. The cost is one recovery of each worker's tasks whenever a server
 becomes the controller before its process is registered, as after every restart of all servers.
 
+## A history id replaces the workers' checks
+
+The new epochs did not fence a task that had moved after the copy: its worker's epoch was higher still. In
+`RestoreScenarioTest`, such a worker resumed just after the restored servers had registered, and 100 new records were never flushed.
+The checks also ended workers needlessly. In seed 4018696 one server had lost its last write, which was tolerated; a minute later
+the cluster shrank, the tolerance fell to 0, and a worker counted the old loss as a restore.
+
+| Option | Why not |
+|---|---|
+| A token in each append | Trims, discards, channel frames and acknowledgments from the lost history do damage too |
+| Every worker restarts with each new history | One restarted server that wins the election would restart all workers |
+| Refuse messages across Raft terms | Every election would interrupt the workers' commits |
+| **A history id in the handshake, and random term ids** | Chosen, and the only one built. A message costs one map lookup and no bytes |
+
+Workers no longer witness servers, so the contradiction counts, their expiry and their probes are gone. A worker whose metadata the
+copies contain now continues, which exposed one more path: its hot standbys hold entries of the lost history, and must be discarded.
+
+## A slow restart that was the reader's
+
+Seed 4010987 had all output 31 s after a power loss. The first guess was the sum of the 12 s wait for witnesses, the controller's grace
+and rebalancing. A trace showed all input acknowledged after 17.9 s. The reader's two route polls and its reads were all waiting at
+destroyed machines, and it checked for silent polls only after a successful read. It now also does after a failed one or a move, and
+that seed takes 18.2 s. The grace could still have added 15 s to the 12 s if nodes returned one by one, so its limit now counts
+from the start of the process.
+
+## The successor of a sole bootstrap voter
+
+A paused server keeps its connections, so for about 6 s nobody called the empty process that had taken its address. That process formed a
+cluster, and a deploy would have made it permanent. Waiting longer would delay every new one-server cluster. Instead the cluster probes silent
+servers, and calls a successor within its 1.2 s. Behind a partition the two cases cannot be told apart, so `status` reports the split.
+
 ## Leaving a cluster without a supervisor
 
 Empty servers cannot know that an unreachable cluster exists, so they found one, and leave it later. Resetting Raft, the

@@ -72,6 +72,7 @@ public final class ControlPlane {
   private final LoadReporter loadReporter;
   private final ReachabilityTracker reachability;
   private final CompletableFuture<Void> removal = new CompletableFuture<>();
+  private final long startNanos;
   private @Nullable RaftStore store;
   private @Nullable RaftGroup raft;
   private @Nullable Controller controller;
@@ -80,6 +81,7 @@ public final class ControlPlane {
   public ControlPlane(
       Environment environment, Messenger messenger, Metrics metrics, ControlSettings settings) {
     this.settings = settings;
+    startNanos = environment.getMainLoop().nowNanos();
     long startId = environment.createRandom().nextLong(1, START_ID_BOUND);
     replica = new Replica(environment.getMainLoop(), settings.nodeId(), startId);
     Timeouts timeouts = new Timeouts(settings.failureTimeout());
@@ -316,7 +318,8 @@ public final class ControlPlane {
               .findNode(settings.nodeId())
               .filter(node -> node.startId() != 0 && node.startId() != replica.getLocalStartId())
               .isPresent();
-      controller = new Controller(context, group, prober, reachability, isClusterRestart);
+      controller =
+          new Controller(context, group, prober, reachability, isClusterRestart, startNanos);
       replica.findNode(previousLeaderId).ifPresent(controller::suspectPredecessor);
     }
     if (controller != null) {

@@ -25,8 +25,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores copies of all disks, which rolls the cluster back. A saved cursor must then continue the
- * history that its reader saw, or be refused. The workload cannot continue afterwards.
+ * Restores copies of all servers while some workers keep running, which rolls the cluster back. A
+ * saved cursor must then continue the history that its reader saw, or be refused. The workload
+ * cannot continue afterwards.
  */
 final class ClusterRestore {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterRestore.class);
@@ -48,17 +49,24 @@ final class ClusterRestore {
     workload.resumeInput();
     Read beforeCopy = readLedger(ReaderOptions.TO_END);
     workload.runFor(schedule.drawDuration().dividedBy(4));
-    List<SimulatedDisk> copies =
-        cluster.getNodes().stream().map(node -> node.getDisk().copy()).toList();
+    List<SimulatedNode> restoredNodes =
+        cluster.getNodes().stream()
+            .filter(
+                node -> cluster.getServers().contains(node) || schedule.getRandom().nextInt(3) == 0)
+            .toList();
+    List<SimulatedDisk> copies = restoredNodes.stream().map(node -> node.getDisk().copy()).toList();
     workload.runFor(schedule.drawDuration().dividedBy(4));
     Read afterCopy = readLedger(ReaderOptions.TO_END);
     workload.stopClients();
-    cluster.getNodes().forEach(node -> node.getProcess().kill());
+    cluster.getNodes().stream()
+        .filter(node -> !restoredNodes.contains(node))
+        .forEach(worker -> worker.expectExits(Exits::isDivergence));
+    restoredNodes.forEach(node -> node.getProcess().kill());
     // No frame of the abandoned history outlasts the time that a restore takes.
     simulator.runFor(Duration.ofSeconds(10));
     LOG.info("restoring all disks");
     for (int index = 0; index < copies.size(); index++) {
-      cluster.getNodes().get(index).replaceDisk(copies.get(index));
+      restoredNodes.get(index).replaceDisk(copies.get(index));
     }
     cluster.getNodes().forEach(SimulatedNode::ensureRunning);
     sendRecords(schedule.getRandom().nextInt(1, 200));

@@ -18,6 +18,11 @@ final class Exits {
         || cause instanceof IllegalArgumentException;
   }
 
+  /** Accepts the exit of a worker whose metadata a restore has rolled back. */
+  static boolean isDivergence(Throwable cause) {
+    return cause instanceof SupersededException;
+  }
+
   /** Accepts a halt after which a real node starts again without ending its process. */
   static boolean isRestartRequest(Throwable cause) {
     return cause instanceof SupersededException superseded && superseded.isRestartable();

@@ -40,6 +40,7 @@ final class HttpProducerClient {
     this.random = simulator.createRandom();
   }
 
+  /** A restore follows, after which a pending request may find a gap. */
   void stopSending() {
     isStopped = true;
   }
@@ -109,7 +110,7 @@ final class HttpProducerClient {
   private void handleResponse(long recordCount, int firstIndex, int endIndex, boolean mayLeaveGap) {
     if (recordCount >= endIndex && recordCount <= input.getLineCount()) {
       input.recordAcknowledgments(endIndex);
-    } else if (recordCount >= firstIndex || !mayLeaveGap) {
+    } else if (recordCount >= firstIndex || !(mayLeaveGap || isStopped)) {
       throw new Violation(
           "the relay reports %d records after lines %d to %d"
               .formatted(recordCount, firstIndex, endIndex));

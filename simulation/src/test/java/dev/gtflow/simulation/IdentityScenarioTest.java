@@ -8,6 +8,7 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,10 +109,7 @@ class IdentityScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void emptiedSoleBootstrapVoterRejoinsTheGrownCluster(boolean isPredecessorPaused) {
-    startCluster(1);
-    cluster.addServer();
-    cluster.addServer();
-    workload.waitUntil("growth", cluster::isRepaired, TIMEOUT);
+    startGrownCluster();
 
     if (isPredecessorPaused) {
       servers.get(0).getProcess().pause();
@@ -120,6 +119,44 @@ class IdentityScenarioTest {
     }
 
     verifyOutput();
+  }
+
+  /** A deploy to such a cluster would make it permanent. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 1500, 3000})
+  void successorOfAPausedSoleBootstrapVoterFormsNoCluster(int delayMillis) {
+    startGrownCluster();
+    long clusterId = servers.get(0).getView().getClusterId();
+    servers.get(0).getProcess().pause();
+    workload.runFor(Duration.ofMillis(delayMillis));
+    servers.get(0).startSuccessor(simulator.createDisk());
+    workload.waitUntil("the start", servers.get(0)::isConnected, TIMEOUT);
+
+    assertThat(servers.get(0).getView().getClusterId()).isEqualTo(clusterId);
+  }
+
+  @Test
+  void soleBootstrapVoterThatGotAJobBehindAPartitionReportsTheSplit() {
+    startGrownCluster();
+    workload.stopClients();
+    SimulatedNode first = servers.get(0);
+    long clusterId = first.getView().getClusterId();
+    servers.subList(1, 3).forEach(server -> server.getProcess().pause());
+    mountDisk(0, simulator.createDisk());
+    simulator.runFor(Duration.ofSeconds(3));
+    ClusterView view = first.getView();
+    Administrator administrator = new Administrator(cluster, simulator.createRandom(), Map.of());
+    administrator.deployJob();
+    simulator.runFor(Duration.ofSeconds(8));
+    assertThat(view.getJobs()).hasSize(1);
+    servers.forEach(SimulatedNode::ensureRunning);
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(first.getNode().findProblem().orElseThrow())
+        .contains("belong to cluster " + clusterId);
+
+    mountDisk(0, simulator.createDisk());
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(first.getView().getClusterId()).isEqualTo(clusterId);
   }
 
   @Test
@@ -209,6 +246,19 @@ class IdentityScenarioTest {
     assertThat(servers.get(1).getNode().getControl().isVoter()).isTrue();
   }
 
+  /** The clients' requests may all be waiting at machines that never answer. */
+  @Test
+  void bareMajorityResumesSoonAfterTheWaitForWitnesses() {
+    startCluster(9);
+    servers.forEach(server -> server.getProcess().losePower());
+    workload.runFor(Duration.ofSeconds(2));
+    cluster.destroyMachines(servers.subList(0, 4)).forEach(SimulatedNode::decommission);
+    servers.forEach(SimulatedNode::ensureRunning);
+
+    workload.finishInput(Duration.ofSeconds(22));
+    assertThat(workload.verifyStoredOutput()).isPositive();
+  }
+
   @Test
   void serverWithDamagedJournalStillVotes() {
     startCluster(3);
@@ -278,15 +328,11 @@ class IdentityScenarioTest {
     assertThat(second.getView().getServers()).hasSize(1);
   }
 
-  /** A copy of running servers has the worker's metadata, so only the journals show the restore. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void workerThatOutlivesARestoreExitsAndLeavesTheServersIntact(boolean isRestartedAfterCopy) {
+  @Test
+  void workerThatOutlivesARestoreExitsAndLeavesTheServersIntact() {
     SimulatedNode worker = startClusterWithAllTasksOnWorker();
     List<SimulatedDisk> copies = servers.stream().map(server -> server.getDisk().copy()).toList();
-    if (isRestartedAfterCopy) {
-      servers.forEach(SimulatedNode::restartProcess);
-    }
+    servers.forEach(SimulatedNode::restartProcess);
     workload.runFor(Duration.ofSeconds(4));
 
     restoreServersAndExpectExit(copies, worker);
@@ -478,6 +524,13 @@ class IdentityScenarioTest {
     servers = cluster.getServers();
     workload.awaitCommand();
     workload.runFor(Duration.ofSeconds(2));
+  }
+
+  private void startGrownCluster() {
+    startCluster(1);
+    cluster.addServer();
+    cluster.addServer();
+    workload.waitUntil("growth", cluster::isRepaired, TIMEOUT);
   }
 
   private void mountDisk(int serverIndex, SimulatedDisk disk) {

@@ -105,6 +105,15 @@ final class SimulatedEndpoint implements Network {
   }
 
   @Override
+  public void closeConnection(Peer peer, String reason) {
+    Connection connection = connections.remove(peer);
+    if (connection != null) {
+      connection.remote.receiveReset(this, connection.localName, DisconnectCause.CLOSED);
+      reportDisconnect(peer, DisconnectCause.UNREACHABLE);
+    }
+  }
+
+  @Override
   public void send(Peer peer, List<Bytes> parts, boolean isUrgent) {
     network.getFrameListener().onSend(address, Bytes.sumLengths(parts));
     if (!isOpen) {

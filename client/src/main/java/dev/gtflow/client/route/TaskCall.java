@@ -108,6 +108,9 @@ public final class TaskCall<R extends Record & TaskResponse> {
     if (failure != null) {
       result.completeExceptionally(failure);
     } else if (currentOwner != null && !currentOwner.equals(owner)) {
+      if (owner != null) {
+        monitorRoutes();
+      }
       owner = currentOwner;
       backoff.resetDelay();
       timeoutNanos = MIN_TIMEOUT_NANOS;
@@ -158,9 +161,15 @@ public final class TaskCall<R extends Record & TaskResponse> {
     }
   }
 
+  /** During a failure, the next request and both route polls may all go to dead machines. */
+  private void monitorRoutes() {
+    routes.monitorPolledServersUntil(connection.getLoop().nowNanos() + waitNanos + timeoutNanos);
+  }
+
   private void scheduleRetry(JobRoutes.Owner target) {
     if (!result.isDone() && target.equals(owner)) {
       routes.suspectOwner(target.address());
+      monitorRoutes();
       retryTimer =
           connection.getLoop().schedule(backoff.takeDelayNanos(), () -> sendRequest(target));
     }

@@ -1,6 +1,7 @@
 package dev.gtflow.control.follower;
 
 import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.MetadataUpdate;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.protocol.env.Cancellable;
@@ -21,16 +22,17 @@ public final class MetadataFeed {
    * Asks for the batches after {@code appliedIndex}, waiting up to {@code holdNanos} for one. A
    * follower asks to be held only by a server that answered its previous request.
    */
-  @MessageType(id = 111, urgent = true)
+  @MessageType(id = 111, urgent = true, crossesHistories = true)
   record Fetch(String nodeId, long appliedIndex, long holdNanos) implements Message {}
 
   /**
    * Without {@code hasLeader}, another server may have newer metadata.
    *
-   * @param index the index of this server's metadata, whose latest term is {@code term}
+   * @param index the index of this server's metadata
+   * @param commonTermId the term of the last batch that both this server and the follower have
    */
   record FetchResult(
-      long clusterId, long index, long term, MetadataUpdate update, boolean hasLeader) {}
+      long clusterId, long index, long commonTermId, MetadataUpdate update, boolean hasLeader) {}
 
   private record HeldFetch(
       long appliedIndex, CompletableFuture<FetchResult> result, Cancellable timer) {}
@@ -93,10 +95,11 @@ public final class MetadataFeed {
   }
 
   private FetchResult createResult(long appliedIndex) {
+    Metadata metadata = replica.getMetadata();
     return new FetchResult(
-        replica.getMetadata().getClusterId(),
-        replica.getMetadata().getIndex(),
-        replica.getMetadata().getTerm(),
+        metadata.getClusterId(),
+        metadata.getIndex(),
+        metadata.getLineage().getTermId(Math.min(appliedIndex, metadata.getIndex())),
         replica.createUpdate(appliedIndex),
         hasLeader.getAsBoolean());
   }

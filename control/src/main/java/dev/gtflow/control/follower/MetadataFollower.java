@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.metadata.Lineage;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
@@ -98,21 +99,19 @@ public final class MetadataFollower {
       switchSource();
       return;
     }
-    // A server without a leader might be the remnant of an earlier cluster.
-    if (result.hasLeader() || clusterId.getAsLong() != 0) {
-      replica.applyUpdate(result.update());
-    }
-    // Restored servers begin a term at an index for which this replica has another entry.
-    if (result.index() <= replica.getMetadata().getIndex()
-        && result.term() > replica.getMetadata().getTerm()) {
+    if (hasDiverged(fetch, result)) {
       context
           .environment()
           .halt(
               new SupersededException(
-                  "the metadata of %s at index %d contradicts this node's, as when the servers are restored from older copies; start this node again"
-                      .formatted(source, result.index()),
+                  "the metadata of %s does not continue this node's at index %d, as when the servers are restored from older copies; start this node again"
+                      .formatted(source, fetch.appliedIndex()),
                   /* isRestartable= */ false));
       return;
+    }
+    // A server without a leader might be the remnant of an earlier cluster.
+    if (result.hasLeader() || clusterId.getAsLong() != 0) {
+      replica.applyUpdate(result.update());
     }
     if (!result.hasLeader() && fetch.holdNanos() > 0) {
       switchSource();
@@ -124,6 +123,20 @@ public final class MetadataFollower {
     hasSourceAnswered = true;
     failureCount = 0;
     fetchMetadata();
+  }
+
+  private boolean hasDiverged(MetadataFeed.Fetch fetch, MetadataFeed.FetchResult result) {
+    long termId =
+        replica
+            .getMetadata()
+            .getLineage()
+            .getTermId(Math.min(fetch.appliedIndex(), result.index()));
+    if (termId == Lineage.UNKNOWN_TERM_ID || termId == result.commonTermId()) {
+      return false;
+    }
+    // A worker that has missed too many terms cannot be verified. Witnesses verify a server.
+    return result.commonTermId() != Lineage.UNKNOWN_TERM_ID
+        || (localNode.role() == NodeRole.WORKER && result.index() > fetch.appliedIndex());
   }
 
   private void preferWatcher() {

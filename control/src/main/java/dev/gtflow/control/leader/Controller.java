@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
-  /** After a restart of the whole cluster, each node that returns extends the grace up to this. */
+  /** Counts from the start of this process, so that it overlaps the wait for missing witnesses. */
   private static final long MAX_RESTART_GRACE_NANOS = SECONDS.toNanos(15);
 
   private final ControlContext context;
@@ -49,7 +49,7 @@ public final class Controller {
   private final Replica replica;
   private final RaftGroup raft;
   private final int term;
-  private final long startNanos;
+  private final long maxGraceEndNanos;
   private final ProposalQueue proposals = new ProposalQueue();
   private final HealthMonitor health;
   private final MovePreparer preparer;
@@ -62,24 +62,33 @@ public final class Controller {
   private long scheduledNanos = Long.MAX_VALUE;
   private Cancellable timer = Cancellable.NONE;
 
-  /**
-   * With {@code isClusterRestart}, the workers' tasks get new epochs, and early nodes are not
-   * loaded with the tasks of slower ones.
-   */
+  /** With {@code isClusterRestart}, early nodes are not loaded with the tasks of slower ones. */
   public Controller(
       ControlContext context,
       RaftGroup raft,
       Prober prober,
       FailureReporter reachability,
-      boolean isClusterRestart) {
+      boolean isClusterRestart,
+      long processStartNanos) {
     this.context = context;
     this.loop = context.getLoop();
     this.replica = context.replica();
     this.raft = raft;
     term = replica.getMetadata().getTerm();
-    startNanos = loop.nowNanos();
+    long startNanos = loop.nowNanos();
+    maxGraceEndNanos =
+        Math.max(
+            processStartNanos + MAX_RESTART_GRACE_NANOS,
+            startNanos
+                + Tuning.SETTLE_NANOS
+                + context.timeouts().getRecoveryNanos(replica.getNodes().size()));
     graceEndNanos = isClusterRestart ? startNanos + Tuning.SETTLE_NANOS : startNanos;
-    isFencingDue = isClusterRestart;
+    isFencingDue =
+        replica
+            .getMetadata()
+            .getNodeTable()
+            .findRun(replica.getLocalNodeId(), replica.getLocalStartId())
+            .isEmpty();
     health = new HealthMonitor(context, raft, prober, reachability, this::proposeCommand);
     preparer = new MovePreparer(context, () -> scheduleStep(0));
     scheduler = new Scheduler(context, preparer);
@@ -148,7 +157,7 @@ public final class Controller {
   private void proposeCommand(Command command) {
     long now = loop.nowNanos();
     if (command instanceof Command.Register && now < graceEndNanos) {
-      graceEndNanos = Math.min(now + Tuning.SETTLE_NANOS, startNanos + MAX_RESTART_GRACE_NANOS);
+      graceEndNanos = Math.min(now + Tuning.SETTLE_NANOS, maxGraceEndNanos);
     }
     proposals.addCommand(command);
     scheduleStep(0);
@@ -208,7 +217,7 @@ public final class Controller {
           reportCommand(draft, command);
         };
     if (isFencingDue) {
-      fenceWorkerTasks(draft, appender);
+      beginHistory(draft, appender);
     }
     proposals.drainBatch(draft, appender);
     publishServerSets(draft, appender);
@@ -225,7 +234,8 @@ public final class Controller {
    * The servers may have been restored from older copies, so the tasks that outlived them must
    * recover from their logs. This precedes every registration, and thus every write to a log.
    */
-  private static void fenceWorkerTasks(Metadata draft, Consumer<Command> batch) {
+  private static void beginHistory(Metadata draft, Consumer<Command> batch) {
+    batch.accept(new Command.BeginHistory());
     Map<TaskId, String> owners = new LinkedHashMap<>();
     for (TaskAssignment owner : draft.getJobTable().getAssignments()) {
       draft

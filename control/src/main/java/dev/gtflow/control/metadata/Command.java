@@ -14,8 +14,8 @@ public sealed interface Command {
   record Batch(List<Command> commands) {}
 
   /**
-   * Begins a Raft term. The first one also sets {@code clusterId}, and lists the {@code
-   * bootstrapVoters} as servers that are down.
+   * Begins a Raft term, which the random {@code clusterId} identifies. The first term's is also
+   * that of the cluster, and it lists the {@code bootstrapVoters} as servers that are down.
    */
   @Tag(1)
   record BeginTerm(int term, String leaderId, long clusterId, List<ServerAddress> bootstrapVoters)
@@ -61,6 +61,10 @@ public sealed interface Command {
   /** Publishes the Raft membership. */
   @Tag(8)
   record SetVoters(VoterSummary voters) implements Command {}
+
+  /** Changes the history id, after a restart that may have restored the servers from copies. */
+  @Tag(9)
+  record BeginHistory() implements Command {}
 
   /** Records why a node is slow; an empty {@code cause} means that it has passed a test. */
   @Tag(20)

@@ -29,7 +29,8 @@ public final class Metadata {
       List<Failover> failovers,
       @Since(FormatLevel.V2) StripeGroups stripeGroups,
       @Since(FormatLevel.V2) VoterSummary voters,
-      @Since(FormatLevel.V2) HealthTable.Snapshot health) {
+      @Since(FormatLevel.V2) HealthTable.Snapshot health,
+      @Since(FormatLevel.V2) Lineage lineage) {
     static final Snapshot EMPTY =
         new Snapshot(
             0,
@@ -47,7 +48,8 @@ public final class Metadata {
             List.of(),
             StripeGroups.EMPTY,
             VoterSummary.EMPTY,
-            HealthTable.Snapshot.EMPTY);
+            HealthTable.Snapshot.EMPTY,
+            Lineage.EMPTY);
   }
 
   private final NodeTable nodes;
@@ -61,6 +63,7 @@ public final class Metadata {
   private String leaderId;
   private StripeGroups stripeGroups;
   private VoterSummary voters;
+  private Lineage lineage;
 
   Metadata(Snapshot snapshot) {
     this(snapshot, new JobTable(snapshot.jobs()));
@@ -79,6 +82,7 @@ public final class Metadata {
     failovers = new ArrayDeque<>(snapshot.failovers());
     stripeGroups = Objects.requireNonNullElse(snapshot.stripeGroups(), StripeGroups.EMPTY);
     voters = Objects.requireNonNullElse(snapshot.voters(), VoterSummary.EMPTY);
+    lineage = Objects.requireNonNullElse(snapshot.lineage(), Lineage.EMPTY);
   }
 
   public static Metadata createEmpty() {
@@ -106,7 +110,8 @@ public final class Metadata {
         getFailovers(),
         stripeGroups,
         voters,
-        health.toSnapshot());
+        health.toSnapshot(),
+        lineage);
   }
 
   /** Returns a random number that identifies this bootstrap of the cluster, or 0 before it. */
@@ -127,6 +132,10 @@ public final class Metadata {
   /** Returns the leader of {@link #getTerm}, which may have failed since; empty before any. */
   public String getLeaderId() {
     return leaderId;
+  }
+
+  public Lineage getLineage() {
+    return lineage;
   }
 
   public NodeTable getNodeTable() {
@@ -175,6 +184,9 @@ public final class Metadata {
       }
       term = begin.term();
       leaderId = begin.leaderId();
+      lineage = lineage.withTerm(new Lineage.Term(begin.clusterId(), index));
+    } else if (command instanceof Command.BeginHistory) {
+      lineage = lineage.withHistoryFrom(index);
     } else if (command instanceof Command.Register register) {
       nodes.registerNode(register, index);
     } else if (command instanceof Command.MarkDown markDown) {

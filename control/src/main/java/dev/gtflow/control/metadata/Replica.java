@@ -191,6 +191,11 @@ public final class Replica implements ClusterView {
   }
 
   @Override
+  public long getHistoryId() {
+    return metadata.getLineage().historyId();
+  }
+
+  @Override
   public String getLocalNodeId() {
     return localNodeId;
   }

@@ -15,6 +15,15 @@ public interface ClusterView {
   /** Returns the random number that distinguishes this cluster from others, or 0 if unknown. */
   long getClusterId();
 
+  /**
+   * Returns a random number that changes whenever all servers may have restarted, or 0 if unknown.
+   * They may then have been restored from older copies, so log entries that were read under another
+   * history id may no longer exist.
+   */
+  default long getHistoryId() {
+    return 0;
+  }
+
   String getLocalNodeId();
 
   long getLocalStartId();

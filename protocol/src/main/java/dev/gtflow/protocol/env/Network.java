@@ -44,6 +44,9 @@ public interface Network {
    */
   CompletableFuture<ProbeResult> probeAddress(Peer address);
 
+  /** Ends the connection to {@code peer}, or the attempt at one. The next frame opens a new one. */
+  void closeConnection(Peer peer, String reason);
+
   /** Queues one frame, the concatenation of {@code parts}. */
   void send(Peer peer, List<Bytes> parts, boolean isUrgent);
 

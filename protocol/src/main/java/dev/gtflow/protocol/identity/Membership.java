@@ -28,7 +28,7 @@ public record Membership(
   /**
    * Asks a node for its membership. The lists are omitted unless it is after {@code knownIndex}.
    */
-  @MessageType(id = 212, urgent = true)
+  @MessageType(id = 212, urgent = true, crossesHistories = true)
   public record Query(long knownIndex) implements Message {}
 
   /** Sent by a server that is being removed to its clients, which may know no other. */

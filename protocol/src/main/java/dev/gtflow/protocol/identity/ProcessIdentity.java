@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param nodeId empty for a client
  * @param clusterId 0 until the process belongs to a cluster
  * @param isEstablished whether that cluster has ever had a job
+ * @param historyId that of the process's metadata; 0 until it has any
  * @param registeredIndex a Raft index at which the metadata shows this run; 0 until one does
  */
 public record ProcessIdentity(
@@ -18,11 +19,12 @@ public record ProcessIdentity(
     long startId,
     long clusterId,
     boolean isEstablished,
+    long historyId,
     long registeredIndex,
     DiskClaim claim) {
   /** Creates the identity of a client of the established cluster {@code clusterId}, or of none. */
   public static ProcessIdentity createAnonymous(Peer address, long clusterId) {
-    return new ProcessIdentity(address, "", 0, clusterId, clusterId != 0, 0, DiskClaim.NONE);
+    return new ProcessIdentity(address, "", 0, clusterId, clusterId != 0, 0, 0, DiskClaim.NONE);
   }
 
   /** Returns why this process and {@code remote} are not of one cluster. */
@@ -47,6 +49,11 @@ public record ProcessIdentity(
         Refusal.Kind.WRONG_NODE,
         "node %s@%s answers at %s, where another node is expected"
             .formatted(nodeId, address, dialedAddress));
+  }
+
+  /** Returns whether this is a server that has verified its disk. */
+  public boolean hasClaim() {
+    return !claim.starts().isEmpty();
   }
 
   private boolean isFounding() {

@@ -14,11 +14,7 @@ public record Refusal(Kind kind, String reason) {
     /** Another process is connected under its address. The address is being probed. */
     ADDRESS_IN_USE,
     /** Another process answers at its address. */
-    DUPLICATE,
-    /**
-     * It lacks something that the refusing worker has seen. That worker may be the outdated one.
-     */
-    OTHER_HISTORY
+    DUPLICATE
   }
 
   public static Refusal createDuplicate(Peer address) {

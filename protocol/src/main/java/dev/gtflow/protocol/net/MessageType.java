@@ -14,4 +14,7 @@ public @interface MessageType {
 
   /** Whether the message, and any response to it, overtakes queued data. */
   boolean urgent() default false;
+
+  /** Whether a worker and a node with another history id accept it from each other. */
+  boolean crossesHistories() default false;
 }

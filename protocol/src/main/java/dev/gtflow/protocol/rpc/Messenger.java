@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,7 @@ public final class Messenger {
   private final List<DisconnectListener> disconnectListeners = new ArrayList<>();
   private final FrameReceiver receiver = new FrameReceiver();
   private FrameRouter router = FrameRouter.NONE;
+  private Predicate<Peer> isOfOtherHistory = peer -> false;
 
   public Messenger(Environment environment) {
     loop = environment.getMainLoop();
@@ -147,6 +149,11 @@ public final class Messenger {
   /** Sends a message back along the path of the last frame from {@code peer}. */
   public void sendReply(Peer peer, Message message) {
     routeMessage(peer, message, /* isReply= */ true);
+  }
+
+  /** Refuses the messages of the matching peers, except {@link MessageType#crossesHistories}. */
+  public void setHistoryFilter(Predicate<Peer> isOfOtherHistory) {
+    this.isOfOtherHistory = isOfOtherHistory;
   }
 
   public void setRouter(FrameRouter router) {
@@ -324,6 +331,11 @@ public final class Messenger {
                 + ", but this token has "
                 + permission;
         sendFailure(sender, callId, new RequestException(RequestException.FORBIDDEN, message));
+        return null;
+      }
+      if (isOfOtherHistory.test(sender) && !getMessageType(handler.type()).crossesHistories()) {
+        String message = sender + " and " + getLocalPeer() + " have different history ids";
+        sendFailure(sender, callId, new RequestException(RequestException.UNAVAILABLE, message));
         return null;
       }
       return handler.type();

@@ -120,6 +120,14 @@ public final class SocketNetwork implements Network {
                 new ProbeResult(result.remote(), result.membership().orElse(Membership.UNKNOWN)));
   }
 
+  @Override
+  public void closeConnection(Peer peer, String reason) {
+    PeerSession session = sessions.get(peer);
+    if (session != null) {
+      closeSession(session, DisconnectCause.UNREACHABLE, reason);
+    }
+  }
+
   CompletableFuture<Handshake.Result> startProbe(Peer address) {
     return startDialing(PeerSession.createProbe(address)).getProbeResult();
   }

@@ -51,7 +51,7 @@ class PeerAdmissionTest {
     @Override
     public ProcessIdentity getLocalIdentity() {
       return new ProcessIdentity(
-          environment.getNetwork().getLocalPeer(), name, 0, clusterId, false, 0, DiskClaim.NONE);
+          environment.getNetwork().getLocalPeer(), name, 0, clusterId, false, 0, 0, DiskClaim.NONE);
     }
 
     @Override

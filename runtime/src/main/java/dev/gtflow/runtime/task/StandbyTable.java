@@ -32,6 +32,8 @@ final class StandbyTable {
   /** The owner's epoch of each task whose hot standby belongs on this node. */
   private Map<TaskId, Long> hotEpochs = Map.of();
 
+  private long historyId;
+
   StandbyTable(
       NodeServices services,
       StateMemory stateMemory,
@@ -55,7 +57,7 @@ final class StandbyTable {
   /** Returns false if no standby can run the assignment that {@code spec} describes. */
   boolean promoteStandby(TaskSpec spec) {
     Standby standby = standbys.remove(spec.id());
-    if (standby != null && standby.canRun(spec)) {
+    if (standby != null && historyId == cluster.getHistoryId() && standby.canRun(spec)) {
       standby.promote();
       return true;
     }
@@ -66,9 +68,12 @@ final class StandbyTable {
   }
 
   void discardOutdatedStandbys() {
+    boolean isNewHistory = historyId != cluster.getHistoryId();
+    historyId = cluster.getHistoryId();
     for (Standby standby : List.copyOf(standbys.values())) {
       TaskSpec spec = standby.getSpec();
-      if (!isRemoteEpoch(spec.id(), spec.epoch() - 1)
+      if (isNewHistory
+          || !isRemoteEpoch(spec.id(), spec.epoch() - 1)
           || cluster.findJob(spec.id().jobId()).orElseThrow().version() != spec.job().version()) {
         discardStandby(standby, "its copy is outdated");
       }

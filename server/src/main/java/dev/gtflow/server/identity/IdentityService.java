@@ -56,6 +56,7 @@ public final class IdentityService implements ServerDirectory {
   private final LocalIdentity identity;
   private final WitnessService witness;
   private final NodePeerPolicy policy;
+  private final HistoryFence historyFence;
   private final Set<Peer> clients = new LinkedHashSet<>();
   private Optional<ServerStartup> serverStartup = Optional.empty();
   private Optional<String> searchFailure = Optional.empty();
@@ -80,6 +81,7 @@ public final class IdentityService implements ServerDirectory {
     identity =
         new LocalIdentity(environment, diskLoop, view.getLocalNodeId(), view.getLocalStartId());
     witness = new WitnessService(environment, messenger, diskLoop, identity);
+    historyFence = new HistoryFence(identity);
     policy =
         new NodePeerPolicy(
             environment,
@@ -90,12 +92,17 @@ public final class IdentityService implements ServerDirectory {
             () -> isReady,
             this::handlePeer);
     environment.getNetwork().getPeerFilter().setPolicy(policy);
+    messenger.setHistoryFilter(historyFence::isOfOtherHistory);
     messenger.serve(
         Membership.Query.class,
         Permission.ANY,
         (peer, query) ->
             CompletableFuture.completedFuture(identity.getMembership().answerQuery(query)));
-    messenger.addDisconnectListener((peer, cause, detail) -> clients.remove(peer));
+    messenger.addDisconnectListener(
+        (peer, cause, detail) -> {
+          clients.remove(peer);
+          historyFence.forgetPeer(peer);
+        });
     identity.addMembershipListener(this::distributeMembership);
     view.addListener(this::handleMetadataChange);
   }
@@ -105,13 +112,14 @@ public final class IdentityService implements ServerDirectory {
     ServerStartup startup =
         new ServerStartup(environment, messenger, identity, witness, control, storage);
     serverStartup = Optional.of(startup);
-    return monitorStart(startup.startServer(configuredServers, diskLoop));
+    return monitorStart(startup.startServer(configuredServers, diskLoop))
+        .thenRun(new SuccessorSearch(environment, messenger, control)::probeAtIntervals);
   }
 
   /** Completes once the worker is registered. */
   public CompletableFuture<Void> startWorker() {
     CompletableFuture<Void> hasCluster = new CompletableFuture<>();
-    witness.recordAllServers();
+
     return monitorStart(
         identity
             .readFile()
@@ -149,7 +157,7 @@ public final class IdentityService implements ServerDirectory {
   /** Describes what the start is waiting for, or afterwards the lost data that awaits repair. */
   public Optional<String> findProblem() {
     if (isReady) {
-      return serverStartup.flatMap(ServerStartup::findUnrepairedLoss);
+      return policy.findSplit().or(() -> serverStartup.flatMap(ServerStartup::findUnrepairedLoss));
     }
     String refusal = policy.findRecentRefusal().map(reason -> "; " + reason).orElse("");
     return identity
@@ -172,7 +180,8 @@ public final class IdentityService implements ServerDirectory {
     }
   }
 
-  private void handlePeer(ProcessIdentity peer) {
+  private void handlePeer(Peer address, ProcessIdentity peer) {
+    historyFence.trackPeer(address, peer);
     if (peer.address().isClient()) {
       clients.add(peer.address());
     } else if (!isReady) {
@@ -214,6 +223,7 @@ public final class IdentityService implements ServerDirectory {
           "the metadata is of cluster %d, but this node belongs to cluster %d"
               .formatted(view.getClusterId(), identity.getClusterId()));
     }
+    identity.publishHistory(view.getHistoryId());
     if (identity.getProcess().registeredIndex() == 0
         && view.findNode(view.getLocalNodeId())
             .filter(node -> node.startId() == view.getLocalStartId())

@@ -27,6 +27,7 @@ final class LocalIdentity {
   private StoredIdentity stored = StoredIdentity.EMPTY;
   private DiskClaim publishedClaim = DiskClaim.NONE;
   private long registeredIndex;
+  private long historyId;
   private boolean isPersistent;
   private ProcessIdentity process;
 
@@ -132,6 +133,13 @@ final class LocalIdentity {
     publishProcess();
   }
 
+  void publishHistory(long newHistoryId) {
+    if (newHistoryId != historyId) {
+      historyId = newHistoryId;
+      publishProcess();
+    }
+  }
+
   void publishRegistration(long index) {
     registeredIndex = index;
     publishProcess();
@@ -154,6 +162,7 @@ final class LocalIdentity {
         startId,
         getClusterId(),
         getMembership().isEstablished(),
+        historyId,
         registeredIndex,
         publishedClaim);
   }

@@ -38,7 +38,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /**
  * Records the starts and writes of the servers that this one witnesses, and reports its own. A
@@ -57,12 +56,11 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
   private final FileSaver<WitnessFile> saver;
   private final Map<Peer, String> connectedNodeIds = new HashMap<>();
   private final Map<String, Long> acceptedStartIds = new HashMap<>();
-  private final Map<String, Observation> relayedObservations = new HashMap<>();
+
   private final Set<String> exitedNodeIds = new HashSet<>();
   private List<ServerAddress> witnesses = List.of();
   private CompletableFuture<Void> lastClaimSave = CompletableFuture.completedFuture(null);
   private boolean isRecording;
-  private boolean isRecordingAll;
   private boolean isPersistent;
   private boolean isDirty;
   private boolean isTimerScheduled;
@@ -92,13 +90,6 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
     Member server = position.server();
     if (table.isLatestStart(server.nodeId(), position.startToken())) {
       raiseCounts(server, Incarnations::journal, counts);
-    } else if (isRecordingAll) {
-      relayedObservations.put(
-          server.nodeId(),
-          new Observation(
-              new Incarnations(server.incarnation(), Incarnations.UNASSIGNED),
-              position.startToken(),
-              counts));
     }
   }
 
@@ -129,11 +120,6 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
             exitedNodeIds.add(nodeId);
           }
         });
-  }
-
-  /** Makes a worker record, in memory only, every server that it hears from. */
-  void recordAllServers() {
-    isRecordingAll = true;
   }
 
   void startAnswering(Function<String, Registration> registrations) {
@@ -183,16 +169,14 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
       return Optional.empty();
     }
     DiskClaim claim = remote.claim();
-    return Stream.concat(
-            table.listObservations(remote.nodeId()).stream(),
-            Stream.ofNullable(relayedObservations.get(remote.nodeId())))
+    return table.listObservations(remote.nodeId()).stream()
         .flatMap(seen -> claim.findVoterLoss(seen).or(() -> claim.findJournalLoss(seen)).stream())
         .findFirst();
   }
 
   void trackPeer(ProcessIdentity remote) {
     String nodeId = remote.nodeId();
-    if (remote.claim().starts().isEmpty()) {
+    if (!remote.hasClaim()) {
       return;
     }
     if (!isWitnessOf(nodeId) || remote.clusterId() == 0 || identity.getClusterId() == 0) {
@@ -201,7 +185,6 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
     }
     connectedNodeIds.put(remote.address(), nodeId);
     exitedNodeIds.remove(nodeId);
-    relayedObservations.remove(nodeId);
     acceptedStartIds.put(nodeId, remote.startId());
     if (table.trackClaim(nodeId, remote.claim()) && isPersistent) {
       lastClaimSave = saver.saveState();
@@ -211,9 +194,6 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
   }
 
   private boolean isWitnessOf(String nodeId) {
-    if (isRecordingAll) {
-      return true;
-    }
     Membership membership = identity.getMembership();
     int serverCount = membership.servers().size() + membership.leavingServers().size();
     return isRecording

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WitnessServiceTest {
   private static final Member SERVER = new Member("server", 1);
@@ -41,13 +42,10 @@ class WitnessServiceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void workerAttributesRelayedJournalPositionsToTheirStart(
-      boolean hasHandshake, boolean isFromFirstRun) {
-    witness.recordAllServers();
-    if (hasHandshake) {
-      witness.trackPeer(describeRun(1, first));
-    }
+  @ValueSource(booleans = {true, false})
+  void attributesRelayedJournalPositionsToTheirStart(boolean isFromFirstRun) {
+    witness.startRecording(Map.of());
+    witness.trackPeer(describeRun(1, first));
     DiskClaim second = first.withStart(new WriteCounts(66, 0, 0), 0);
 
     witness.observePosition(
@@ -68,6 +66,7 @@ class WitnessServiceTest {
   }
 
   private static ProcessIdentity describeRun(long startId, DiskClaim claim) {
-    return new ProcessIdentity(new Peer("server", 1), SERVER.nodeId(), startId, 7, true, 0, claim);
+    return new ProcessIdentity(
+        new Peer("server", 1), SERVER.nodeId(), startId, 7, true, 0, 0, claim);
   }
 }
