@@ -11,6 +11,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
@@ -225,7 +226,7 @@ public abstract class PartitioningProducer {
         session.callAll(
             tasks, releasesId ? ProducerRequest.Action.RELEASE : ProducerRequest.Action.CLOSE);
     loop.schedule(RELEASE_TIMEOUT_NANOS, () -> release.cancel(false));
-    release.whenComplete((responses, cause) -> closed.complete(null));
+    Futures.onCompletion(release, (responses, cause) -> closed.complete(null));
   }
 
   private int countReceivingNodes() {
@@ -241,11 +242,10 @@ public abstract class PartitioningProducer {
       settings.startCheck().accept(routes);
       source = current;
       stopSenders();
-      session
-          .claimPartitions(current)
-          .whenComplete(
-              (states, cause) ->
-                  loop.execute(() -> runGuarded(() -> finishHandshake(current, states, cause))));
+      Futures.onCompletion(
+          session.claimPartitions(current),
+          (states, cause) ->
+              loop.execute(() -> runGuarded(() -> finishHandshake(current, states, cause))));
     } else if (senders != null) {
       senders.followRoutes();
     }

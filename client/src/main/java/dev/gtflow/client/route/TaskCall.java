@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
-import dev.gtflow.protocol.net.Backoff;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.RequestException;
@@ -36,12 +36,10 @@ public final class TaskCall<R extends Record & TaskResponse> {
   private final Message request;
   private final Class<R> responseType;
   private final long waitNanos;
-  private final CompletableFuture<R> result = new CompletableFuture<>();
-  private final Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(500));
+  private final Retries<R> retries;
   private JobRoutes.@Nullable Owner owner;
 
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
-  private Cancellable retryTimer = Cancellable.NONE;
 
   private TaskCall(
       RouteWatcher routes, TaskId task, Message request, Class<R> responseType, int waitMillis) {
@@ -51,6 +49,8 @@ public final class TaskCall<R extends Record & TaskResponse> {
     this.responseType = responseType;
     connection = routes.getConnection();
     waitNanos = MILLISECONDS.toNanos(waitMillis);
+    retries =
+        new Retries<>(connection.getLoop(), Duration.ofMillis(500), () -> true, this::sendRequest);
   }
 
   /**
@@ -62,14 +62,10 @@ public final class TaskCall<R extends Record & TaskResponse> {
       RouteWatcher routes, TaskId task, Message request, Class<R> responseType, int waitMillis) {
     TaskCall<R> call = new TaskCall<>(routes, task, request, responseType, waitMillis);
     Cancellable subscription = routes.addListener(call::followRoutes);
-    Futures.onCompletion(
-        call.result,
-        (response, failure) -> {
-          subscription.cancel();
-          call.retryTimer.cancel();
-        });
+    CompletableFuture<R> result = call.retries.getResult();
+    Futures.onCompletion(result, (response, failure) -> subscription.cancel());
     call.followRoutes();
-    return call.result;
+    return result;
   }
 
   /** Calls every task. The first failure, or cancellation, ends all the calls. */
@@ -106,21 +102,22 @@ public final class TaskCall<R extends Record & TaskResponse> {
     RequestException failure = routes.getFailure();
     JobRoutes.Owner currentOwner = routes.findOwner(task);
     if (failure != null) {
-      result.completeExceptionally(failure);
+      retries.getResult().completeExceptionally(failure);
     } else if (currentOwner != null && !currentOwner.equals(owner)) {
       if (owner != null) {
         monitorRoutes();
       }
       owner = currentOwner;
-      backoff.resetDelay();
+
       timeoutNanos = MIN_TIMEOUT_NANOS;
-      retryTimer.cancel();
-      sendRequest(currentOwner);
+      retries.restartAttempts();
     }
   }
 
-  private void sendRequest(JobRoutes.Owner target) {
+  private CompletableFuture<R> sendRequest() {
+    JobRoutes.Owner target = requireNonNull(owner);
     long waitEndNanos = connection.getLoop().nowNanos() + waitNanos;
+    CompletableFuture<R> outcome = new CompletableFuture<>();
     Futures.onCompletion(
         connection
             .getMessenger()
@@ -129,36 +126,35 @@ public final class TaskCall<R extends Record & TaskResponse> {
           if (failure == null) {
             // Only a poll that ended early had data, so an idle client sends nothing more.
             routes.monitorPolledServersUntil(waitEndNanos);
-            handleResponse(target, response);
+            handleResponse(target, response, outcome);
           } else {
-            handleFailure(target, RequestException.from(failure));
+            outcome.completeExceptionally(classifyFailure(target, RequestException.from(failure)));
           }
         });
+    return outcome;
   }
 
-  private void handleResponse(JobRoutes.Owner target, R response) {
+  private void handleResponse(JobRoutes.Owner target, R response, CompletableFuture<R> outcome) {
     long knownEpoch = requireNonNull(owner).epoch();
     if (response.taskEpoch() == knownEpoch) {
-      result.complete(response);
+      outcome.complete(response);
       return;
     }
     if (response.taskEpoch() < knownEpoch) {
       connection.countStaleEpochRejection();
     }
     // A higher epoch may belong to a repartitioning, which the caller must see first.
-    scheduleRetry(target);
+    outcome.completeExceptionally(suspectOwner(target));
   }
 
-  private void handleFailure(JobRoutes.Owner target, RequestException failure) {
+  private RequestException classifyFailure(JobRoutes.Owner target, RequestException failure) {
     if (failure.getCode().equals(RequestException.TIMEOUT)) {
       timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
     }
     // Another cluster may answer at a stale address. The watcher fails if most servers refuse.
-    if (failure.isTransient() || failure.getCode().equals(RequestException.UNAUTHENTICATED)) {
-      scheduleRetry(target);
-    } else if (target.equals(owner)) {
-      result.completeExceptionally(failure);
-    }
+    return failure.isTransient() || failure.getCode().equals(RequestException.UNAUTHENTICATED)
+        ? suspectOwner(target)
+        : failure;
   }
 
   /** During a failure, the next request and both route polls may all go to dead machines. */
@@ -166,12 +162,12 @@ public final class TaskCall<R extends Record & TaskResponse> {
     routes.monitorPolledServersUntil(connection.getLoop().nowNanos() + waitNanos + timeoutNanos);
   }
 
-  private void scheduleRetry(JobRoutes.Owner target) {
-    if (!result.isDone() && target.equals(owner)) {
+  /** Returns the failure that repeats the request. */
+  private RequestException suspectOwner(JobRoutes.Owner target) {
+    if (!retries.getResult().isDone() && target.equals(owner)) {
       routes.suspectOwner(target.address());
       monitorRoutes();
-      retryTimer =
-          connection.getLoop().schedule(backoff.takeDelayNanos(), () -> sendRequest(target));
     }
+    return Retries.createUnavailable("the task's current epoch has not answered");
   }
 }

@@ -125,7 +125,7 @@ public final class ClockService {
       reports.remove(peer);
       reports.put(peer, new Report(loop.nowNanos(), offsets));
     } else if (!hasTime) {
-      exchangeTime(peer, Map.of());
+      Futures.reportFailure(exchangeTime(peer, Map.of()));
     }
     return new TimeResponse(hasTime ? Optional.of(clock.getReading()) : Optional.empty());
   }

@@ -1,5 +1,6 @@
 package dev.gtflow.protocol.admin;
 
+import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Backoff;
 import dev.gtflow.protocol.net.Futures;
@@ -10,9 +11,26 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Repeats an asynchronous attempt, with back-off, while it fails transiently. */
-public final class Retries {
+public final class Retries<T> {
+  private final EventLoop loop;
+  private final Backoff backoff;
+  private final BooleanSupplier mayRetry;
+  private final Supplier<CompletableFuture<T>> attempt;
+  private final CompletableFuture<T> result = new CompletableFuture<>();
+  private long attemptCount;
+  private Cancellable retryTimer = Cancellable.NONE;
 
-  private Retries() {}
+  /** Nothing runs until {@link #restartAttempts}. Each attempt must complete on {@code loop}. */
+  public Retries(
+      EventLoop loop,
+      Duration maxDelay,
+      BooleanSupplier mayRetry,
+      Supplier<CompletableFuture<T>> attempt) {
+    this.loop = loop;
+    this.mayRetry = mayRetry;
+    this.attempt = attempt;
+    backoff = new Backoff(Duration.ofMillis(10), maxDelay);
+  }
 
   /**
    * Runs {@code attempt} on {@code loop} until it succeeds, fails permanently, or {@code mayRetry}
@@ -20,15 +38,17 @@ public final class Retries {
    */
   public static <T> CompletableFuture<T> retryWhile(
       EventLoop loop, BooleanSupplier mayRetry, Supplier<CompletableFuture<T>> attempt) {
-    Series<T> series =
-        new Series<>(
+    Retries<T> retries =
+        new Retries<>(
             loop,
-            new Backoff(Duration.ofMillis(10), Duration.ofMillis(250)),
+            Duration.ofMillis(250),
             mayRetry,
-            attempt,
-            new CompletableFuture<>());
-    loop.execute(series::runAttempt);
-    return series.result();
+            () ->
+                CompletableFuture.completedFuture(attempt)
+                    .thenCompose(Supplier::get)
+                    .whenCompleteAsync((value, cause) -> {}, loop));
+    loop.execute(retries::restartAttempts);
+    return retries.getResult();
   }
 
   /** Returns the transient failure with which an attempt asks to be repeated. */
@@ -36,26 +56,39 @@ public final class Retries {
     return new RequestException(RequestException.UNAVAILABLE, message);
   }
 
-  private record Series<T>(
-      EventLoop loop,
-      Backoff backoff,
-      BooleanSupplier mayRetry,
-      Supplier<CompletableFuture<T>> attempt,
-      CompletableFuture<T> result) {
+  /** Returns the last attempt's outcome. Completing or cancelling it ends the retries. */
+  public CompletableFuture<T> getResult() {
+    return result;
+  }
 
-    void runAttempt() {
-      Futures.onCompletion(
-          CompletableFuture.completedFuture(attempt).thenCompose(Supplier::get),
-          (value, cause) -> {
-            if (cause == null) {
-              result.complete(value);
-            } else if (RequestException.from(cause).isTransient() && mayRetry.getAsBoolean()) {
-              loop.schedule(backoff.takeDelayNanos(), this::runAttempt);
-            } else {
-              result.completeExceptionally(cause);
-            }
-          },
-          loop);
+  /** Makes an attempt now, because the target has changed. Earlier attempts can only succeed. */
+  public void restartAttempts() {
+    retryTimer.cancel();
+    backoff.resetDelay();
+    runAttempt();
+  }
+
+  private void runAttempt() {
+    if (result.isDone()) {
+      return;
+    }
+    long attemptNumber = ++attemptCount;
+    Futures.onCompletion(
+        attempt.get(),
+        (value, cause) -> {
+          if (cause == null) {
+            result.complete(value);
+          } else if (attemptNumber == attemptCount && !result.isDone()) {
+            handleFailure(cause);
+          }
+        });
+  }
+
+  private void handleFailure(Throwable cause) {
+    if (RequestException.from(cause).isTransient() && mayRetry.getAsBoolean()) {
+      retryTimer = loop.schedule(backoff.takeDelayNanos(), this::runAttempt);
+    } else {
+      result.completeExceptionally(cause);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.gtflow.runtime.sink;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.read.HistoryRun;
 import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;
@@ -47,7 +48,7 @@ final class SinkHistory {
     if (lastWriteMillis == 0) {
       // Release 0.1.0 stored no such time.
       advanceTimestamp();
-      requestCheckpoint();
+      Futures.reportFailure(requestCheckpoint());
     }
     return lastWriteMillis;
   }

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.env.DiskFile;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -58,7 +59,7 @@ public final class SelfCheck {
 
   /** A server checks continually. Hundreds of workers may share a disk, so they check on demand. */
   public void start(NodeRole role) {
-    runCheck();
+    Futures.reportFailure(runCheck());
     schedulePoll(role);
   }
 
@@ -101,7 +102,7 @@ public final class SelfCheck {
                 setFault(
                     "disk does not respond: a write has taken over " + TIMEOUT_POLL_COUNT + " s");
               } else if (role == NodeRole.SERVER || !fault.isEmpty()) {
-                runCheck();
+                Futures.reportFailure(runCheck());
               }
               schedulePoll(role);
             });
