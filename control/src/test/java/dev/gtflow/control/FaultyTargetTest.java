@@ -4,8 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.route.MoveAnnouncement;
+import dev.gtflow.protocol.route.RouteRequest;
+import dev.gtflow.protocol.route.RouteVersion;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.simulator.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +99,28 @@ class FaultyTargetTest {
 
     assertThat(large.waitUntil("the task leaves", () -> isIdle(faulty)))
         .isBetween(Duration.ofSeconds(6), Duration.ofSeconds(12));
+  }
+
+  @Test
+  void largeClusterAnnouncesAMoveToTheOwnersClients() {
+    TestCluster large = TestCluster.startCluster(1, 64, 0);
+    large.createJob("job", 1);
+    TestNode owner = large.nodes.stream().filter(node -> !isIdle(node)).findAny().orElseThrow();
+    Messenger client = new Messenger(large.simulator.startClient(Permission.PRODUCE));
+    List<Peer> targets = new ArrayList<>();
+    client.subscribe(
+        MoveAnnouncement.class, Permission.NODE, (sender, move) -> targets.add(move.target()));
+    client.send(owner.address, new RouteRequest("job", RouteVersion.NONE, 0));
+
+    owner.getControl().getNodeCatalog().drainNode(owner.id);
+    large.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(large.nodes)
+        .filteredOn(node -> !isIdle(node))
+        .extracting(node -> node.address)
+        .isEqualTo(targets)
+        .doesNotContain(owner.address)
+        .hasSize(1);
   }
 
   private void breakLinksUntilIdle(TestNode faulty) {

@@ -163,6 +163,11 @@ final class SimulatedEndpoint implements Network {
   }
 
   @Override
+  public List<Peer> listPeers() {
+    return List.copyOf(connections.keySet());
+  }
+
+  @Override
   public long getSentByteCount() {
     return sentByteCount;
   }

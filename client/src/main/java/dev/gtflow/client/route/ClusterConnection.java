@@ -9,6 +9,7 @@ import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.StatusBundle;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.route.MoveAnnouncement;
 import dev.gtflow.protocol.rpc.Messenger;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +50,16 @@ public final class ClusterConnection {
         StatusBundle.class,
         Permission.NODE,
         (sender, bundle) -> bundle.statuses().forEach(this::deliverStatus));
+    // Any message opens the connection.
+    if (messenger.getLocalPeer().isClient()) {
+      messenger.subscribe(
+          MoveAnnouncement.class,
+          Permission.NODE,
+          (owner, move) ->
+              watchers.values().stream()
+                  .findAny()
+                  .ifPresent(routes -> routes.requestRoutes(move.target(), 0)));
+    }
   }
 
   public EventLoop getLoop() {

@@ -12,9 +12,12 @@ import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.route.MoveAnnouncement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
@@ -36,6 +39,9 @@ public final class LinkChecker {
 
   /** Networks forget idle paths, and the next packet then waits for the path to be set up. */
   private static final long MAX_IDLE_NANOS = SECONDS.toNanos(15);
+
+  /** Among more clients than this, most send through a proxy and need no connection. */
+  private static final int MAX_ANNOUNCED_CLIENT_COUNT = 128;
 
   /** Gets its response when every peer of the task has answered a probe or is down. */
   @MessageType(id = 126, urgent = true)
@@ -61,7 +67,21 @@ public final class LinkChecker {
     context
         .messenger()
         .serve(CheckLinks.class, Permission.NODE, (leader, request) -> checkLinks(request.task()));
+    context
+        .messenger()
+        .subscribe(
+            MoveAnnouncement.class,
+            Permission.NODE,
+            (target, announcement) -> forwardToClients(announcement));
     replica.addListener(this::scheduleProbes);
+  }
+
+  private void forwardToClients(MoveAnnouncement announcement) {
+    context.environment().getNetwork().listPeers().stream()
+        .filter(Peer::isClient)
+        .sorted(Comparator.comparingLong(context.messenger()::getLastReceiveNanos).reversed())
+        .limit(MAX_ANNOUNCED_CLIENT_COUNT)
+        .forEach(client -> context.messenger().send(client, announcement));
   }
 
   private void scheduleProbes() {
@@ -94,6 +114,15 @@ public final class LinkChecker {
   }
 
   private CompletableFuture<LinksChecked> checkLinks(TaskId task) {
+    if (replica.getServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT) {
+      replica
+          .findOwnerAddress(task)
+          .ifPresent(
+              owner ->
+                  context
+                      .messenger()
+                      .send(owner, new MoveAnnouncement(context.messenger().getLocalPeer())));
+    }
     Iterator<NodeInfo> peers =
         listPeers(
                 Stream.of(streamLogServerIds(task), streamStripeServerIds(), streamOwnerIds(task))

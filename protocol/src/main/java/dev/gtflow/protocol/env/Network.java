@@ -61,6 +61,9 @@ public interface Network {
   /** Returns when any bytes last arrived from {@code peer}, or {@link #NEVER}. */
   long getLastReceiveNanos(Peer peer);
 
+  /** Returns the peers that have a connection, or are getting one. */
+  List<Peer> listPeers();
+
   /** Returns the bytes queued for {@code peer} that its socket has not yet accepted. */
   long getQueuedBytes(Peer peer);
 

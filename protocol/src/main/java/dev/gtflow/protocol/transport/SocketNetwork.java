@@ -151,6 +151,11 @@ public final class SocketNetwork implements Network {
   }
 
   @Override
+  public List<Peer> listPeers() {
+    return List.copyOf(sessions.keySet());
+  }
+
+  @Override
   public long getQueuedBytes(Peer peer) {
     PeerSession session = sessions.get(peer);
     return session == null ? 0 : session.getQueue().getByteCount();
