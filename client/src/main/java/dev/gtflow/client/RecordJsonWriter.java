@@ -1,6 +1,5 @@
 package dev.gtflow.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -19,7 +18,7 @@ final class RecordJsonWriter {
 
   private final Decoder decoder = new Decoder();
   private final ValueWriter root;
-  private boolean hasReplacedText;
+  private boolean hasInvalidText;
 
   RecordJsonWriter(Schema schema) {
     root = createWriter(schema, true);
@@ -31,8 +30,8 @@ final class RecordJsonWriter {
     root.writeValue(generator);
   }
 
-  boolean hasReplacedText() {
-    return hasReplacedText;
+  boolean hasInvalidText() {
+    return hasInvalidText;
   }
 
   private ValueWriter createWriter(Schema schema, boolean isWholeRecord) {
@@ -43,7 +42,8 @@ final class RecordJsonWriter {
       case INT -> generator -> generator.writeNumber(decoder.readInt());
       case LONG -> generator -> generator.writeNumber(decoder.readLong());
       case DOUBLE -> generator -> generator.writeNumber(decoder.readDouble());
-      case STRING -> generator -> writeString(generator, readText(isWholeRecord));
+      case STRING ->
+          generator -> writeText(generator, readText(isWholeRecord), /* isMapKey= */ false);
       case BYTES -> generator -> generator.writeBinary(readText(isWholeRecord).toByteArray());
       case ENUM ->
           generator -> generator.writeString(schema.constants().get((int) decoder.readUnsigned()));
@@ -97,24 +97,25 @@ final class RecordJsonWriter {
   private void writeTextMap(JsonGenerator generator, ValueWriter value) throws IOException {
     generator.writeStartObject();
     for (long remaining = decoder.readUnsigned(); remaining > 0; remaining--) {
-      writeMapKey(generator, readText(false).toString());
+      writeText(generator, readText(false), /* isMapKey= */ true);
       value.writeValue(generator);
     }
     generator.writeEndObject();
   }
 
-  private void writeString(JsonGenerator generator, Text text) throws IOException {
-    String decoded = new String(text.getArray(), text.getOffset(), text.getLength(), UTF_8);
-    hasReplacedText |= decoded.indexOf('\uFFFD') >= 0 && !decoded.equals(text.toString());
-    generator.writeString(decoded);
-  }
-
   /**
-   * Escapes the surrogates that stand for invalid UTF-8, because equal names would lose an entry.
+   * Escapes the surrogates that stand for invalid UTF-8, so that different texts stay different.
    */
-  private static void writeMapKey(JsonGenerator generator, String key) throws IOException {
-    generator.setHighestNonEscapedChar(Utf8.findUnpairedSurrogate(key, 0) < 0 ? 0 : Byte.MAX_VALUE);
-    generator.writeFieldName(key);
+  private void writeText(JsonGenerator generator, Text text, boolean isMapKey) throws IOException {
+    String decoded = text.toString();
+    boolean isInvalid = Utf8.findUnpairedSurrogate(decoded, 0) >= 0;
+    hasInvalidText |= isInvalid;
+    generator.setHighestNonEscapedChar(isInvalid ? Byte.MAX_VALUE : 0);
+    if (isMapKey) {
+      generator.writeFieldName(decoded);
+    } else {
+      generator.writeString(decoded);
+    }
     generator.setHighestNonEscapedChar(0);
   }
 

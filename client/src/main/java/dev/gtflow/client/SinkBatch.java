@@ -70,12 +70,12 @@ public record SinkBatch(
     return output.toString(UTF_8).lines().toList();
   }
 
-  /** Returns whether the JSON form has U+FFFD in place of invalid UTF-8. */
+  /** Returns whether the JSON form has unpaired surrogates, which stand for invalid UTF-8. */
   public boolean hasInvalidText() throws IOException {
     try (JsonGenerator generator = JSON.createGenerator(OutputStream.nullOutputStream())) {
       RecordJsonWriter writer = new RecordJsonWriter(schema);
       writeRecords(writer, generator);
-      return writer.hasReplacedText();
+      return writer.hasInvalidText();
     }
   }
 

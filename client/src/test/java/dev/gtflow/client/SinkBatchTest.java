@@ -65,10 +65,10 @@ class SinkBatchTest {
   }
 
   @Test
-  void replacesInvalidUtf8() {
+  void escapesInvalidUtf8() {
     SinkBatch batch = createBatch(Codecs.TEXT.getSchema(), new byte[] {'a', -1}, new byte[] {'b'});
 
-    assertThat(batch.toJson()).containsExactly("\"a\uFFFD\"", "\"b\"");
+    assertThat(batch.toJson()).containsExactly("\"a\\uDCFF\"", "\"b\"");
   }
 
   @Test

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys that send steadily while their records cannot reach a window stage. */
 class IdleTimeoutTest {
@@ -70,9 +71,10 @@ class IdleTimeoutTest {
     assertThat(job.readSink("out", Codecs.LONG)).containsExactly(40L, 40L, 40L);
   }
 
-  @Test
-  void aWindowStaysOpenWhileAnotherPartitionBlocksItsProducer() {
-    DeployedJob job = deployJobThatFailsOnOneKey();
+  @ParameterizedTest
+  @ValueSource(longs = {1_500, 5_000})
+  void aWindowStaysOpenWhileAnotherPartitionBlocksItsProducer(long timeoutMillis) {
+    DeployedJob job = deployJobThatFailsOnOneKey(Duration.ofMillis(timeoutMillis));
     AsyncProducer producer =
         job.openProducer("in", ProducerOptions.DEFAULT.withBufferBytes(1 << 20));
     List<Bytes> lines =
@@ -100,9 +102,10 @@ class IdleTimeoutTest {
     assertThat(job.readSink("out", Codecs.LONG)).hasSize(8).containsOnly(countPerKey);
   }
 
-  @Test
-  void aWindowStaysOpenWhileAnotherPartitionBlocksItsHttpProducer() {
-    DeployedJob job = deployJobThatFailsOnOneKey();
+  @ParameterizedTest
+  @ValueSource(longs = {1_500, 5_000})
+  void aWindowStaysOpenWhileAnotherPartitionBlocksItsHttpProducer(long timeoutMillis) {
+    DeployedJob job = deployJobThatFailsOnOneKey(Duration.ofMillis(timeoutMillis));
     WireWriter body = new WireWriter();
     "abcdefgh".chars().forEach(key -> body.writeBytes(Bytes.encodeUtf8(Character.toString(key))));
     for (long round = 0; round < 6; round++) {
@@ -120,6 +123,35 @@ class IdleTimeoutTest {
     simulator.runFor(IDLE_TIMEOUT.multipliedBy(3));
 
     assertThat(job.readSink("out", Codecs.LONG)).hasSize(8).containsOnly(6L);
+  }
+
+  @Test
+  void aShortTimeoutWaitsForTheReportOfABlockedProducer() {
+    DeployedJob job = deployJobThatFailsOnOneKey(Duration.ofMillis(300));
+    AsyncProducer producer =
+        job.openProducer("in", ProducerOptions.DEFAULT.withBufferBytes(1 << 20));
+    List<Bytes> lines =
+        IntStream.range(0, 8)
+            .mapToObj(index -> Bytes.encodeUtf8(Character.toString('a' + index)))
+            .toList();
+    List<Bytes> bulkLines = List.of(Bytes.encodeUtf8("a," + "x".repeat(50_000)));
+    long countPerKey = 0;
+    for (int round = 0; round < 150; round++) {
+      isFailing = round >= 40 && round < 120;
+      if (round == 120) {
+        job.startChange(ChangeJob.Action.RESUME);
+      }
+      if (producer.hasCapacity()) {
+        producer.append(lines);
+        producer.append(bulkLines);
+        countPerKey++;
+      }
+      simulator.runFor(Duration.ofMillis(100));
+    }
+    simulator.runFor(IDLE_TIMEOUT.multipliedBy(3));
+
+    assertThat(countPerKey).isLessThan(120);
+    assertThat(job.readSink("out", Codecs.LONG)).hasSize(8).containsOnly(countPerKey);
   }
 
   @Test
@@ -155,16 +187,17 @@ class IdleTimeoutTest {
         .writeTo("out", unordered().exactlyOnce());
   }
 
-  private DeployedJob deployJobThatFailsOnOneKey() {
+  private DeployedJob deployJobThatFailsOnOneKey(Duration idleTimeout) {
     return deployJob(
         (pipeline, parameters) ->
             pipeline
                 .readLines("in", KEY, ',', 0)
                 .filter("check", line -> !line.equals(Text.of("a")) || passOrFail())
+                .filter("short", line -> line.getLength() == 1)
                 .keyBy(KEY, line -> line)
                 .aggregateWindows(
                     "count",
-                    Windows.ofTumbling(line -> 0, Duration.ofDays(1), IDLE_TIMEOUT),
+                    Windows.ofTumbling(line -> 0, Duration.ofDays(1), idleTimeout),
                     WindowAggregate.ofCount(Codecs.LONG, (key, window, count) -> count))
                 .writeTo("out", unordered().exactlyOnce()),
         /* isFused= */ true);

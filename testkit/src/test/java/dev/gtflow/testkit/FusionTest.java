@@ -12,18 +12,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.Job;
 import dev.gtflow.api.Jobs;
+import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.testkit.TestJobs.Item;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs whose results once depended on fusion. Every fourth seed fuses its stages. */
@@ -101,6 +105,84 @@ class FusionTest {
           assertThat(readValues(tester)).containsExactly(0, 2);
           assertThat(tester.readSink("cut-dead-letters", DeadLetter.class)).hasSize(1);
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0,cannot encode null in Values",
+    "1,unpaired surrogate",
+    "2,cannot encode null in Values",
+    "3,the limit is 1048576"
+  })
+  void aRecordThatCannotBeEncodedFailsItsSender(int index, String message) {
+    List<Values> records =
+        Arrays.asList(
+            null,
+            new Values("\uD83D", List.of()),
+            new Values("a", Collections.singletonList(null)),
+            new Values("a".repeat(1 << 20), List.of()),
+            new Values("a".repeat(1_000_000), List.of(1L)));
+    Job job =
+        createJob(
+            items ->
+                items
+                    .map(
+                        "create",
+                        Codecs.ofRecord(Values.class),
+                        item -> records.get((int) item.value()))
+                    .map("consume", ITEMS.codec(), values -> new Item("a", 1)));
+
+    for (boolean isFused : new boolean[] {false, true}) {
+      JobTester tester = new JobTester(Jobs.build(job, Map.of()), PlanOptions.of(1, isFused), 0);
+      sendValues(tester, 4);
+      assertThat(readValues(tester)).containsExactly(1);
+      assertThatThrownBy(() -> sendValues(tester, index))
+          .hasMessageStartingWith("stage \"create\" threw")
+          .hasMessageContaining(message);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1,true", "1,3,false", "3,1,true", "2,1,false"})
+  void aKeyFromAnotherFieldFailsBehindMergedPartitions(
+      int firstCount, int secondCount, boolean isFused) {
+    PlanOptions options =
+        new PlanOptions(3, Map.of("in", 3, "first", firstCount, "second", secondCount), isFused, 0);
+    long[] values = LongStream.range(0, 20).toArray();
+
+    JobTester correct = new JobTester(Jobs.build(createForwardingJob(0), Map.of()), options, 0);
+    sendValues(correct, values);
+    assertThat(readValues(correct)).containsExactly(values);
+
+    JobTester wrong = new JobTester(Jobs.build(createForwardingJob(1), Map.of()), options, 0);
+    assertThatThrownBy(() -> sendValues(wrong, values))
+        .hasMessageStartingWith("stage \"forward\" threw")
+        .hasMessageContaining("key a does not belong to partition");
+  }
+
+  private static Job createForwardingJob(int sourceKeyIndex) {
+    return (pipeline, parameters) ->
+        pipeline
+            .readLines("in", KEY, ',', sourceKeyIndex)
+            .map("first", ITEMS.codec(), Item::parseLine)
+            .filter("second", item -> true)
+            .keyBy(KEY, Item::key)
+            .deduplicate("forward", Item::value)
+            .writeTo("out", BY_KEY);
+  }
+
+  @Test
+  void aKeyNameWithTwoSchemasIsRejected() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("in", KEY, ',', 0)
+                .keyBy(new Key<>(KEY.name(), Codecs.LONG), line -> Long.parseLong(line.toString()))
+                .deduplicate("forward", line -> 0)
+                .writeTo("out", BY_KEY);
+
+    assertThatThrownBy(() -> JobTester.forEachSeed(job, tester -> {}))
+        .hasMessageContaining("stage \"in\" partitions by a key of that name with another schema");
   }
 
   @Test

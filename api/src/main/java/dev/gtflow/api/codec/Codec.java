@@ -34,6 +34,16 @@ public interface Codec<T> {
     return encoder.toByteArray();
   }
 
+  /**
+   * Throws if {@link #write} would, and otherwise returns an upper bound of the encoded size. Fused
+   * stages call this instead of encoding. Override it if there is a cheaper way than encoding.
+   */
+  default long checkValue(T value) {
+    Encoder encoder = new Encoder();
+    write(encoder, value);
+    return encoder.getLength();
+  }
+
   /** Decodes the record form. {@link Text} values in the result are views of {@code array}. */
   default T decode(byte[] array, int offset, int length) {
     Decoder decoder = new Decoder().reset(array, offset, length);

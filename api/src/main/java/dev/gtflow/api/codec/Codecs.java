@@ -1,14 +1,17 @@
 package dev.gtflow.api.codec;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +92,7 @@ public final class Codecs {
         decoder ->
             decoder.readBoolean() ? Optional.of(elementCodec.read(decoder)) : Optional.empty(),
         elementCodec.hasImmutableValues() ? null : value -> value.map(elementCodec::copy),
+        value -> value.isPresent() ? 1 + elementCodec.checkValue(value.get()) : 1,
         List.of(elementCodec));
   }
 
@@ -109,6 +113,7 @@ public final class Codecs {
           return Collections.unmodifiableList(list);
         },
         list -> copyList(list, elementCodec),
+        list -> checkValues(list, elementCodec),
         List.of(elementCodec));
   }
 
@@ -138,7 +143,21 @@ public final class Codecs {
           map.forEach((key, value) -> copy.put(keyCodec.copy(key), valueCodec.copy(value)));
           return Collections.unmodifiableMap(copy);
         },
+        map -> checkValues(map.keySet(), keyCodec) + checkValues(map.values(), valueCodec),
         List.of(keyCodec, valueCodec));
+  }
+
+  private static <T> long checkValues(Collection<T> values, Codec<T> codec) {
+    long maxBytes = Encoder.MAX_NUMBER_BYTES;
+    for (T value : values) {
+      maxBytes += codec.checkValue(value);
+    }
+    return maxBytes;
+  }
+
+  private static long checkScalar(Object value) {
+    Objects.requireNonNull(value, "cannot encode null");
+    return Encoder.MAX_NUMBER_BYTES;
   }
 
   private static <T> List<T> copyList(List<T> list, Codec<T> elementCodec) {
@@ -159,14 +178,20 @@ public final class Codecs {
       BiConsumer<Encoder, T> writer,
       Function<Decoder, T> reader,
       @Nullable UnaryOperator<T> copier,
+      ToLongFunction<T> checker,
       List<Codec<?>> elementCodecs)
       implements Codec<T> {
     FunctionCodec(Schema schema, BiConsumer<Encoder, T> writer, Function<Decoder, T> reader) {
-      this(schema, writer, reader, null, List.of());
+      this(schema, writer, reader, null, Codecs::checkScalar, List.of());
     }
 
     @Override
-    @SuppressWarnings("NullAway") // Fused stages may exchange nulls, which only encoding refuses.
+    public long checkValue(T value) {
+      return checker.applyAsLong(value);
+    }
+
+    @Override
+    @SuppressWarnings("NullAway") // Only checking and encoding refuse nulls.
     public T copy(T value) {
       return copier == null || value == null ? value : copier.apply(value);
     }

@@ -4,6 +4,7 @@ import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ final class CompiledRecordCodec<T> extends RecordCodec<T> {
   /** Of type {@code (Decoder)Object}. */
   private static final MethodHandle READER = getHandle(1);
 
+  /** Of type {@code (Object)long}. */
+  private static final MethodHandle CHECKER = getHandle(2);
+
   CompiledRecordCodec(
       Class<T> type, Schema schema, @Nullable MethodHandle copier, List<Codec<?>> componentCodecs) {
     super(type, schema, copier, componentCodecs);
@@ -27,11 +31,7 @@ final class CompiledRecordCodec<T> extends RecordCodec<T> {
     try {
       WRITER.invokeExact(encoder, (Object) value);
     } catch (NullPointerException e) {
-      throw new CodecException(
-          "cannot encode null in "
-              + getSchema().name()
-              + "; use Optional for a component that may be absent",
-          e);
+      throw createNullError(e);
     } catch (RuntimeException | Error e) {
       throw e;
     } catch (Throwable e) {
@@ -48,6 +48,19 @@ final class CompiledRecordCodec<T> extends RecordCodec<T> {
       throw e;
     } catch (Throwable e) {
       throw new CodecException("cannot decode " + getSchema().name(), e);
+    }
+  }
+
+  @Override
+  public long checkValue(T value) {
+    try {
+      return (long) CHECKER.invokeExact((Object) Objects.requireNonNull(value));
+    } catch (NullPointerException e) {
+      throw createNullError(e);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new CodecException("cannot encode " + getSchema().name(), e);
     }
   }
 

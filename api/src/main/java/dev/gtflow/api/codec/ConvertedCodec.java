@@ -39,4 +39,9 @@ record ConvertedCodec<S, T>(
     }
     return Codec.super.copy(value);
   }
+
+  @Override
+  public long checkValue(T value) {
+    return storedCodec.checkValue(toStored.apply(value));
+  }
 }

@@ -4,6 +4,9 @@ import java.util.Arrays;
 
 /** A reusable, growing output buffer for codecs. */
 public final class Encoder {
+  /** The largest encoded size of a number or a length. */
+  static final int MAX_NUMBER_BYTES = 10;
+
   private static final int WORD_PAYLOAD_BITS = 56;
 
   /** Beyond this, {@link String#getBytes} repays its allocation. */

@@ -27,7 +27,7 @@ abstract class RecordCodec<T> implements Codec<T> {
   }
 
   @Override
-  @SuppressWarnings("NullAway") // Fused stages may exchange nulls, which only encoding refuses.
+  @SuppressWarnings("NullAway") // Only checking and encoding refuse nulls.
   public T copy(T value) {
     try {
       return copier == null || value == null
@@ -43,5 +43,13 @@ abstract class RecordCodec<T> implements Codec<T> {
   @Override
   public boolean hasImmutableValues() {
     return copier == null;
+  }
+
+  CodecException createNullError(NullPointerException cause) {
+    return new CodecException(
+        "cannot encode null in "
+            + schema.name()
+            + "; use Optional for a component that may be absent",
+        cause);
   }
 }

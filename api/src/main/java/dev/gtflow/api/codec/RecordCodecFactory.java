@@ -108,7 +108,8 @@ final class RecordCodecFactory {
     List<MethodHandle> handles =
         List.of(
             writer.asType(methodType(void.class, Encoder.class, Object.class)),
-            reader.asType(methodType(Object.class, Decoder.class)));
+            reader.asType(methodType(Object.class, Decoder.class)),
+            composeChecker(lookup, components, codecs));
     return (Codec<T>)
         ClassCopier.copyClass(LOOKUP, CompiledRecordCodec.class, handles)
             .newInstance(
@@ -118,6 +119,35 @@ final class RecordCodecFactory {
                     ? null
                     : copier.asType(methodType(Object.class, Object.class)),
                 List.copyOf(codecs));
+  }
+
+  /** Returns a handle that sums {@link Codec#checkValue} over the components. */
+  private static MethodHandle composeChecker(
+      MethodHandles.Lookup lookup, RecordComponent[] components, List<Codec<?>> codecs)
+      throws ReflectiveOperationException {
+    MethodHandle sum =
+        LOOKUP.findStatic(Long.class, "sum", methodType(long.class, long.class, long.class));
+    MethodHandle checkValue =
+        LOOKUP.findVirtual(Codec.class, "checkValue", methodType(long.class, Object.class));
+    MethodHandle checker =
+        MethodHandles.dropArguments(
+            MethodHandles.constant(long.class, (long) components.length * Encoder.MAX_NUMBER_BYTES),
+            0,
+            Object.class);
+    for (int index = 0; index < components.length; index++) {
+      if (!components[index].getType().isPrimitive()) {
+        MethodHandle getter =
+            lookup
+                .unreflect(components[index].getAccessor())
+                .asType(methodType(Object.class, Object.class));
+        MethodHandle component =
+            MethodHandles.filterReturnValue(getter, checkValue.bindTo(codecs.get(index)));
+        checker =
+            MethodHandles.permuteArguments(
+                MethodHandles.filterArguments(sum, 0, checker, component), checker.type(), 0, 0);
+      }
+    }
+    return checker;
   }
 
   private static MethodHandle findCopier(Class<?> type, Codec<?> codec)

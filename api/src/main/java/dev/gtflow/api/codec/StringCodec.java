@@ -40,4 +40,11 @@ record StringCodec() implements Codec<String> {
   public boolean hasImmutableValues() {
     return true;
   }
+
+  @Override
+  public long checkValue(String value) {
+    return Utf8.findUnpairedSurrogate(value, 0) < 0
+        ? Encoder.MAX_NUMBER_BYTES + 3L * value.length()
+        : Codecs.TEXT.checkValue(Text.of(value));
+  }
 }

@@ -37,4 +37,9 @@ record TextCodec(Schema schema) implements Codec<Text> {
   public boolean hasImmutableValues() {
     return true;
   }
+
+  @Override
+  public long checkValue(Text value) {
+    return (long) Encoder.MAX_NUMBER_BYTES + value.getLength();
+  }
 }

@@ -204,10 +204,8 @@ final class PartitionSender {
     }
   }
 
-  /** A blocked producer also probes idle partitions, whose keys would otherwise look silent. */
   void probeIfSilent() {
     if (processed.isEmpty()
-        && session.getBlockedNanos() == 0
         && inFlight.isEmpty()
         && backoffTimer == null
         && (hasGrant() || unsent.isEmpty())) {

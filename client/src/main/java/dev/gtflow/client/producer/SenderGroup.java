@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.net.Futures;
@@ -34,6 +35,7 @@ final class SenderGroup {
   private Cancellable keepAliveTimer = Cancellable.NONE;
   private boolean isTickScheduled;
   private boolean isSending;
+  private long nextBlockReportNanos = Long.MIN_VALUE;
 
   /**
    * Creates a group that sends no record before the first call of {@link #sendBatches}.
@@ -135,8 +137,18 @@ final class SenderGroup {
         () -> {
           isTickScheduled = false;
           senders.values().forEach(PartitionSender::probeIfSilent);
+          reportBlockIfDue();
           scheduleTick();
         });
+  }
+
+  /** A blocked producer probes idle partitions too, whose keys would otherwise look silent. */
+  private void reportBlockIfDue() {
+    if (session.getBlockedNanos() + TICK_NANOS > ProduceBatch.BLOCK_REPORT_DELAY.toNanos()
+        && loop.nowNanos() >= nextBlockReportNanos) {
+      nextBlockReportNanos = loop.nowNanos() + ProduceBatch.BLOCK_REPORT_INTERVAL.toNanos();
+      senders.values().forEach(PartitionSender::sendProbe);
+    }
   }
 
   private void scheduleKeepAlive() {

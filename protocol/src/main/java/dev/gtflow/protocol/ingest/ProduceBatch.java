@@ -2,6 +2,7 @@ package dev.gtflow.protocol.ingest;
 
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
+import java.time.Duration;
 
 /**
  * Carries records to a source task. An empty batch asks for a {@link ProduceStatus}.
@@ -30,6 +31,12 @@ public record ProduceBatch(
     long blockedNanos,
     StreamBatch batch)
     implements Message {
+  /** A producer that has been blocked for this long tells every partition, for its idle timers. */
+  public static final Duration BLOCK_REPORT_DELAY = Duration.ofMillis(500);
+
+  /** It repeats that report at this interval. */
+  public static final Duration BLOCK_REPORT_INTERVAL = Duration.ofSeconds(2);
+
   public ProduceBatch {
     ProducerRequest.checkProducerId(producerId);
   }

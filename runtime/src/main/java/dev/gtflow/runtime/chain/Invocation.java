@@ -31,6 +31,9 @@ final class Invocation {
 
   long processedRecordCount;
 
+  /** The origin of the present input record, if its channel carries one. */
+  int originPartition;
+
   /** The time at which the present slice of records or callbacks began. */
   long sliceTimeMillis;
 

@@ -6,18 +6,15 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.graph.Channel;
-import dev.gtflow.api.internal.graph.Ordering;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.StageCode;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 
 /**
  * Routes records by the key of the receiving stage. A record without a valid key is that stage's
@@ -32,18 +29,24 @@ final class KeyRouter implements ToIntFunction<Object> {
   private final Invocation invocation;
   private final Encoder keyEncoder = new Encoder();
 
+  private final IntSupplier originGetter;
+
+  /** The partition count of the last keyed stage, or 0 if the origin is not checked. */
+  private final int originCount;
+
   /**
-   * If the channel's order needs each key to have one sender: the partition counts from the stage
-   * that partitioned by the key to the sender. Otherwise empty.
+   * Whether that stage hashes text keys with their length, where this one does not, or the reverse.
    */
-  private final int[] upstreamCounts;
+  private final boolean hasOtherOriginForm;
 
   KeyRouter(
       ExecutionPlan plan,
       LoadedJob job,
       Channel channel,
       int senderPartition,
+      IntSupplier originGetter,
       Invocation invocation) {
+    this.originGetter = originGetter;
     this.senderPartition = senderPartition;
     this.invocation = invocation;
     receiver = plan.graph().getStage(channel.toStage());
@@ -51,7 +54,15 @@ final class KeyRouter implements ToIntFunction<Object> {
     keyCodec = Objects.requireNonNull(code.keyCodec());
     keySelector = code.keySelectors().get(channel.inputIndex());
     receiverCount = plan.getChainOf(receiver.name()).partitionCount();
-    upstreamCounts = needsKeyOrder(channel) ? listUpstreamCounts(plan, job, channel) : new int[0];
+    boolean isOriginKnown =
+        plan.options().checksRecords() || !OrderOrigins.isMergedBefore(plan, channel);
+    Stage origin = plan.graph().listOrderPath(channel).get(0);
+    originCount =
+        plan.graph().needsKeyOrder(channel) && isOriginKnown && origin.key().equals(receiver.key())
+            ? OrderOrigins.countOrigins(plan, channel)
+            : 0;
+    hasOtherOriginForm =
+        originCount > 0 && hashesLength(origin, job) != hashesLength(receiver, job);
   }
 
   @Override
@@ -64,13 +75,13 @@ final class KeyRouter implements ToIntFunction<Object> {
       return routeInvalidRecord(record, e, senderPartition % receiverCount, true);
     }
     int partition = Partitioner.selectPartition(hash, receiverCount);
-    if (upstreamCounts.length == 0 || findSenderPartition(hash) == senderPartition) {
+    if (originCount == 0 || computeOrigin(record, hash) == originGetter.getAsInt()) {
       return partition;
     }
     // Only a receiver that does not own the key notices the fault.
     return routeInvalidRecord(
         record,
-        Invocation.createForeignKeyException(keySelector.apply(record), senderPartition),
+        Invocation.createForeignKeyException(keySelector.apply(record), originGetter.getAsInt()),
         (partition + 1) % receiverCount,
         receiverCount > 1);
   }
@@ -84,40 +95,27 @@ final class KeyRouter implements ToIntFunction<Object> {
     return partition;
   }
 
-  private int findSenderPartition(int hash) {
-    int partition = Partitioner.selectPartition(hash, upstreamCounts[0]);
-    for (int index = 1; index < upstreamCounts.length; index++) {
-      partition %= upstreamCounts[index];
+  private int computeOrigin(Object record, int hash) {
+    if (!hasOtherOriginForm) {
+      return Partitioner.selectPartition(hash, originCount);
     }
-    return partition;
+    Codec<Object> bareCodec = Codecs.normalize(keyCodec);
+    keyEncoder.reset();
+    if (bareCodec.equals(keyCodec)) {
+      keyCodec.write(keyEncoder, keySelector.apply(record));
+    } else {
+      bareCodec.writeRecord(keyEncoder, keySelector.apply(record));
+    }
+    return Partitioner.computePartition(
+        keyEncoder.getArray(), 0, keyEncoder.getLength(), originCount);
   }
 
-  private boolean needsKeyOrder(Channel channel) {
-    return switch (receiver.kind()) {
-      case REORDER, COMMIT_ORDER, COMMUTATIVE_AGGREGATE, IDEMPOTENT_AGGREGATE -> false;
-      default ->
-          channel.type().ordering().equals(Ordering.ofKeys(receiver.key().orElseThrow().name()));
+  /** A custom text codec may write a length, which a key that is a field of a line never has. */
+  private static boolean hashesLength(Stage stage, LoadedJob job) {
+    Codec<Object> codec = Objects.requireNonNull(job.getCode(stage.name()).keyCodec());
+    return switch (stage.keyRule().kind()) {
+      case DELIMITED_FIELD, DECODED_FIELD -> false;
+      case NONE, PRODUCER_SUPPLIED -> !Codecs.normalize(codec).equals(codec);
     };
-  }
-
-  private int[] listUpstreamCounts(ExecutionPlan plan, LoadedJob job, Channel channel) {
-    Deque<Stage> path = new ArrayDeque<>(List.of(plan.graph().getStage(channel.fromStage())));
-    while (path.getFirst().key().isEmpty()) {
-      Channel inbound = plan.graph().getChannelsInto(path.getFirst().name()).get(0);
-      path.addFirst(plan.graph().getStage(inbound.fromStage()));
-    }
-    // Keys of one name may have different encodings, whose hashes are unrelated.
-    Codec<Object> originCodec =
-        Objects.requireNonNull(job.getCode(path.getFirst().name()).keyCodec());
-    boolean hasSameEncoding =
-        path.getFirst().key().equals(receiver.key())
-            && Stream.of(keyCodec, originCodec)
-                .allMatch(codec -> Codecs.normalize(codec).equals(codec));
-    return hasSameEncoding
-        ? path.stream()
-            .mapToInt(stage -> plan.getChainOf(stage.name()).partitionCount())
-            .distinct()
-            .toArray()
-        : new int[0];
   }
 }

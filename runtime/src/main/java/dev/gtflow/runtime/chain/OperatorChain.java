@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.compile.ClassCopier;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
@@ -14,12 +15,14 @@ import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.guard.LeakDetector;
 import dev.gtflow.runtime.state.KeyedStore;
+import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
@@ -43,6 +47,9 @@ import java.util.stream.IntStream;
 public final class OperatorChain {
   private static final int MAX_CALLBACKS_PER_RUN = 64;
   private static final long MAX_NANOS_PER_RUN = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final ClassCopier<CheckedEmitter> FUSED_EMITTERS =
+      new ClassCopier<>(MethodHandles.lookup(), FusedEmitter.class);
 
   private final ExecutionPlan plan;
   private final ChainPlan chain;
@@ -97,7 +104,13 @@ public final class OperatorChain {
     Channel channel = plan.graph().channels().get(channelId);
     return channelInputs.computeIfAbsent(
         channelId,
-        id -> createInput(channel.toStage(), getCodec(channel), createReceiver(channel)));
+        id ->
+            createInput(
+                channel.toStage(),
+                OrderOrigins.carriesOrigin(plan, channel)
+                    ? new OriginCodec(getCodec(channel), invocation)
+                    : getCodec(channel),
+                createReceiver(channel)));
   }
 
   /**
@@ -343,18 +356,12 @@ public final class OperatorChain {
             new RecordWriter(
                 job.getCode(stageName).outputCodecs().get(outputIndex),
                 output,
-                createRouter(outbound)));
+                createRouter(outbound),
+                OrderOrigins.carriesOrigin(plan, outbound.channel())
+                    ? createOriginGetter(outbound.channel())
+                    : null));
         getReachableOutputs(stageName).add(output);
       }
-    }
-    Stage stage = plan.graph().getStage(stageName);
-    // Fusion must not decide which records become dead letters.
-    if (stage.findDeadLetterIndex() >= 0
-        && stage.kind() != StageKind.SOURCE
-        && !consumers.isEmpty()
-        && consumers.stream().noneMatch(CheckedEmitter.class::isInstance)) {
-      consumers.add(
-          RecordWriter.createCheck(job.getCode(stageName).outputCodecs().get(outputIndex)));
     }
     return consumers.stream().reduce(CheckedEmitter.Pair::new).orElse(record -> {});
   }
@@ -365,10 +372,16 @@ public final class OperatorChain {
         sinkOutputs.containsKey(channel.toStage())
             || (plan.graph().getStage(channel.fromStage()).kind() == StageKind.SOURCE
                 && plan.graph().getChannelsFrom(channel.fromStage()).size() == 1);
-    Codec<Object> codec = getCodec(channel);
-    return isUnshared
-        ? createReceiver(channel)
-        : CopyingEmitter.wrapIfMutable(codec, createReceiver(channel));
+    Emitter<Object> receiver = createReceiver(channel);
+    if (isUnshared) {
+      return receiver;
+    }
+    boolean isChecked =
+        plan.options().checksRecords()
+            || plan.graph().getStage(channel.fromStage()).findDeadLetterIndex() >= 0;
+    return isChecked
+        ? FUSED_EMITTERS.createInstance(receiver, 0, getCodec(channel), receiver)
+        : CopyingEmitter.wrapIfMutable(getCodec(channel), receiver);
   }
 
   private Emitter<Object> createReceiver(Channel channel) {
@@ -379,16 +392,24 @@ public final class OperatorChain {
         : new RecordWriter(
             Codecs.normalize(job.getCode(channel.toStage()).inputCodecs().get(0)),
             sink,
-            record -> partition);
+            record -> partition,
+            null);
   }
 
   private ToIntFunction<Object> createRouter(ChannelPlan outbound) {
     Channel channel = outbound.channel();
     int receiverCount = plan.findChain(outbound.toGroupId()).orElseThrow().partitionCount();
     return switch (outbound.routing()) {
-      case HASH -> new KeyRouter(plan, job, channel, partition, invocation);
+      case HASH ->
+          new KeyRouter(plan, job, channel, partition, createOriginGetter(channel), invocation);
       case FORWARD -> record -> partition % receiverCount;
       case ANY -> record -> ChainOutput.ANY_PARTITION;
     };
+  }
+
+  private IntSupplier createOriginGetter(Channel channel) {
+    return OrderOrigins.isMergedBefore(plan, channel)
+        ? () -> invocation.originPartition
+        : () -> partition;
   }
 }

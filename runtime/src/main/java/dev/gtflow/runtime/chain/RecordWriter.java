@@ -4,7 +4,9 @@ import static dev.gtflow.protocol.wire.RecordCursor.MAX_RECORD_BYTES;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Encoder;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the records that leave a chain, and chooses their partition. */
 final class RecordWriter implements CheckedEmitter {
@@ -12,9 +14,18 @@ final class RecordWriter implements CheckedEmitter {
   private final Codec<Object> codec;
   private final ChainOutput output;
   private final ToIntFunction<Object> router;
+
+  /** Null unless the output carries the origin of each record. */
+  private final @Nullable IntSupplier originGetter;
+
   private final Encoder encoder = new Encoder();
 
-  RecordWriter(Codec<Object> codec, ChainOutput output, ToIntFunction<Object> router) {
+  RecordWriter(
+      Codec<Object> codec,
+      ChainOutput output,
+      ToIntFunction<Object> router,
+      @Nullable IntSupplier originGetter) {
+    this.originGetter = originGetter;
     this.codec = codec;
     this.output = output;
     this.router = router;
@@ -32,33 +43,20 @@ final class RecordWriter implements CheckedEmitter {
   }
 
   private int encodeAndRoute(Object record) {
-    encodeRecord(codec, record, encoder);
+    encoder.reset();
+    if (originGetter != null) {
+      encoder.writeUnsigned(originGetter.getAsInt());
+    }
+    int recordOffset = encoder.getLength();
+    codec.writeRecord(encoder, record);
+    checkSize(encoder.getLength() - recordOffset);
     return router.applyAsInt(record);
   }
 
-  /** Returns a consumer that writes nothing, but refuses the records that a writer would. */
-  static CheckedEmitter createCheck(Codec<Object> codec) {
-    Encoder encoder = new Encoder();
-    return new CheckedEmitter() {
-      @Override
-      public void emit(Object record) {}
-
-      @Override
-      public void checkRecord(Object record) {
-        encodeRecord(codec, record, encoder);
-      }
-    };
-  }
-
-  private static void encodeRecord(Codec<Object> codec, Object record, Encoder encoder) {
-    encoder.reset();
-    codec.writeRecord(encoder, record);
-    if (encoder.getLength() > MAX_RECORD_BYTES) {
+  static void checkSize(int byteCount) {
+    if (byteCount > MAX_RECORD_BYTES) {
       throw new IllegalArgumentException(
-          "an emitted record has "
-              + encoder.getLength()
-              + " bytes; the limit is "
-              + MAX_RECORD_BYTES);
+          "an emitted record has " + byteCount + " bytes; the limit is " + MAX_RECORD_BYTES);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,6 +13,9 @@ import java.util.function.LongSupplier;
 final class SourceQueue implements InputQueue {
   /** A producer with a backlog sends at least this often, unless the queue is stalled. */
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** A producer may have been blocked for this long before its first report arrives. */
+  private static final long REPORT_LATENCY_NANOS = 2 * ProduceBatch.BLOCK_REPORT_DELAY.toNanos();
 
   private record Report(long waitStartNanos, long expiryNanos) {}
 
@@ -94,8 +98,11 @@ final class SourceQueue implements InputQueue {
 
   /** Returns a time before which all input that producers had is processed. */
   long getWatermarkNanos() {
+    long nowNanos = clock.getAsLong();
     return waitStartNanos.values().stream()
-        .reduce(getProducerWaitStartNanos(clock.getAsLong()), Math::min);
+        .reduce(
+            Math.min(getProducerWaitStartNanos(nowNanos), nowNanos - REPORT_LATENCY_NANOS),
+            Math::min);
   }
 
   /** Returns when queued input last waited for long without any progress, which may be now. */

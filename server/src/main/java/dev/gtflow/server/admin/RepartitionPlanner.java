@@ -66,7 +66,8 @@ final class RepartitionPlanner {
         request.partitionCount().orElse(oldOptions.defaultPartitionCount()),
         stageCounts,
         oldOptions.fusion(),
-        definition.computeNextGroupId());
+        definition.computeNextGroupId(),
+        oldOptions.checksRecords());
   }
 
   private static List<Integer> listPartitionCounts(ExecutionPlan plan) {

@@ -7,6 +7,7 @@ import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.internal.plan.Planner;
 import dev.gtflow.api.internal.plan.UpgradeChecker;
@@ -40,9 +41,11 @@ final class UpgradePlanner {
                 options.defaultPartitionCount(),
                 stageCounts,
                 options.fusion(),
-                definition.computeNextGroupId()),
+                definition.computeNextGroupId(),
+                options.checksRecords()),
             oldPlan.graph());
     UpgradeChecker.checkUpgrade(oldPlan, graph);
+    OrderOrigins.checkUpgrade(oldPlan, newPlan);
 
     ExecutionPlan plan = reuseGroupIds(newPlan, oldPlan);
 

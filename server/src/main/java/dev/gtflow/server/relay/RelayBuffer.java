@@ -8,6 +8,7 @@ import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.MemoryBudget;
+import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Futures;
@@ -88,10 +89,16 @@ final class RelayBuffer {
             .schedule(
                 MILLISECONDS.toNanos(RelayRequest.MAX_WAIT_MILLIS),
                 () -> handleTimeout(call, startNanos));
+    Cancellable blockReport =
+        context
+            .getLoop()
+            .schedule(
+                ProduceBatch.BLOCK_REPORT_DELAY.toNanos(), () -> reportBlock(request, startNanos));
     return call.response()
         .whenComplete(
             (unused, cause) -> {
               timeout.cancel();
+              blockReport.cancel();
               if (cause == null) {
                 blockedProducers.recordResponse(request.producerId());
               }
@@ -117,12 +124,15 @@ final class RelayBuffer {
   }
 
   /** A waiting client sends nothing more, so idle timers must not take its keys for silent. */
-  private void handleTimeout(Call call, long startNanos) {
-    RelayRequest request = call.request();
+  private void reportBlock(RelayRequest request, long startNanos) {
     long blockedNanos =
         blockedProducers.recordTimeout(
             request.producerId(), startNanos, context.getLoop().nowNanos());
     context.getSourceQueue(request.partition().sourceName()).reportBlockedProducer(blockedNanos);
+  }
+
+  private void handleTimeout(Call call, long startNanos) {
+    reportBlock(call.request(), startNanos);
     call.response()
         .completeExceptionally(
             Retries.createUnavailable("the source has not acknowledged the records yet"));

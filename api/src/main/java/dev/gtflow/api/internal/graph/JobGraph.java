@@ -1,5 +1,7 @@
 package dev.gtflow.api.internal.graph;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -76,5 +78,27 @@ public record JobGraph(List<Stage> stages, List<Channel> channels) {
         .filter(id -> getStableChannelName(id).equals(stableName))
         .boxed()
         .findFirst();
+  }
+
+  /** Returns whether the receiver of {@code channel} relies on the order of each of its keys. */
+  public boolean needsKeyOrder(Channel channel) {
+    Stage receiver = getStage(channel.toStage());
+    return switch (receiver.kind()) {
+      case REORDER, COMMIT_ORDER, COMMUTATIVE_AGGREGATE, IDEMPOTENT_AGGREGATE -> false;
+      default ->
+          receiver
+              .key()
+              .filter(key -> channel.type().ordering().equals(Ordering.ofKeys(key.name())))
+              .isPresent();
+    };
+  }
+
+  /** Returns the stages from the last keyed one before an ordered channel to its sender. */
+  public List<Stage> listOrderPath(Channel channel) {
+    Deque<Stage> path = new ArrayDeque<>(List.of(getStage(channel.fromStage())));
+    while (path.getFirst().key().isEmpty() && path.getFirst().kind() != StageKind.SOURCE) {
+      path.addFirst(getStage(getChannelsInto(path.getFirst().name()).get(0).fromStage()));
+    }
+    return List.copyOf(path);
   }
 }

@@ -62,6 +62,9 @@ final class LineageChecker {
     if (stage.kind() == StageKind.DEDUPLICATE) {
       checkSourceOrder(stage, merged);
     }
+    graph.getChannelsInto(stage.name()).stream()
+        .filter(graph::needsKeyOrder)
+        .forEach(channel -> checkSameKeySchema(stage, channel));
     if (stage.kind().removesRepeats()) {
       checkEqualRepeats(stage, merged);
     }
@@ -92,6 +95,17 @@ final class LineageChecker {
             + " pass both kinds of record through one flow to process, or use coProcessCommutative"
             + " if the result does not depend on how the inputs interleave",
         stage, first.orderedStages().stream().filter(second.orderedStages()::contains).findFirst());
+  }
+
+  private void checkSameKeySchema(Stage stage, Channel channel) {
+    addViolation(
+        "stage \"%s\" requires the order of its key, but stage \"%s\" partitions by a key of that name"
+            + " with another schema, which may split it; use one Key for both, or add reorder or"
+            + " commitArrivalOrder after keyBy",
+        stage,
+        Optional.of(graph.listOrderPath(channel).get(0))
+            .filter(origin -> !origin.key().equals(stage.key()))
+            .map(Stage::name));
   }
 
   private void checkSourceOrder(Stage stage, Lineage input) {

@@ -1,5 +1,6 @@
 package dev.gtflow.api.internal.plan;
 
+import dev.gtflow.api.internal.graph.Since;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,18 +11,31 @@ import java.util.TreeMap;
  * @param stagePartitionCounts overrides of {@code defaultPartitionCount}, by stage name
  * @param fusion whether processing stages may share a task
  * @param firstGroupId the group id of the first chain; the others follow consecutively
+ * @param checksRecords whether fused channels refuse records that cannot be encoded, and merging
+ *     ones carry each record's origin. It is false for a job that version 0.1.0 deployed, whose
+ *     code and stored records predate these checks
  */
 public record PlanOptions(
     int defaultPartitionCount,
     Map<String, Integer> stagePartitionCounts,
     boolean fusion,
-    int firstGroupId) {
+    int firstGroupId,
+    @Since(2) boolean checksRecords) {
   public static final int MAX_PARTITION_COUNT = 4096;
 
   public PlanOptions {
     stagePartitionCounts = Collections.unmodifiableMap(new TreeMap<>(stagePartitionCounts));
     checkPartitionCount(defaultPartitionCount);
     stagePartitionCounts.values().forEach(PlanOptions::checkPartitionCount);
+  }
+
+  /** Creates the options of a new job. */
+  public PlanOptions(
+      int defaultPartitionCount,
+      Map<String, Integer> stagePartitionCounts,
+      boolean fusion,
+      int firstGroupId) {
+    this(defaultPartitionCount, stagePartitionCounts, fusion, firstGroupId, true);
   }
 
   /** Returns options with one partition count for all stages and group ids from 0. */

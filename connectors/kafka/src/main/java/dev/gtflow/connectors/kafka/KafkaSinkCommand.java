@@ -2,6 +2,7 @@ package dev.gtflow.connectors.kafka;
 
 import com.fasterxml.jackson.core.JsonParser;
 import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.codec.Utf8;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.connectors.common.ConnectorException;
@@ -13,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -91,7 +93,7 @@ final class KafkaSinkCommand extends SinkCommand {
       parser.nextToken();
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
         if (parser.nextToken().isScalarValue() && field.equals(keyField)) {
-          return parser.getValueAsString();
+          return escapeInvalidBytes(parser.getValueAsString());
         }
         parser.skipChildren();
       }
@@ -100,5 +102,18 @@ final class KafkaSinkCommand extends SinkCommand {
     }
     throw new ConnectorException(
         "--key-field \"" + keyField + "\" is not a scalar field of " + schema.describeStructure());
+  }
+
+  /** Kafka's serializer would write "?" for each byte of invalid UTF-8, and so merge keys. */
+  private static @Nullable String escapeInvalidBytes(@Nullable String key) {
+    return key == null || Utf8.findUnpairedSurrogate(key, 0) < 0
+        ? key
+        : key.codePoints()
+            .mapToObj(
+                code ->
+                    Character.getType(code) == Character.SURROGATE
+                        ? "\\u%04X".formatted(code)
+                        : Character.toString(code))
+            .collect(Collectors.joining());
   }
 }

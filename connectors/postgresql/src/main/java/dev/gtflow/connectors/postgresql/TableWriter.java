@@ -25,6 +25,9 @@ final class TableWriter {
   /** An escaped backslash is matched too, so that the text after it is not taken for an escape. */
   private static final Pattern NUL_ESCAPE = Pattern.compile("\\\\(?:\\\\|(u0000))");
 
+  private static final Pattern INVALID_BYTE_ESCAPE =
+      Pattern.compile("\\\\(?:\\\\|uD[89AB]..\\\\u....|(uDC..))");
+
   /** The changes of values that the operator has accepted. */
   enum AllowedChange {
     REPLACE_NUL,
@@ -99,14 +102,20 @@ final class TableWriter {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     batch.writeJsonLines(output);
     String json = output.toString(StandardCharsets.UTF_8);
-    if (!allowedChanges.contains(AllowedChange.REPLACE_INVALID_UTF8)
-        && json.indexOf('\uFFFD') >= 0
-        && batch.hasInvalidText()) {
-      throw new ConnectorException(
-          "a record contains invalid UTF-8, which PostgreSQL cannot store; use --replace-invalid-utf8");
+    if (json.contains("\\uDC") && batch.hasInvalidText()) {
+      if (!allowedChanges.contains(AllowedChange.REPLACE_INVALID_UTF8)) {
+        throw new ConnectorException(
+            "a record contains invalid UTF-8, which PostgreSQL cannot store; use --replace-invalid-utf8");
+      }
+      json = replaceEscapes(json, INVALID_BYTE_ESCAPE);
     }
     return allowedChanges.contains(AllowedChange.REPLACE_NUL)
-        ? NUL_ESCAPE.matcher(json).replaceAll(match -> match.group(1) == null ? "$0" : "\uFFFD")
+        ? replaceEscapes(json, NUL_ESCAPE)
         : json;
+  }
+
+  /** Writes U+FFFD for each match of the first group of {@code pattern}. */
+  private static String replaceEscapes(String json, Pattern pattern) {
+    return pattern.matcher(json).replaceAll(match -> match.group(1) == null ? "$0" : "\uFFFD");
   }
 }

@@ -1,0 +1,62 @@
+package dev.gtflow.api.internal.plan;
+
+import dev.gtflow.api.graph.JobRejectedException;
+import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.graph.JobGraph;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An ordered record's origin is its partition in the last keyed stage. A later stage with the same
+ * key checks that the record's key selects that partition, since the key is otherwise out of order.
+ * The origin equals the partition of the record's task, until a stateless stage merges partitions.
+ */
+public final class OrderOrigins {
+  private OrderOrigins() {}
+
+  /** Returns whether each encoded record of {@code channel} starts with its origin. */
+  public static boolean carriesOrigin(ExecutionPlan plan, Channel channel) {
+    JobGraph graph = plan.graph();
+    return plan.options().checksRecords()
+        && Routing.of(graph, channel) == Routing.FORWARD
+        && plan.findSink(channel.toStage()).isEmpty()
+        && (isMergedBefore(plan, channel)
+            || plan.getChainOf(channel.toStage()).partitionCount() < countOrigins(plan, channel));
+  }
+
+  /** Returns whether one sender of an ordered channel has records of several origins. */
+  public static boolean isMergedBefore(ExecutionPlan plan, Channel channel) {
+    int originCount = countOrigins(plan, channel);
+    return plan.graph().listOrderPath(channel).stream()
+        .anyMatch(stage -> plan.getChainOf(stage.name()).partitionCount() < originCount);
+  }
+
+  /** Returns the partition count of the last keyed stage before an ordered channel. */
+  public static int countOrigins(ExecutionPlan plan, Channel channel) {
+    return plan.getChainOf(plan.graph().listOrderPath(channel).get(0).name()).partitionCount();
+  }
+
+  /** Throws {@link JobRejectedException} if {@code newPlan} would misread waiting records. */
+  public static void checkUpgrade(ExecutionPlan oldPlan, ExecutionPlan newPlan) {
+    List<String> violations = new ArrayList<>();
+    for (ChainPlan chain : oldPlan.chains()) {
+      for (ChannelPlan inbound : chain.inboundChannels()) {
+        newPlan
+            .graph()
+            .findChannelId(oldPlan.graph().getStableChannelName(inbound.id()))
+            .map(newPlan.graph().channels()::get)
+            .filter(
+                channel ->
+                    carriesOrigin(newPlan, channel) != carriesOrigin(oldPlan, inbound.channel()))
+            .ifPresent(
+                channel ->
+                    violations.add(
+                        channel
+                            + " starts or stops merging ordered partitions, which changes its records' format; first give the stages before it equal partition counts"));
+      }
+    }
+    if (!violations.isEmpty()) {
+      throw new JobRejectedException(violations);
+    }
+  }
+}
