@@ -1,6 +1,5 @@
 package dev.gtflow.control.leader;
 
-
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.Timeouts;
