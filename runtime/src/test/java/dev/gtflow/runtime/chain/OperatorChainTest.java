@@ -305,7 +305,7 @@ class OperatorChainTest {
   }
 
   @Test
-  void aFailureOnANullRecordNamesItsStage() {
+  void aNullRecordFailsTheStageThatEmitsIt() {
     Job job =
         (pipeline, parameters) ->
             readWords(pipeline, "first")
@@ -315,8 +315,8 @@ class OperatorChainTest {
     ChainInput input = createChain(job, createStore()).getSourceInput("first");
 
     assertThatThrownBy(() -> sendLines(input, List.of("a")))
-        .hasMessageStartingWith("stage \"trim\"")
-        .hasMessageEndingWith("on record null");
+        .hasMessageStartingWith("stage \"erase\"")
+        .hasMessageEndingWith("on record a");
   }
 
   private static Job createWindowJob(Duration idleTimeout) {
