@@ -12,7 +12,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.TlsSettings;
-import dev.gtflow.runtime.task.TaskSettings;
+import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.server.artifact.JobClassLoader;
 import dev.gtflow.server.http.DashboardFiles;
 import dev.gtflow.server.http.HttpRoute;

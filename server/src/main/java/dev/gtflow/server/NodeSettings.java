@@ -3,7 +3,7 @@ package dev.gtflow.server;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.runtime.sink.SinkSettings;
 import dev.gtflow.runtime.source.SourceSettings;
-import dev.gtflow.runtime.task.TaskSettings;
+import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.storage.StorageSettings;
 
 /** What a {@link Node} needs besides its environment. */

@@ -5,7 +5,7 @@ import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.runtime.checkpoint.CheckpointLimits;
 import dev.gtflow.runtime.sink.SinkSettings;
 import dev.gtflow.runtime.source.SourceSettings;
-import dev.gtflow.runtime.task.TaskSettings;
+import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.gtflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.control.ControlSettings;
-import dev.gtflow.runtime.task.TaskState;
+import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.server.Node;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;

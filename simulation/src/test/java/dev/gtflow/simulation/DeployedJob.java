@@ -20,7 +20,7 @@ import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.runtime.task.JobDefinitions;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.server.relay.NumberedRecords;
 import dev.gtflow.server.relay.RelayClient;
 import dev.gtflow.simulator.SimulatedProcess;

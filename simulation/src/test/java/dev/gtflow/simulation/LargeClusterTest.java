@@ -11,7 +11,7 @@ import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.runtime.sink.SinkSettings;
 import dev.gtflow.runtime.source.SourceSettings;
-import dev.gtflow.runtime.task.TaskSettings;
+import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.storage.StorageSettings;
 import java.time.Duration;

@@ -8,7 +8,7 @@ import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.LogCatalog;
-import dev.gtflow.runtime.task.JobDefinitions;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.HashSet;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.control.metadata.Failover;
-import dev.gtflow.runtime.task.TaskStatus;
+import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.Collections;

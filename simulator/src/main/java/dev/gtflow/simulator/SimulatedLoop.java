@@ -78,6 +78,15 @@ final class SimulatedLoop implements EventLoop {
     return timer;
   }
 
+  /** A test may call any class between the actions of its process. */
+  @Override
+  public void checkCurrentThread() {
+    if (process.isRunningAction() && !isRunningAction) {
+      throw new IllegalStateException(
+          "state of one loop was accessed on another loop of its process");
+    }
+  }
+
   @Override
   public void close() {
     isClosed = true;

@@ -202,6 +202,10 @@ public final class SimulatedProcess implements Environment {
     resumeActions.add(action);
   }
 
+  boolean isRunningAction() {
+    return RUNNING.get() == this;
+  }
+
   void runAction(Runnable action) {
     RUNNING.set(this);
     try {

@@ -21,6 +21,12 @@ public interface EventLoop extends Executor {
     return intervalNanos - Math.floorMod(nowNanos(), intervalNanos);
   }
 
+  /**
+   * Throws an {@link IllegalStateException} if the caller runs on another loop or thread. It costs
+   * one comparison; call it for each message or batch, not for each record.
+   */
+  void checkCurrentThread();
+
   /** Runs the actions already submitted, drops timers and ignores later submissions. */
   void close();
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,9 @@ final class ExecutorLoop implements EventLoop {
   private final ScheduledExecutorService executor;
   private final Runnable shutdown;
   private final Consumer<Throwable> haltHandler;
+
+  /** Known from the first action on. */
+  private volatile @Nullable Thread thread;
 
   ExecutorLoop(
       ScheduledExecutorService executor, Runnable shutdown, Consumer<Throwable> haltHandler) {
@@ -52,11 +56,26 @@ final class ExecutorLoop implements EventLoop {
   }
 
   @Override
+  public void checkCurrentThread() {
+    Thread expected = thread;
+    if (expected != null && !expected.equals(Thread.currentThread())) {
+      throw new IllegalStateException(
+          "state of thread "
+              + expected.getName()
+              + " was accessed on thread "
+              + Thread.currentThread().getName());
+    }
+  }
+
+  @Override
   public void close() {
     shutdown.run();
   }
 
   private void runAction(Runnable action) {
+    if (thread == null) {
+      thread = Thread.currentThread();
+    }
     try {
       action.run();
     } catch (RuntimeException | Error e) {

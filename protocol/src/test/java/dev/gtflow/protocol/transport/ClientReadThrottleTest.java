@@ -33,6 +33,9 @@ class ClientReadThrottleTest {
     }
 
     @Override
+    public void checkCurrentThread() {}
+
+    @Override
     public void close() {}
   }
 

@@ -14,7 +14,7 @@ import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.rpc.Messenger;
-import dev.gtflow.runtime.task.NodeServices;
+import dev.gtflow.runtime.node.NodeServices;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -7,6 +7,9 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.OperatorChain;
+import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.spec.TaskPhase;
+import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
@@ -22,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * loop regularly, so acknowledgments and checkpoints are not held up by a backlog.
  */
 final class ChainDriver implements TaskComponent {
-  static final String SECTION_NAME = "chain";
 
   private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 

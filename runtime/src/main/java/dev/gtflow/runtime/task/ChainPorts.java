@@ -6,6 +6,8 @@ import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.channel.ChannelContext;
 import dev.gtflow.runtime.channel.OutboundChannel;
+import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.spec.TaskSpec;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -3,6 +3,8 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.runtime.checkpoint.Committer;
+import dev.gtflow.runtime.monitor.CommitTiming;
+import dev.gtflow.runtime.monitor.TaskMonitor;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -11,14 +13,6 @@ import java.util.function.Consumer;
 
 /** Decides when a task commits: at the tick that follows a change, or earlier on request. */
 final class CommitScheduler {
-  static final long NO_CHANGE = -1;
-
-  /**
-   * The last finished commit, and the start of the oldest one in flight or {@link Network#NEVER}.
-   */
-  record Timing(long lastDurationNanos, long lastEndNanos, long pendingStartNanos) {
-    static final Timing NONE = new Timing(0, Network.NEVER, Network.NEVER);
-  }
 
   private final Committer committer;
   private final EventLoop loop;
@@ -29,10 +23,10 @@ final class CommitScheduler {
   private final Deque<Long> inFlightChangeNanos = new ArrayDeque<>();
 
   private final Deque<Long> inFlightStartNanos = new ArrayDeque<>();
-  private Timing timing = Timing.NONE;
+  private CommitTiming timing = CommitTiming.NONE;
   private CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> nextCommit = new CompletableFuture<>();
-  private long firstChangeNanos = NO_CHANGE;
+  private long firstChangeNanos = TaskMonitor.NO_CHANGE;
   private boolean isCommitDue;
   private long commitCount;
 
@@ -54,7 +48,7 @@ final class CommitScheduler {
     return committer.hasChanges() ? nextCommit : lastCommit;
   }
 
-  Timing getTiming() {
+  CommitTiming getTiming() {
     return timing;
   }
 
@@ -62,7 +56,10 @@ final class CommitScheduler {
     return commitCount;
   }
 
-  /** Returns when the oldest change that is not committed was made, or {@link #NO_CHANGE}. */
+  /**
+   * Returns when the oldest change that is not committed was made, or {@link
+   * TaskMonitor#NO_CHANGE}.
+   */
   long getOldestChangeNanos() {
     return inFlightChangeNanos.isEmpty() ? firstChangeNanos : inFlightChangeNanos.getFirst();
   }
@@ -71,10 +68,10 @@ final class CommitScheduler {
   void commitIfDue() {
     if (!committer.hasChanges()) {
       isCommitDue = false;
-      firstChangeNanos = NO_CHANGE;
+      firstChangeNanos = TaskMonitor.NO_CHANGE;
       return;
     }
-    boolean isFirstChange = firstChangeNanos == NO_CHANGE;
+    boolean isFirstChange = firstChangeNanos == TaskMonitor.NO_CHANGE;
     if (isFirstChange) {
       firstChangeNanos = loop.nowNanos();
     }
@@ -95,9 +92,9 @@ final class CommitScheduler {
     inFlightChangeNanos.add(firstChangeNanos);
     inFlightStartNanos.add(loop.nowNanos());
     timing =
-        new Timing(
+        new CommitTiming(
             timing.lastDurationNanos(), timing.lastEndNanos(), inFlightStartNanos.getFirst());
-    firstChangeNanos = NO_CHANGE;
+    firstChangeNanos = TaskMonitor.NO_CHANGE;
     isCommitDue = false;
     committed.whenComplete(
         (ignored, failure) -> {
@@ -108,7 +105,7 @@ final class CommitScheduler {
           inFlightChangeNanos.removeFirst();
           long nowNanos = loop.nowNanos();
           timing =
-              new Timing(
+              new CommitTiming(
                   nowNanos - inFlightStartNanos.removeFirst(),
                   nowNanos,
                   Objects.requireNonNullElse(inFlightStartNanos.peekFirst(), Network.NEVER));

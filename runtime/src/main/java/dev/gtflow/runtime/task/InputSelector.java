@@ -11,6 +11,8 @@ import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.runtime.chain.ChainInput;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.channel.InputBacklog;
+import dev.gtflow.runtime.spec.TaskPhase;
+import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,7 +1,8 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.runtime.channel.OutboundChannel;
-import dev.gtflow.runtime.task.WatermarkService.WatermarkAges;
+import dev.gtflow.runtime.spec.TaskSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * timers can tell a silent key from one whose records wait. It polls the task's senders, and they
  * theirs, but only while an idle timer is due. See journal/timers.md.
  */
-final class InputWatermark implements TaskComponent {
+public final class InputWatermark implements TaskComponent {
   private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Bounds the requests of a task with hundreds of senders. */
@@ -46,8 +47,10 @@ final class InputWatermark implements TaskComponent {
   }
 
   private final Task task;
-  private final TaskHandle handle;
-  private final List<WatermarkService.GetWatermark> requests;
+  private final TaskSpec spec;
+  private final HostPort host;
+  private final ClusterClock clock;
+  private final List<GetWatermark> requests;
   private final List<SourceQueue> sourceQueues = new ArrayList<>();
 
   /** For each outbound channel, the latest watermark whose output the receivers have processed. */
@@ -59,10 +62,12 @@ final class InputWatermark implements TaskComponent {
   private long interruptionNanos;
   private long nextPollNanos = Long.MIN_VALUE;
 
-  InputWatermark(Task task, TaskHandle handle) {
+  InputWatermark(Task task, TaskSpec spec, HostPort host, ClusterClock clock) {
     this.task = task;
-    this.handle = handle;
-    requests = WatermarkService.listRequests(handle.getSpec());
+    this.spec = spec;
+    this.host = host;
+    this.clock = clock;
+    requests = GetWatermark.listRequests(spec);
   }
 
   SourceQueue createSourceQueue() {
@@ -99,16 +104,14 @@ final class InputWatermark implements TaskComponent {
   }
 
   /** Waits for a poll, but not for the delivery of its output, which a backlog may delay. */
-  CompletableFuture<WatermarkAges> answerReceiver(int channelId) {
+  public CompletableFuture<WatermarkAges> answerReceiver(int channelId) {
     pollIfDue();
     return poll.thenApply(ignored -> getDeliveredAges(channelId));
   }
 
   private WatermarkAges getDeliveredAges(int channelId) {
     Watermark delivered =
-        channelId == WatermarkService.RELAY_CHANNEL_ID
-            ? confirmed
-            : deliveredByChannel.get(channelId);
+        channelId == GetWatermark.RELAY_CHANNEL_ID ? confirmed : deliveredByChannel.get(channelId);
     // An interruption that lasts until now permits no deadline.
     return delivered == null || !task.isProcessing()
         ? new WatermarkAges(0, 0)
@@ -125,20 +128,8 @@ final class InputWatermark implements TaskComponent {
     // A task that is cut off or superseded gets no input, although its keys may be active.
     poll =
         task.confirmOwnership()
-            .thenCompose(ignored -> task.getLoop().callMainLoop(this::askSenders))
+            .thenCompose(ignored -> task.getLoop().callMainLoop(() -> host.askSenders(requests)))
             .thenAccept(answers -> finishPoll(startNanos, answers));
-  }
-
-  /** Runs on the main loop. The empty call passes on the input that the mailbox holds. */
-  private CompletableFuture<List<WatermarkAges>> askSenders() {
-    return handle
-        .call(target -> CompletableFuture.completedFuture(true))
-        .handle((ignored, failure) -> failure == null)
-        .thenCompose(
-            isDelivered ->
-                isDelivered
-                    ? WatermarkService.askSenders(handle.getServices(), requests)
-                    : CompletableFuture.completedFuture(List.of(new WatermarkAges(0, 0))));
   }
 
   private void finishPoll(long startNanos, List<WatermarkAges> answers) {
@@ -166,9 +157,8 @@ final class InputWatermark implements TaskComponent {
 
   /** What an overdue timer has yet to emit is waiting input for the channel's receivers. */
   private Watermark limitByTimers(Watermark watermark, ChainDriver chain, OutboundChannel channel) {
-    String stageName =
-        handle.getSpec().plan().graph().channels().get(channel.getDescriptor().id()).fromStage();
-    long nowMillis = handle.getServices().clock().getTimeMillis();
+    String stageName = spec.plan().graph().channels().get(channel.getDescriptor().id()).fromStage();
+    long nowMillis = clock.getTimeMillis();
     long timerMillis = Math.max(0, chain.getOperators().getEarliestOutputMillis(stageName));
     long overdueNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, nowMillis - timerMillis + 1));
     return watermark.merge(nowNanos() - overdueNanos, watermark.interruptionNanos());

@@ -17,7 +17,16 @@ import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.Committer;
+import dev.gtflow.runtime.checkpoint.SectionNames;
 import dev.gtflow.runtime.checkpoint.TaskLog;
+import dev.gtflow.runtime.monitor.TaskMonitor;
+import dev.gtflow.runtime.monitor.TaskState;
+import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.node.TaskErrors;
+import dev.gtflow.runtime.restore.StateImport;
+import dev.gtflow.runtime.restore.TaskRestorer;
+import dev.gtflow.runtime.spec.TaskPhase;
+import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
@@ -28,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,13 +47,14 @@ import org.slf4j.LoggerFactory;
  * One epoch of a task, on its own loop. It restores from the checkpoint log, then alternates
  * between processing input and committing, until it is stopped or suspended.
  */
-final class Task implements TaskContext, ChannelContext {
+public final class Task implements TaskContext, ChannelContext {
   private static final Logger LOG = LoggerFactory.getLogger(Task.class);
 
   private final TaskSpec spec;
   private final NodeServices services;
   private final StateMemory stateMemory;
-  private final TaskHandle handle;
+  private final HostPort host;
+  private final TaskLifecycle lifecycle = new TaskLifecycle();
   private final TaskLoop loop;
   private final SpillFile spillFile;
   private final TaskMonitor monitor;
@@ -56,35 +67,40 @@ final class Task implements TaskContext, ChannelContext {
   private @Nullable TaskLog checkpointLog;
   private @Nullable ChainDriver chain;
   private @Nullable CommitScheduler commits;
-  private @Nullable String suspensionCause;
   private @Nullable TaskDrain drain;
   private TaskPhase phase;
 
-  /** Whether the task has failed, and waits to be restarted on another node. */
-  private boolean isMoving;
-
-  Task(TaskSpec spec, NodeServices services, StateMemory stateMemory, TaskHandle handle) {
+  /** Called on the main loop. */
+  public Task(
+      TaskSpec spec,
+      TaskPhase phase,
+      NodeServices services,
+      HostPort host,
+      StateMemory stateMemory,
+      String spillPath) {
     this.spec = spec;
     this.services = services;
     this.stateMemory = stateMemory.forJob(spec.job().name());
-    this.handle = handle;
-    phase = handle.getPhase();
+    this.host = host;
+    this.phase = phase;
     EventLoop thread = services.environment().createLoop(spec.getLoopName());
     loop = new TaskLoop(thread, services.getMainLoop(), this::makeProgress);
-    spillFile =
-        new SpillFile(
-            services.environment().getDisk(), spec.getSpillPath(handle.getSerialNumber()));
+    spillFile = new SpillFile(services.environment().getDisk(), spillPath);
     monitor = new TaskMonitor(spec, spillFile, loop.nowNanos());
-    ports = new ChainPorts(spec, services, this, new InputWatermark(this, handle));
+    ports =
+        new ChainPorts(
+            spec, services, this, new InputWatermark(this, spec, host, services.clock()));
     channels = ports.getChannels();
   }
 
   /** Starts the restore. The log is recovered while {@code code}, if the task runs any, loads. */
-  void start(List<TaskPlugin> plugins, Optional<CompletableFuture<LoadedJob>> code) {
+  public void start(
+      Consumer<TaskContext> componentInstaller, Optional<CompletableFuture<LoadedJob>> code) {
+    loop.checkCurrentThread();
     channels.addParticipants(this, spec.plan().graph());
     addComponent(ports.getWatermark());
     if (!spec.isImporting()) {
-      plugins.forEach(plugin -> plugin.install(this));
+      componentInstaller.accept(this);
     }
     CompletableFuture<Void> chainCreated = new CompletableFuture<>();
     code.ifPresentOrElse(
@@ -101,28 +117,31 @@ final class Task implements TaskContext, ChannelContext {
                 // A partly restored task would show readers and peers less than was committed.
                 closeComponents();
               }
-              executeOnMainLoop(handle::finishRestore);
+              executeOnMainLoop(() -> host.openMailbox(loop, this::requestCheckpoint));
             });
   }
 
   /** Called on the main loop. */
-  void stop() {
+  public void stop() {
     loop.closeAfter(this::closeComponents);
   }
 
-  TaskMonitor getMonitor() {
+  public TaskMonitor getMonitor() {
     return monitor;
   }
 
-  TaskChannels getChannels() {
+  public TaskChannels getChannels() {
+    loop.checkCurrentThread();
     return channels;
   }
 
-  <C extends TaskComponent> Optional<C> findComponent(Class<C> type) {
+  public <C extends TaskComponent> Optional<C> findComponent(Class<C> type) {
+    loop.checkCurrentThread();
     return Optional.ofNullable(components.get(type)).map(type::cast);
   }
 
-  void setPhase(TaskPhase newPhase) {
+  public void setPhase(TaskPhase newPhase) {
+    loop.checkCurrentThread();
     if (!phase.isOpen()) {
       ports.getWatermark().recordInterruption();
     }
@@ -138,9 +157,10 @@ final class Task implements TaskContext, ChannelContext {
     return !phase.isOpen() || (chain != null && chain.getInputs().getBacklogBytes() > 0);
   }
 
-  CompletableFuture<DrainTask.Response> drain(DrainTask request) {
+  public CompletableFuture<DrainTask.Response> drain(DrainTask request) {
+    loop.checkCurrentThread();
     if (request.jobVersion() != phase.jobVersion() || request.epoch() != spec.epoch()) {
-      throw LocalTasks.createUnavailableError(spec.id(), "has another epoch or job version");
+      throw TaskErrors.createUnavailableError(spec.id(), "has another epoch or job version");
     }
     if (!request.areSendersDrained()) {
       drain = drain != null && drain.getRound() >= request.round() ? drain : null;
@@ -153,7 +173,8 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   /** Completes when the output of all input processed so far is committed and acknowledged. */
-  CompletableFuture<Void> flush() {
+  public CompletableFuture<Void> flush() {
+    loop.checkCurrentThread();
     if (commits == null || !isProcessing()) {
       return CompletableFuture.failedFuture(createNotProcessingError());
     }
@@ -212,6 +233,7 @@ final class Task implements TaskContext, ChannelContext {
 
   @Override
   public void addComponent(TaskComponent component) {
+    loop.checkCurrentThread();
     if (components.putIfAbsent(component.getClass(), component) != null) {
       throw new IllegalStateException("the task already has a " + component.getClass().getName());
     }
@@ -219,6 +241,7 @@ final class Task implements TaskContext, ChannelContext {
 
   @Override
   public void addParticipant(String sectionName, CheckpointParticipant participant) {
+    loop.checkCurrentThread();
     if (participants.putIfAbsent(sectionName, participant) != null) {
       throw new IllegalStateException("section \"" + sectionName + "\" already has an owner");
     }
@@ -242,8 +265,7 @@ final class Task implements TaskContext, ChannelContext {
   @Override
   public CompletableFuture<Boolean> hasOutputLog(String sinkName) {
     LogId id = new LogId(spec.id(), LogId.Kind.OUTPUT, sinkName);
-    return loop.callMainLoop(
-        () -> handle.whenOwner().thenApply(ignored -> services.logService().exists(id)));
+    return loop.callMainLoop(() -> host.hasLog(id));
   }
 
   @Override
@@ -285,7 +307,7 @@ final class Task implements TaskContext, ChannelContext {
 
   @Override
   public long getCheckpointIntervalNanos() {
-    return handle.getMailbox().getTickIntervalNanos();
+    return host.getTickIntervalNanos();
   }
 
   @Override
@@ -298,6 +320,7 @@ final class Task implements TaskContext, ChannelContext {
 
   @Override
   public void requestCheckpoint() {
+    loop.checkCurrentThread();
     if (commits != null) {
       commits.requestCommit();
     }
@@ -305,22 +328,24 @@ final class Task implements TaskContext, ChannelContext {
 
   @Override
   public void suspend(String cause) {
-    if (suspensionCause == null) {
-      LOG.error("task {} of job {} is suspended: {}", spec.id(), spec.job().name(), cause);
-      suspensionCause = cause;
-      List.copyOf(pendingFlushes)
-          .forEach(flush -> flush.completeExceptionally(createNotProcessingError()));
+    loop.checkCurrentThread();
+    if (lifecycle.trySuspend(cause)) {
+      reportSuspension(cause);
     }
   }
 
+  private void reportSuspension(String cause) {
+    LOG.error("task {} of job {} is suspended: {}", spec.id(), spec.job().name(), cause);
+    List.copyOf(pendingFlushes)
+        .forEach(flush -> flush.completeExceptionally(createNotProcessingError()));
+  }
+
   private TaskState getState() {
-    if (suspensionCause != null) {
-      return isMoving ? TaskState.RESTORING : TaskState.SUSPENDED;
-    }
-    if (commits == null) {
-      return TaskState.RESTORING;
-    }
-    return chain == null && spec.isReadOnly() ? TaskState.READ_ONLY : TaskState.RUNNING;
+    return switch (lifecycle.getState()) {
+      case RESTORING, MOVING -> TaskState.RESTORING;
+      case RESTORED -> chain == null && spec.isReadOnly() ? TaskState.READ_ONLY : TaskState.RUNNING;
+      case SUSPENDED -> TaskState.SUSPENDED;
+    };
   }
 
   private void createChain(CompletableFuture<LoadedJob> code, CompletableFuture<Void> created) {
@@ -332,12 +357,11 @@ final class Task implements TaskContext, ChannelContext {
               new ChainDriver(
                   spec, phase, code.join(), ports, stateMemory, spillFile, loop, services);
           addComponent(driver);
-          addParticipant(ChainDriver.SECTION_NAME, driver.getStore());
+          addParticipant(SectionNames.KEYED_STATE, driver.getStore());
           addParticipant(InputBacklog.SECTION_NAME, driver.getInputs().getBacklog());
           chain = driver;
           monitor.setRecordCounts(driver::getRecordCounts);
-          executeOnMainLoop(() -> handle.getGauges().addListGauges(driver.getStore()));
-          executeOnMainLoop(() -> handle.getGauges().addRecordCountGauges(driver::getRecordCounts));
+          executeOnMainLoop(() -> host.addChainGauges(driver.getStore(), driver::getRecordCounts));
         });
     created.complete(null);
   }
@@ -349,20 +373,35 @@ final class Task implements TaskContext, ChannelContext {
               new ForwardingCommitter(
                   channels.getInboundChannels(), channels.getOutboundChannels()));
     }
-    TaskRestorer restorer = new TaskRestorer(handle, loop, participants, stateMemory);
+    TaskRestorer restorer = new TaskRestorer(spec, participants, services.metrics());
     CompletableFuture<Void> copied =
-        chainCreated.thenCompose(ignored -> restorer.copyCheckpoints());
+        chainCreated.thenCompose(
+            ignored ->
+                restorer.copyCheckpoints(index -> loop.callMainLoopNow(host::readCopiedPage)));
     return openLog(new LogId(spec.id(), LogId.Kind.CHECKPOINT))
         .thenCombine(copied, (log, ignored) -> log)
         .thenCompose(
             log -> {
               checkpointLog = log;
-              return restorer.restoreState(log, chain);
+              return chain != null && spec.isImporting()
+                  ? importState(chain).thenCompose(imported -> restorer.writeSnapshot(log))
+                  : restorer.replayLog(log);
             });
   }
 
+  private CompletableFuture<Void> importState(ChainDriver driver) {
+    return new StateImport(
+            spec,
+            driver.getOperators(),
+            driver.getStore(),
+            driver.getInputs().getBacklog(),
+            stateMemory,
+            source -> index -> loop.callMainLoopNow(() -> host.readImportedPage(source, index)))
+        .importState();
+  }
+
   private CompletableFuture<TaskLog> openLog(LogId id) {
-    return loop.callMainLoop(() -> handle.openLog(id));
+    return loop.callMainLoop(() -> host.openLog(id).thenApply(log -> new LogBridge(log, loop)));
   }
 
   private CompletableFuture<Void> finishRestore() {
@@ -372,8 +411,9 @@ final class Task implements TaskContext, ChannelContext {
 
   private void startCommitting(Committer committer) {
     ports.getWatermark().recordInterruption();
-    Runnable requestTick = () -> executeOnMainLoop(() -> handle.getMailbox().scheduleTick());
+    Runnable requestTick = () -> executeOnMainLoop(host::scheduleTick);
     commits = new CommitScheduler(committer, loop, requestTick, services.environment()::halt);
+    lifecycle.finishRestore();
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNanos() - monitor.getStartNanos());
     LOG.info("restored task {} in epoch {} in {} ms", spec.id(), spec.epoch(), elapsedMillis);
   }
@@ -399,11 +439,11 @@ final class Task implements TaskContext, ChannelContext {
             ports.getQueuedBytes() + (chain == null ? 0 : chain.getInputs().getBacklogBytes()),
             channels.getRetainedBytes(),
             commits == null || !spec.isCheckpointed() ? 0 : commits.getCommitCount(),
-            commits == null ? CommitScheduler.NO_CHANGE : commits.getOldestChangeNanos()));
+            commits == null ? TaskMonitor.NO_CHANGE : commits.getOldestChangeNanos()));
   }
 
   private void processAndCommit(CommitScheduler scheduler) {
-    if (scheduler.getOldestChangeNanos() != CommitScheduler.NO_CHANGE) {
+    if (scheduler.getOldestChangeNanos() != TaskMonitor.NO_CHANGE) {
       ports.getWatermark().checkDelay(scheduler.getOldestChangeNanos());
     }
     if (chain != null && (drain == null || drain.isProcessing())) {
@@ -423,7 +463,9 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   private boolean mayCommit() {
-    return phase.mayCommit() && (isProcessing() || (suspensionCause == null && isRetired()));
+    return phase.mayCommit()
+        && (isProcessing()
+            || (lifecycle.getState() == TaskLifecycle.State.RESTORED && isRetired()));
   }
 
   /** After a failure the state in memory is undefined, so it is never committed. */
@@ -452,23 +494,19 @@ final class Task implements TaskContext, ChannelContext {
     FailureOrigin origin = FailureOrigin.classifyFailure(failure);
     if (origin == FailureOrigin.JOB) {
       suspend(cause);
-    } else if (suspensionCause == null) {
-      suspensionCause = "it moves to another node, because " + cause;
-      isMoving = true;
+    } else if (lifecycle.tryStartMove(cause)) {
+      Runnable onRecurrence =
+          () -> {
+            lifecycle.suspendInsteadOfMoving(cause);
+            reportSuspension(cause);
+          };
       executeOnMainLoop(
-          () ->
-              handle.reportFailure(
-                  origin == FailureOrigin.NODE,
-                  () -> {
-                    suspensionCause = null;
-                    isMoving = false;
-                    suspend(cause);
-                  }));
+          () -> host.reportFailure(origin == FailureOrigin.NODE, () -> loop.execute(onRecurrence)));
     }
   }
 
   private Optional<String> findStallCause() {
-    Optional<String> cause = Optional.ofNullable(suspensionCause);
+    Optional<String> cause = lifecycle.getFailureCause();
     for (OutboundChannel channel : channels.getOutboundChannels()) {
       cause = cause.or(channel::getStallCause);
     }
@@ -479,11 +517,12 @@ final class Task implements TaskContext, ChannelContext {
   }
 
   private RequestException createNotProcessingError() {
-    if (isMoving) {
-      return LocalTasks.createUnavailableError(spec.id(), "is moving");
+    if (lifecycle.getState() == TaskLifecycle.State.MOVING) {
+      return TaskErrors.createUnavailableError(spec.id(), "is moving");
     }
-    String reason = suspensionCause == null ? "is read-only" : "is suspended: " + suspensionCause;
-    return new RequestException(TaskHost.TASK_NOT_PROCESSING, "task " + spec.id() + " " + reason);
+    String reason =
+        lifecycle.getFailureCause().map(cause -> "is suspended: " + cause).orElse("is read-only");
+    return new RequestException(TaskErrors.TASK_NOT_PROCESSING, "task " + spec.id() + " " + reason);
   }
 
   private void closeComponents() {

@@ -15,12 +15,17 @@ import dev.gtflow.runtime.channel.ChannelMetrics;
 import dev.gtflow.runtime.channel.DataFrame;
 import dev.gtflow.runtime.channel.InboundChannel;
 import dev.gtflow.runtime.channel.OutboundChannel;
+import dev.gtflow.runtime.checkpoint.SectionNames;
+import dev.gtflow.runtime.node.ChannelMemory;
+import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.spec.TaskSettings;
+import dev.gtflow.runtime.spec.TaskSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
 /** The ends of all channels of one task, in the order of its chain's plan. */
-final class TaskChannels {
+public final class TaskChannels {
   private final List<InboundChannel> inboundChannels = new ArrayList<>();
   private final List<OutboundChannel> outboundChannels = new ArrayList<>();
   private final List<BufferLimit> limits = new ArrayList<>();
@@ -65,22 +70,22 @@ final class TaskChannels {
     return inboundChannels;
   }
 
-  List<OutboundChannel> getOutboundChannels() {
+  public List<OutboundChannel> getOutboundChannels() {
     return outboundChannels;
-  }
-
-  static boolean isChannelSection(String name) {
-    return name.startsWith("in/") || name.startsWith("out/");
   }
 
   void addParticipants(TaskContext context, JobGraph graph) {
     for (InboundChannel channel : inboundChannels) {
       context.addParticipant(
-          "in/" + graph.getStableChannelName(channel.getDescriptor().id()), channel);
+          SectionNames.INBOUND_CHANNEL_PREFIX
+              + graph.getStableChannelName(channel.getDescriptor().id()),
+          channel);
     }
     for (OutboundChannel channel : outboundChannels) {
       context.addParticipant(
-          "out/" + graph.getStableChannelName(channel.getDescriptor().id()), channel);
+          SectionNames.OUTBOUND_CHANNEL_PREFIX
+              + graph.getStableChannelName(channel.getDescriptor().id()),
+          channel);
     }
   }
 
@@ -89,13 +94,13 @@ final class TaskChannels {
   }
 
   /** Removes every channel, so that its memory is free and later frames are ignored. */
-  void clear() {
+  public void clear() {
     inboundChannels.clear();
     outboundChannels.clear();
     limits.forEach(BufferLimit::close);
   }
 
-  void onData(Peer sender, DataFrame frame) {
+  public void onData(Peer sender, DataFrame frame) {
     for (InboundChannel channel : inboundChannels) {
       if (channel.getDescriptor().id() == frame.header().channelId()) {
         channel.onFrame(sender, frame);
@@ -103,7 +108,7 @@ final class TaskChannels {
     }
   }
 
-  void onAck(AckFrame ack) {
+  public void onAck(AckFrame ack) {
     for (OutboundChannel channel : outboundChannels) {
       if (channel.getDescriptor().id() == ack.header().channelId()) {
         channel.onAck(ack);
@@ -111,11 +116,11 @@ final class TaskChannels {
     }
   }
 
-  void onDisconnect(Peer peer) {
+  public void onDisconnect(Peer peer) {
     outboundChannels.forEach(channel -> channel.onDisconnect(peer));
   }
 
-  void setReceivers(int groupId, List<Owner> locations) {
+  public void setReceivers(int groupId, List<Owner> locations) {
     for (OutboundChannel channel : outboundChannels) {
       if (channel.getDescriptor().receiverGroupId() == groupId) {
         channel.setReceivers(locations);

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  * A task's view of its loop. It lets the task make progress after every action, hands what the
  * action produced to the main loop in one wake-up, and drops actions once the task has stopped.
  */
-final class TaskLoop implements EventLoop {
+public final class TaskLoop implements EventLoop {
   private final EventLoop loop;
   private final EventLoop mainLoop;
   private final Runnable afterEachAction;
@@ -40,6 +40,11 @@ final class TaskLoop implements EventLoop {
   }
 
   @Override
+  public void checkCurrentThread() {
+    loop.checkCurrentThread();
+  }
+
+  @Override
   public void close() {
     closeAfter(() -> {});
   }
@@ -54,6 +59,7 @@ final class TaskLoop implements EventLoop {
   }
 
   void executeOnMainLoop(Runnable action) {
+    loop.checkCurrentThread();
     outbox.add(action);
   }
 

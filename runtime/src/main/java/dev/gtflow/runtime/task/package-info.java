@@ -1,5 +1,5 @@
 /**
- * Runs the tasks assigned to a node. {@link dev.gtflow.runtime.task.TaskHost} and each task's
- * handle live on the main loop; the task itself, with all user code, lives on a loop of its own.
+ * One epoch of a task. Every class runs on the task's own loop, and reaches its host only through
+ * {@link dev.gtflow.runtime.task.HostPort}.
  */
 package dev.gtflow.runtime.task;

@@ -2,7 +2,7 @@ package dev.gtflow.runtime.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gtflow.runtime.task.TaskSettings;
+import dev.gtflow.runtime.spec.TaskSettings;
 import org.junit.jupiter.api.Test;
 
 class SourceSettingsTest {

@@ -20,7 +20,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
-import dev.gtflow.runtime.task.TaskHost;
+import dev.gtflow.runtime.host.TaskHost;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -8,8 +8,8 @@ import dev.gtflow.protocol.admin.FindJob;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.runtime.task.JobDefinitions;
-import dev.gtflow.runtime.task.TaskState;
+import dev.gtflow.runtime.monitor.TaskState;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 

@@ -5,7 +5,7 @@ import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.runtime.task.JobDefinitions;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

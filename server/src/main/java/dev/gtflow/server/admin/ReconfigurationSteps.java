@@ -10,7 +10,7 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.runtime.task.JobDefinitions;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;

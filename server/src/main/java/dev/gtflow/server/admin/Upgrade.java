@@ -14,7 +14,7 @@ import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.runtime.task.JobDefinitions;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.server.artifact.JobBuilder;
 import java.util.ArrayList;
 import java.util.List;

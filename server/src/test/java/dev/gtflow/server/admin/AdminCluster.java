@@ -25,7 +25,7 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.runtime.task.TaskSettings;
+import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.NodeSettings;
 import dev.gtflow.simulator.SimulatedDisk;

@@ -8,7 +8,7 @@ import dev.gtflow.api.Job;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.operator.Output;
-import dev.gtflow.runtime.task.TaskSettings;
+import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.Simulator;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.admin.TaskSummary;
-import dev.gtflow.runtime.task.TaskSettings;
+import dev.gtflow.runtime.spec.TaskSettings;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -17,7 +17,7 @@ import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.JobState;
-import dev.gtflow.runtime.task.TaskSettings;
+import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,0 +1,44 @@
+package dev.gtflow.runtime.host;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.gtflow.runtime.spec.TaskSettings;
+
+/**
+ * The checkpoint intervals of one job. Each is the configured interval times a power of two, so the
+ * ticks of all tasks and producers coincide. A checkpoint costs two messages per member of its
+ * stripe, whatever its size, so the intervals grow with the stripe width and with the tasks per
+ * machine. See journal/checkpoint-intervals.md.
+ *
+ * @param phaseNanos how long after a multiple of the interval a tick falls. Producers send at round
+ *     wall-clock times, and their batches should arrive just before a tick.
+ */
+record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNanos) {
+  /** With narrow stripes, a longer source interval saves too little to pay for its latency. */
+  private static final int MAX_NARROW_STRIPE_WIDTH = 16;
+
+  /** Above this many shards per server and tick, wide stripes double the source interval. */
+  private static final int MAX_UNSCALED_SHARD_COUNT = 64;
+
+  private static final long BURST_NANOS_PER_MEMBER = MILLISECONDS.toNanos(4);
+
+  /** A producer's batches take twice as long to reach more tasks than this. */
+  private static final int MAX_NARROW_TASK_COUNT = 64;
+
+  static CheckpointSchedule computeSchedule(
+      TaskSettings settings, int taskCount, int serverCount, int stripeWidth) {
+    long baseNanos = settings.sourceCheckpointInterval().toNanos();
+    boolean hasManyShards =
+        (long) taskCount * stripeWidth > (long) MAX_UNSCALED_SHARD_COUNT * serverCount;
+    long sourceNanos =
+        stripeWidth > MAX_NARROW_STRIPE_WIDTH && hasManyShards ? 2 * baseNanos : baseNanos;
+    // The output of one source tick arrives as a burst, which one checkpoint should cover.
+    long minNanos =
+        Math.max(
+            stripeWidth * BURST_NANOS_PER_MEMBER,
+            settings.downstreamCheckpointInterval().toNanos());
+    long downstreamNanos = baseNanos / Math.max(2, Long.highestOneBit(baseNanos / minNanos));
+    return new CheckpointSchedule(
+        sourceNanos, downstreamNanos, (taskCount > MAX_NARROW_TASK_COUNT ? 2 : 1) * baseNanos / 5);
+  }
+}

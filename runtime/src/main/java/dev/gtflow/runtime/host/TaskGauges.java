@@ -1,0 +1,96 @@
+package dev.gtflow.runtime.host;
+
+import dev.gtflow.protocol.admin.LaggingProducer;
+import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.runtime.monitor.TaskStatus;
+import dev.gtflow.runtime.spec.TaskSpec;
+import dev.gtflow.runtime.state.KeyedStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The gauges that one epoch of a task exports. Main loop only. */
+final class TaskGauges {
+  private final Metrics metrics;
+  private final String[] taskLabels;
+  private final List<Cancellable> registrations = new ArrayList<>();
+
+  TaskGauges(Metrics metrics, TaskSpec spec) {
+    this.metrics = metrics;
+    taskLabels = spec.getMetricLabels();
+  }
+
+  void addStatusGauges(Supplier<TaskStatus> status) {
+    registrations.add(
+        metrics.addCollector(
+            () -> status.get().laggingProducers().stream().map(this::createLagSample).toList()));
+    addTaskGauge(
+        "queued_input_bytes",
+        "Input that waits for processing.",
+        () -> status.get().queuedInputBytes());
+    addTaskGauge(
+        "retained_output_bytes",
+        "Unacknowledged output.",
+        () -> status.get().retainedOutputBytes());
+    addTaskGauge(
+        "commit_lag_seconds",
+        "Age of the oldest uncommitted change.",
+        () -> status.get().lagMillis() / 1e3);
+    addTaskGauge(
+        "stalled",
+        "1 while status names a stall cause.",
+        () -> status.get().stallCause().isPresent() ? 1 : 0);
+  }
+
+  /** Exports the size of each list state, such as the events that wait in a join. */
+  void addListGauges(KeyedStore store) {
+    for (String stateName : store.getListSizes().keySet()) {
+
+      registrations.add(
+          metrics.gauge(
+              "gtflow_list_state_elements",
+              "Elements of a list state, over all keys.",
+              () -> store.getListSizes().getOrDefault(stateName, 0L),
+              appendLabels("state", stateName)));
+    }
+  }
+
+  void addRecordCountGauges(Supplier<List<RecordCount>> counts) {
+    List<RecordCount> initialCounts = counts.get();
+    for (RecordCount count : initialCounts) {
+      int index = initialCounts.indexOf(count);
+      registrations.add(
+          metrics.gauge(
+              "gtflow_stage_records",
+              "Records that a stage has dropped, found late, or holds.",
+              () -> counts.get().get(index).count(),
+              appendLabels("stage", count.stage(), "kind", count.kind())));
+    }
+  }
+
+  void removeGauges() {
+    registrations.forEach(Cancellable::cancel);
+  }
+
+  private String[] appendLabels(String... labels) {
+    return Stream.concat(Stream.of(taskLabels), Stream.of(labels)).toArray(String[]::new);
+  }
+
+  private void addTaskGauge(String name, String help, DoubleSupplier source) {
+    registrations.add(metrics.gauge("gtflow_task_" + name, help, source, taskLabels));
+  }
+
+  private Metrics.Sample createLagSample(LaggingProducer lag) {
+    return new Metrics.Sample(
+        "gtflow_producer_lag_seconds",
+        "Age of the oldest unacknowledged record of the producers that are furthest behind.",
+        /* isCounter= */ false,
+        List.of(
+            appendLabels("source", lag.source(), "producer", lag.producer(), "cause", lag.cause())),
+        lag.lagMillis() / 1e3);
+  }
+}

@@ -1,0 +1,248 @@
+package dev.gtflow.runtime.host;
+
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ChannelPlan;
+import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.cluster.TaskLoad;
+import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.route.JobRoutes.Owner;
+import dev.gtflow.runtime.monitor.TaskMonitor;
+import dev.gtflow.runtime.monitor.TaskStatus;
+import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.node.TaskErrors;
+import dev.gtflow.runtime.spec.TaskPhase;
+import dev.gtflow.runtime.spec.TaskSpec;
+import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.runtime.task.Task;
+import dev.gtflow.storage.Log;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lets the main loop start, address and stop one epoch of a task, which has no reference to it. */
+final class TaskHandle {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskHandle.class);
+
+  private enum State {
+    /** The task restores, but the metadata has not assigned it to this node yet. */
+    UNASSIGNED,
+    ASSIGNED,
+    STOPPED
+  }
+
+  private final TaskSpec spec;
+  private final NodeServices services;
+  private final Task task;
+  private final TaskMailbox mailbox;
+  private final TaskResources resources;
+  private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
+  private final Map<Integer, List<Owner>> receiversByGroup = new TreeMap<>();
+  private State state = State.UNASSIGNED;
+  private long nextCallId;
+  private TaskPhase phase;
+  private @Nullable String stopReason;
+
+  TaskHandle(
+      TaskSpec spec,
+      NodeServices services,
+      StateMemory stateMemory,
+      TickSchedule ticks,
+      long serialNumber,
+      @Nullable LogFollower follower) {
+
+    this.spec = spec;
+    this.services = services;
+    phase = TaskPhase.of(services.cluster().findJob(spec.id().jobId()).orElseThrow());
+    mailbox = new TaskMailbox(services.getMainLoop(), ticks, spec.settings().wakeUpBytes());
+    resources = new TaskResources(spec, services, mailbox, follower, this::stop);
+    task = new Task(spec, phase, services, resources, stateMemory, spec.getSpillPath(serialNumber));
+  }
+
+  TaskSpec getSpec() {
+    return spec;
+  }
+
+  @Nullable Log findCheckpointLog() {
+    return resources.findCheckpointLog();
+  }
+
+  TaskMonitor getMonitor() {
+    return task.getMonitor();
+  }
+
+  NodeServices getServices() {
+    return services;
+  }
+
+  /** Returns for how long the task has been in job code, or 0. */
+  long getBlockedNanos() {
+    return getMonitor().getUserCodeNanos(services.getMainLoop().nowNanos());
+  }
+
+  void suspend(String cause) {
+    task.getLoop().execute(() -> task.suspend(cause));
+  }
+
+  void recordInput(int byteCount, long lagNanos) {
+    getMonitor().getMeter().recordInput(services.getMainLoop().nowNanos(), byteCount, lagNanos);
+  }
+
+  /** Returns nothing unless the task runs, since its state may be incomplete. */
+  Optional<TaskLoad> sampleLoad() {
+    return isStopped()
+        ? Optional.empty()
+        : getMonitor()
+            .sampleLoad(services.getMainLoop().nowNanos(), mailbox.getTickIntervalNanos());
+  }
+
+  boolean isStopped() {
+    return state == State.STOPPED;
+  }
+
+  void start(JobCodeLoader codeLoader, List<TaskPlugin> plugins) {
+
+    Optional<CompletableFuture<LoadedJob>> code =
+        spec.findActiveChain().map(chain -> codeLoader.loadJob(spec.getJobWithCode()));
+    task.getLoop()
+        .execute(
+            () -> task.start(context -> plugins.forEach(plugin -> plugin.install(context)), code));
+  }
+
+  /** Called when the task is assigned to this node, which for a standby follows {@link #start}. */
+  void activate() {
+    if (state != State.UNASSIGNED) {
+      return;
+    }
+    state = State.ASSIGNED;
+    LOG.info("starting task {} of job {} in epoch {}", spec.id(), spec.job().name(), spec.epoch());
+    resources.activate(this::getStatus);
+  }
+
+  void stop(String reason) {
+    services.getMainLoop().checkCurrentThread();
+    if (isStopped()) {
+      return;
+    }
+    LOG.info("stopping task {} in epoch {}: {}", spec.id(), spec.epoch(), reason);
+    state = State.STOPPED;
+    stopReason = reason;
+    task.stop();
+    resources.close();
+    RequestException failure = TaskErrors.createUnavailableError(spec.id(), "stopped: " + reason);
+    pendingCalls.values().forEach(call -> call.completeExceptionally(failure));
+    pendingCalls.clear();
+  }
+
+  /** Returns false if the mailbox is full. */
+  boolean offer(Consumer<Task> action, int byteCount, boolean isBatched) {
+    // Senders keep probing a blocked task, so the report is repeated for as long as it matters.
+    if (getMonitor().hasDiskFault(services.getMainLoop().nowNanos())) {
+      services.failureReporter().reportCommitStall(spec.id(), spec.epoch());
+    }
+    return mailbox.offer(() -> action.accept(task), byteCount, isBatched);
+  }
+
+  <R> CompletableFuture<R> call(Function<Task, CompletableFuture<R>> request) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    long callId = nextCallId++;
+    Consumer<Task> action =
+        target ->
+            CompletableFuture.completedFuture(target)
+                .thenCompose(request)
+                .whenComplete(
+                    (value, failure) ->
+                        target.executeOnMainLoop(
+                            () -> completeCall(callId, result, value, failure)));
+    if (offer(action, 0, /* isBatched= */ false)) {
+      pendingCalls.put(callId, result);
+    } else {
+      result.completeExceptionally(
+          TaskErrors.createUnavailableError(spec.id(), "has a full mailbox"));
+    }
+    return result;
+  }
+
+  void handleFencing(LogId id) {
+    stop(TaskResources.describeFencing(id));
+  }
+
+  /** Tells the task of a change of its job that took no new epoch. */
+  void updatePhase() {
+    JobInfo job = services.cluster().findJob(spec.id().jobId()).orElseThrow();
+    if (job.version() != phase.jobVersion()) {
+      TaskPhase next = TaskPhase.of(job);
+      phase = next;
+      task.getLoop().execute(() -> task.setPhase(next));
+    }
+  }
+
+  /** Tells the task of each receiving group in which an owner has changed. */
+  void updateReceivers() {
+    for (ChannelPlan channel : isStopped() ? List.<ChannelPlan>of() : spec.getOutboundChannels()) {
+      int groupId = channel.toGroupId();
+      List<Owner> locations = findLocations(spec.plan().getChain(groupId));
+      if (!locations.isEmpty() && !locations.equals(receiversByGroup.put(groupId, locations))) {
+        mailbox.add(
+            () -> task.getChannels().setReceivers(groupId, locations), 0, /* isBatched= */ false);
+      }
+    }
+  }
+
+  void onDisconnect(Peer peer) {
+    boolean isReceiver =
+        receiversByGroup.values().stream()
+            .flatMap(List::stream)
+            .anyMatch(location -> location.address().equals(peer));
+    if (isReceiver && !isStopped()) {
+      offer(target -> target.getChannels().onDisconnect(peer), 0, /* isBatched= */ false);
+    }
+  }
+
+  TaskStatus getStatus() {
+
+    return getMonitor()
+        .createStatus(services.getMainLoop().nowNanos(), stopReason, resources.findLogStallCause());
+  }
+
+  private <R> void completeCall(
+      long callId, CompletableFuture<R> result, R value, @Nullable Throwable failure) {
+    pendingCalls.remove(callId);
+    if (failure == null) {
+      result.complete(value);
+    } else {
+      result.completeExceptionally(failure);
+    }
+  }
+
+  /** Returns the owner of each partition, or nothing while one of them has never had an owner. */
+  private List<Owner> findLocations(ChainPlan chain) {
+    List<Owner> previous = receiversByGroup.get(chain.groupId());
+    List<Owner> locations = new ArrayList<>(chain.partitionCount());
+    for (int partition = 0; partition < chain.partitionCount(); partition++) {
+      TaskId receiver = new TaskId(spec.id().jobId(), chain.groupId(), partition);
+      Optional<Peer> address = services.cluster().findOwnerAddress(receiver);
+      if (address.isPresent()) {
+        long epoch = services.cluster().findAssignment(receiver).orElseThrow().epoch();
+        locations.add(new Owner(address.get(), epoch));
+      } else if (previous != null) {
+        locations.add(previous.get(partition));
+      } else {
+        return List.of();
+      }
+    }
+    return locations;
+  }
+}

@@ -1,0 +1,209 @@
+package dev.gtflow.runtime.host;
+
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.PrepareMove;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.cluster.TaskLoad;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.monitor.TaskStatus;
+import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.node.TaskErrors;
+import dev.gtflow.runtime.spec.JobDefinitions;
+import dev.gtflow.runtime.spec.TaskSettings;
+import dev.gtflow.runtime.spec.TaskSpec;
+import dev.gtflow.runtime.state.StateMemory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts and stops this node's tasks as the cluster metadata assigns them, and keeps them informed
+ * of their receivers' owners. Main loop only.
+ */
+public final class TaskHost {
+
+  private final NodeServices services;
+  private final JobCodeLoader codeLoader;
+  private final List<TaskPlugin> plugins;
+  private final TaskSettings settings;
+  private final StateMemory stateMemory;
+  private final LocalTasks tasks;
+  private final FrameDispatcher frameDispatcher;
+  private final JobFlusher flusher;
+  private final long wallClockOffsetNanos;
+  private final List<Cancellable> listeners = new ArrayList<>();
+  private final StandbyTable standbys;
+  private final boolean hasHotStandbys;
+  private long startedTaskCount;
+
+  public TaskHost(
+      NodeServices services,
+      JobCodeLoader codeLoader,
+      List<TaskPlugin> plugins,
+      TaskSettings settings,
+      boolean hasHotStandbys) {
+    this.services = services;
+    this.codeLoader = codeLoader;
+    this.plugins = List.copyOf(plugins);
+    this.settings = settings;
+    this.hasHotStandbys = hasHotStandbys;
+    tasks = new LocalTasks(services.getMainLoop());
+    stateMemory = new StateMemory(settings.stateMemoryBytes());
+    standbys = new StandbyTable(services, stateMemory, this::createSpec, this::createStandby);
+    frameDispatcher = new FrameDispatcher(services, tasks);
+    flusher = new JobFlusher(services, tasks);
+    wallClockOffsetNanos =
+        TimeUnit.MILLISECONDS.toNanos(services.environment().getWallClockMillis())
+            - services.getMainLoop().nowNanos();
+  }
+
+  public void start() {
+    deleteSpillFiles();
+    frameDispatcher.start();
+    flusher.start();
+    WatermarkService.serveRequests(services, tasks);
+    StateTransfer.serveReads(services, tasks);
+    services
+        .messenger()
+        .serve(
+            PrepareMove.class, Permission.NODE, (peer, request) -> standbys.prepareMove(request));
+    plugins.forEach(plugin -> plugin.start(tasks));
+    listeners.add(services.cluster().addListener(this::applyAssignments));
+    listeners.add(
+        services
+            .messenger()
+            .addDisconnectListener(
+                (peer, cause, detail) -> tasks.getAll().forEach(task -> task.onDisconnect(peer))));
+    applyAssignments();
+  }
+
+  /** Stops every task. What they have not committed is replayed to their next owners. */
+  public void close() {
+    listeners.forEach(Cancellable::cancel);
+    tasks.getAll().forEach(task -> task.stop("the node is stopping"));
+    standbys.close();
+  }
+
+  /** Returns the load of each running task since the previous call. */
+  public List<TaskLoad> sampleLoads() {
+    return tasks.getAll().stream().flatMap(task -> task.sampleLoad().stream()).toList();
+  }
+
+  /** Returns the status of each local task, also of one that is blocked in user code. */
+  public List<TaskStatus> getTaskStatuses() {
+    return tasks.getAll().stream().map(TaskHandle::getStatus).toList();
+  }
+
+  /**
+   * Completes when the job, on all nodes, has processed the input acknowledged so far and committed
+   * the resulting output. Fails with a {@link RequestException} whose code is {@link
+   * RequestException#TIMEOUT} or {@link TaskErrors#TASK_NOT_PROCESSING}.
+   */
+  public CompletableFuture<Void> flushJob(long jobId, long timeoutNanos) {
+    Optional<JobInfo> job = services.cluster().findJob(jobId);
+    if (job.isEmpty() || job.get().state() != JobState.RUNNING) {
+      return CompletableFuture.failedFuture(
+          new RequestException(TaskErrors.TASK_NOT_PROCESSING, "the job is not running"));
+    }
+    return flusher.flushJob(
+        job.get(), JobDefinitions.decodeDefinition(job.get()).plan(), timeoutNanos);
+  }
+
+  /** Spill files only cache what the checkpoint logs hold, so an earlier run's are useless. */
+  private void deleteSpillFiles() {
+    Disk disk = services.environment().getDisk();
+    try {
+      for (String name : disk.list(TaskSpec.SPILL_DIRECTORY)) {
+        disk.delete(TaskSpec.SPILL_DIRECTORY + "/" + name);
+      }
+    } catch (IOException e) {
+      // The self-check reports a broken disk.
+      LoggerFactory.getLogger(TaskHost.class)
+          .warn("cannot delete old spill files: {}", e.toString());
+    }
+  }
+
+  private void applyAssignments() {
+    services.getMainLoop().checkCurrentThread();
+    Map<TaskId, Long> assignedEpochs = new LinkedHashMap<>();
+    for (TaskAssignment assignment : services.cluster().getLocalAssignments()) {
+      assignedEpochs.put(assignment.task(), assignment.epoch());
+    }
+    for (TaskHandle task : List.copyOf(tasks.getAll())) {
+      if (assignedEpochs.getOrDefault(task.getSpec().id(), 0L) != task.getSpec().epoch()) {
+        tasks.remove(task);
+        task.stop("it was reassigned or deleted");
+      }
+    }
+    assignedEpochs.forEach(
+        (task, epoch) -> {
+          if (!tasks.contains(task)) {
+            createSpec(task, epoch).ifPresent(this::takeOverTask);
+          }
+        });
+    standbys.discardOutdatedStandbys();
+    if (hasHotStandbys) {
+      standbys.updateHotStandbys();
+    }
+    tasks.getAll().forEach(TaskHandle::updatePhase);
+    tasks.getAll().forEach(TaskHandle::updateReceivers);
+    frameDispatcher.retryEarlyFrames();
+  }
+
+  private Standby createStandby(TaskSpec spec) {
+    return new Standby(services, tasks, spec, follower -> startTask(spec, follower));
+  }
+
+  private void takeOverTask(TaskSpec spec) {
+    if (standbys.promoteStandby(spec)) {
+      return;
+    }
+    TaskHandle handle = startTask(spec, null);
+    tasks.add(handle);
+    handle.activate();
+  }
+
+  /** Returns nothing for a task that this class does not run. */
+  private Optional<TaskSpec> createSpec(TaskId task, long epoch) {
+    JobInfo job = services.cluster().findJob(task.jobId()).orElseThrow();
+    TaskGroup group =
+        job.groups().stream().filter(each -> each.id() == task.groupId()).findFirst().orElseThrow();
+    if (group.kind() == TaskGroup.Kind.ARTIFACT || job.state() == JobState.DEPLOYING) {
+      return Optional.empty();
+    }
+    return Optional.of(TaskSpec.create(task, epoch, job, group, settings));
+  }
+
+  private TaskHandle startTask(TaskSpec spec, @Nullable LogFollower follower) {
+    CheckpointSchedule schedule =
+        CheckpointSchedule.computeSchedule(
+            settings,
+            spec.plan().countTasks(),
+            services.cluster().getServers().size(),
+            services.logService().getMaxStripeWidth());
+    boolean hasSource = spec.hasSource();
+    long intervalNanos = hasSource ? schedule.sourceNanos() : schedule.downstreamNanos();
+    TickSchedule ticks =
+        new TickSchedule(
+            intervalNanos,
+            wallClockOffsetNanos - schedule.phaseNanos(),
+            () -> tasks.getIntervalLimitNanos(spec.id().jobId()));
+    TaskHandle handle =
+        new TaskHandle(spec, services, stateMemory, ticks, startedTaskCount++, follower);
+    handle.start(codeLoader, plugins);
+    return handle;
+  }
+}

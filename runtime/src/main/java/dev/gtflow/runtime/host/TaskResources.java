@@ -1,0 +1,203 @@
+package dev.gtflow.runtime.host;
+
+import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.runtime.checkpoint.CheckpointPage;
+import dev.gtflow.runtime.monitor.TaskStatus;
+import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.spec.TaskSpec;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.task.GetWatermark;
+import dev.gtflow.runtime.task.HostPort;
+import dev.gtflow.runtime.task.WatermarkAges;
+import dev.gtflow.storage.Log;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the main loop holds for one epoch of a task: its mailbox, logs and gauges. */
+final class TaskResources implements HostPort {
+  private final TaskSpec spec;
+  private final NodeServices services;
+  private final EventLoop mainLoop;
+  private final TaskMailbox mailbox;
+  private final TaskGauges gauges;
+  private final Consumer<String> onOwnershipLost;
+  private final List<LogId> logIds = new ArrayList<>();
+  private final List<Log> openLogs = new ArrayList<>();
+
+  /** Present if the task started as a {@link Standby}. */
+  private final @Nullable LogFollower follower;
+
+  private @Nullable Log checkpointLog;
+  private Cancellable restoreInput = Cancellable.NONE;
+  private boolean isClosed;
+
+  /**
+   * Creates the resources, without opening a log.
+   *
+   * @param onOwnershipLost receives the reason for which this epoch must stop
+   */
+  TaskResources(
+      TaskSpec spec,
+      NodeServices services,
+      TaskMailbox mailbox,
+      @Nullable LogFollower follower,
+      Consumer<String> onOwnershipLost) {
+    this.spec = spec;
+    this.services = services;
+    this.mailbox = mailbox;
+    this.follower = follower;
+    this.onOwnershipLost = onOwnershipLost;
+    mainLoop = services.getMainLoop();
+    gauges = new TaskGauges(services.metrics(), spec);
+  }
+
+  /** Called when the task is assigned to this node. */
+  void activate(Supplier<TaskStatus> status) {
+    gauges.addStatusGauges(status);
+    if (!mailbox.isOpen()) {
+      restoreInput = services.messenger().expectInput();
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    stopExpectingInput();
+    openLogs.forEach(Log::close);
+    gauges.removeGauges();
+  }
+
+  @Nullable Log findCheckpointLog() {
+    return checkpointLog;
+  }
+
+  Optional<String> findLogStallCause() {
+    return logIds.stream()
+        .flatMap(id -> services.logService().findStallCause(id).stream())
+        .findFirst();
+  }
+
+  static String describeFencing(LogId id) {
+    return "a higher epoch has sealed log " + id;
+  }
+
+  @Override
+  public CompletableFuture<Log> openLog(LogId id) {
+    mainLoop.checkCurrentThread();
+    logIds.add(id);
+    boolean isCheckpointLog = id.kind() == LogId.Kind.CHECKPOINT;
+    Runnable onFenced = () -> onOwnershipLost.accept(describeFencing(id));
+    CompletableFuture<Log> opening =
+        follower != null && isCheckpointLog
+            ? follower.getOwnedLog()
+            : whenOwner()
+                .thenCompose(ignored -> services.logService().open(id, spec.epoch(), onFenced));
+    return opening.thenApply(
+        log -> {
+          openLogs.add(log);
+          checkpointLog = isCheckpointLog ? log : checkpointLog;
+          if (isClosed) {
+            log.close();
+          }
+          return log;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasLog(LogId id) {
+    mainLoop.checkCurrentThread();
+    return whenOwner().thenApply(ignored -> services.logService().exists(id));
+  }
+
+  @Override
+  public CompletableFuture<Optional<CheckpointPage>> readCopiedPage() {
+    mainLoop.checkCurrentThread();
+    return follower == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : follower.readPage();
+  }
+
+  @Override
+  public CompletableFuture<Optional<CheckpointPage>> readImportedPage(
+      TaskId source, long fromIndex) {
+    mainLoop.checkCurrentThread();
+    long epoch =
+        services.cluster().findAssignment(source).map(TaskAssignment::epoch).orElse(Long.MAX_VALUE);
+    return StateTransfer.fetchPage(
+            services,
+            new StateTransfer.ReadCheckpoints(
+                source, epoch, /* needsKeyedState= */ true, fromIndex),
+            () -> !isClosed)
+        .thenApply(page -> page.entries().isEmpty() ? Optional.empty() : Optional.of(page));
+  }
+
+  @Override
+  public void openMailbox(Executor taskLoop, Runnable onTick) {
+    mainLoop.checkCurrentThread();
+    stopExpectingInput();
+    mailbox.open(taskLoop, onTick);
+  }
+
+  @Override
+  public void scheduleTick() {
+    mainLoop.checkCurrentThread();
+    mailbox.scheduleTick();
+  }
+
+  @Override
+  public long getTickIntervalNanos() {
+    return mailbox.getTickIntervalNanos();
+  }
+
+  @Override
+  public CompletableFuture<List<WatermarkAges>> askSenders(List<GetWatermark> requests) {
+    CompletableFuture<Void> delivered = new CompletableFuture<>();
+    return mailbox.offer(
+            () -> mainLoop.execute(() -> delivered.complete(null)), 0, /* isBatched= */ false)
+        ? delivered.thenCompose(ignored -> WatermarkService.askSenders(services, requests))
+        : CompletableFuture.completedFuture(List.of(new WatermarkAges(0, 0)));
+  }
+
+  @Override
+  public void addChainGauges(KeyedStore store, Supplier<List<RecordCount>> recordCounts) {
+    mainLoop.checkCurrentThread();
+    gauges.addListGauges(store);
+    gauges.addRecordCountGauges(recordCounts);
+  }
+
+  @Override
+  public void reportFailure(boolean isNodeFault, Runnable onRecurrence) {
+    mainLoop.checkCurrentThread();
+    if (services
+        .cluster()
+        .findAssignment(spec.id())
+        .filter(owner -> owner.epoch() == spec.epoch())
+        .isEmpty()) {
+      onOwnershipLost.accept("it failed as a standby");
+    } else {
+      services
+          .failureReporter()
+          .reportTaskFailure(spec.id(), spec.epoch(), isNodeFault, onRecurrence);
+    }
+  }
+
+  /** Completes when the task may open logs. */
+  private CompletableFuture<?> whenOwner() {
+    return follower == null ? CompletableFuture.completedFuture(null) : follower.getOwnedLog();
+  }
+
+  private void stopExpectingInput() {
+    restoreInput.cancel();
+    restoreInput = Cancellable.NONE;
+  }
+}

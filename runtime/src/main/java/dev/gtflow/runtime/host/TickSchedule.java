@@ -1,0 +1,33 @@
+package dev.gtflow.runtime.host;
+
+import java.util.function.LongSupplier;
+
+/**
+ * The times at which a task may checkpoint: multiples of the interval on the wall clock. Tasks that
+ * tick together share socket writes, fsyncs and their receivers' checkpoints. Clock skew between
+ * nodes only reduces that saving.
+ *
+ * @param wallClockOffsetNanos the wall clock minus the monotonic clock, when the node started, less
+ *     the phase
+ * @param intervalLimit returns the length up to which the interval is doubled. The remaining ticks
+ *     stay aligned.
+ */
+record TickSchedule(long intervalNanos, long wallClockOffsetNanos, LongSupplier intervalLimit) {
+  private static final int FIRST_TICK_DIVISOR = 8;
+
+  long getExtendedIntervalNanos() {
+    return intervalNanos
+        * Math.max(1, Long.highestOneBit(intervalLimit.getAsLong() / intervalNanos));
+  }
+
+  /**
+   * Returns the time until the next tick. A task that has run for less than an interval gets
+   * earlier ones at doubling distances, because its replayed input is late already.
+   */
+  long getDelayNanos(long nowNanos, long runningNanos) {
+    long extendedNanos = getExtendedIntervalNanos();
+    return Math.min(
+        extendedNanos - Math.floorMod(nowNanos + wallClockOffsetNanos, extendedNanos),
+        Math.max(intervalNanos / FIRST_TICK_DIVISOR, runningNanos));
+  }
+}

@@ -1,0 +1,167 @@
+package dev.gtflow.runtime.monitor;
+
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.cluster.TaskLoad;
+import dev.gtflow.runtime.guard.JobThread;
+import dev.gtflow.runtime.spec.TaskSpec;
+import dev.gtflow.runtime.state.SpillFile;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a task's loop publishes for the main loop. Status never waits for the task, so it can report
+ * user code that does not return.
+ */
+public final class TaskMonitor {
+  /** The time of the oldest uncommitted change if there is none. */
+  public static final long NO_CHANGE = -1;
+
+  private static final long NOT_IN_USER_CODE = -1;
+  private static final long USER_CODE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long DISK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long RESTORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The task as of its last completed action; see {@link TaskStatus}. */
+  public record Progress(
+      TaskState state,
+      Optional<String> stallCause,
+      long processedRecordCount,
+      long queuedInputBytes,
+      long retainedOutputBytes,
+      long checkpointCount,
+      long oldestChangeNanos) {}
+
+  private final TaskSpec spec;
+  private final SpillFile spillFile;
+  private final long startNanos;
+  private final TaskMeter meter;
+  private volatile Progress progress =
+      new Progress(TaskState.RESTORING, Optional.empty(), 0, 0, 0, 0, TaskMonitor.NO_CHANGE);
+  private final ProducerLags producerLags = new ProducerLags();
+  private volatile Supplier<List<RecordCount>> recordCounts = List::of;
+  private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
+
+  public TaskMonitor(TaskSpec spec, SpillFile spillFile, long startNanos) {
+    this.spec = spec;
+    this.spillFile = spillFile;
+    this.startNanos = startNanos;
+    meter = new TaskMeter(startNanos);
+  }
+
+  public TaskMeter getMeter() {
+    return meter;
+  }
+
+  /** Returns whether the task needs a disk that does not work. */
+  public boolean hasDiskFault(long nowNanos) {
+    return isBlockedOnDisk(nowNanos) || spillFile.hasFailedWrite();
+  }
+
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  public void publish(Progress newProgress) {
+    progress = newProgress;
+  }
+
+  public ProducerLags getProducerLags() {
+    return producerLags;
+  }
+
+  public void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
+    recordCounts = threadSafeSource;
+  }
+
+  public void enterUserCode(long nowNanos) {
+    JobThread.enterJobCode();
+    userCodeStartNanos = nowNanos;
+  }
+
+  public void leaveUserCode() {
+    JobThread.leaveJobCode();
+    userCodeStartNanos = NOT_IN_USER_CODE;
+  }
+
+  public long getUserCodeNanos(long nowNanos) {
+    long entryNanos = userCodeStartNanos;
+    return entryNanos == NOT_IN_USER_CODE ? 0 : nowNanos - entryNanos;
+  }
+
+  boolean isBlockedOnDisk(long nowNanos) {
+    return spillFile.isAccessingDisk() && getUserCodeNanos(nowNanos) >= DISK_TIMEOUT_NANOS;
+  }
+
+  public Optional<TaskLoad> sampleLoad(long nowNanos, long intervalNanos) {
+    Progress current = progress;
+    boolean isStalled = current.stallCause().isPresent();
+    // A task in a long call of job code cannot finish commits, which says nothing about its node.
+    return current.state() == TaskState.RUNNING && getUserCodeNanos(nowNanos) < DISK_TIMEOUT_NANOS
+        ? Optional.of(meter.takeSample(spec.id(), spec.epoch(), nowNanos, intervalNanos, isStalled))
+        : Optional.empty();
+  }
+
+  /** Of several stall causes, reports the one that the others follow from. */
+  public TaskStatus createStatus(
+      long nowNanos, @Nullable String stopReason, Optional<String> logStallCause) {
+    Progress current = progress;
+    Optional<String> stallCause =
+        Optional.ofNullable(stopReason)
+            .or(() -> current.stallCause().filter(cause -> current.state() == TaskState.SUSPENDED))
+            .or(() -> findBlockedUserCode(nowNanos))
+            .or(() -> logStallCause)
+            .or(current::stallCause)
+            .or(() -> findSlowRestore(current, nowNanos));
+    boolean hasChanges = current.oldestChangeNanos() != TaskMonitor.NO_CHANGE;
+    long commitLagMillis =
+        hasChanges
+            ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNanos - current.oldestChangeNanos()))
+            : 0;
+    return new TaskStatus(
+        spec.id(),
+        spec.epoch(),
+        stopReason == null ? current.state() : TaskState.FENCED,
+        stallCause,
+        current.processedRecordCount(),
+        current.queuedInputBytes(),
+        current.retainedOutputBytes(),
+        current.checkpointCount(),
+        recordCounts.get(),
+        commitLagMillis,
+        meter.getInputLagMillis(nowNanos),
+        meter.getBusyPermille(),
+        producerLags.listProducers(
+            nowNanos,
+            ProducerLags.explainLag(stallCause, meter.getBusyPermille(), commitLagMillis)));
+  }
+
+  private Optional<String> findBlockedUserCode(long nowNanos) {
+    if (isBlockedOnDisk(nowNanos)) {
+      return Optional.of("slow disk: the task is waiting for its spill file");
+    }
+    long blockedNanos = getUserCodeNanos(nowNanos);
+    return blockedNanos < USER_CODE_TIMEOUT_NANOS
+        ? Optional.empty()
+        : Optional.of(
+            describeBlockedCode(
+                spec, "for " + TimeUnit.NANOSECONDS.toSeconds(blockedNanos) + " s"));
+  }
+
+  public static String describeBlockedCode(TaskSpec spec, String period) {
+    return String.format(
+        "user code in stages %s has not returned %s; a dump of thread %s shows where",
+        spec.findActiveChain().map(ChainPlan::getStageNames).orElse(List.of()),
+        period,
+        spec.getLoopName());
+  }
+
+  private Optional<String> findSlowRestore(Progress current, long nowNanos) {
+    return current.state() == TaskState.RESTORING && nowNanos - startNanos > RESTORE_TIMEOUT_NANOS
+        ? Optional.of("loading the job's code and restoring state")
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.gtflow.runtime.node;
+
+import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.env.ClusterClock;
+import dev.gtflow.protocol.env.Environment;
+import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.rpc.Messenger;
+import dev.gtflow.storage.LogService;
+
+/**
+ * What the tasks of one node use. All but the environment, metrics and clock are main loop only.
+ */
+public record NodeServices(
+    Environment environment,
+    Messenger messenger,
+    ClusterView cluster,
+    FailureReporter failureReporter,
+    LogService logService,
+    Metrics metrics,
+    ClusterClock clock,
+    ChannelMemory channelMemory) {
+  public NodeServices(
+      Environment environment,
+      Messenger messenger,
+      ClusterView cluster,
+      FailureReporter failureReporter,
+      LogService logService,
+      Metrics metrics,
+      ClusterClock clock) {
+    this(
+        environment,
+        messenger,
+        cluster,
+        failureReporter,
+        logService,
+        metrics,
+        clock,
+        new ChannelMemory(environment.getMemoryBudget(), cluster));
+  }
+
+  public EventLoop getMainLoop() {
+    return environment.getMainLoop();
+  }
+}

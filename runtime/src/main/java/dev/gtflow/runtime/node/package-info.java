@@ -1,0 +1,2 @@
+/** The services of a node that its tasks share. */
+package dev.gtflow.runtime.node;

@@ -1,0 +1,180 @@
+package dev.gtflow.runtime.restore;
+
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.Routing;
+import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.chain.OperatorChain;
+import dev.gtflow.runtime.channel.BacklogImport;
+import dev.gtflow.runtime.channel.InputBacklog;
+import dev.gtflow.runtime.checkpoint.CheckpointReplay;
+import dev.gtflow.runtime.checkpoint.RestoreSource;
+import dev.gtflow.runtime.checkpoint.SectionConsumer;
+import dev.gtflow.runtime.checkpoint.SectionNames;
+import dev.gtflow.runtime.spec.JobDefinitions;
+import dev.gtflow.runtime.spec.TaskSpec;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.StateMemory;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Replays, on a new task's loop, the keyed state and the backlog of the old partitions whose hash
+ * ranges overlap its own. Their keys or their states are disjoint, so their histories can follow
+ * one another.
+ */
+public final class StateImport {
+  private final TaskSpec spec;
+  private final OperatorChain operators;
+  private final KeyedStore store;
+  private final InputBacklog inputBacklog;
+  private final StateMemory memory;
+  private final Function<TaskId, RestoreSource> checkpointsByTask;
+  private final ChainPlan newChain;
+
+  public StateImport(
+      TaskSpec spec,
+      OperatorChain operators,
+      KeyedStore store,
+      InputBacklog inputBacklog,
+      StateMemory memory,
+      Function<TaskId, RestoreSource> checkpointsByTask) {
+    this.spec = spec;
+    this.operators = operators;
+    this.store = store;
+    this.inputBacklog = inputBacklog;
+    this.memory = memory;
+    this.checkpointsByTask = checkpointsByTask;
+    newChain = spec.plan().getChain(spec.id().groupId());
+  }
+
+  public CompletableFuture<Void> importState() {
+    JobDefinition definition = JobDefinitions.decodeDefinition(spec.job());
+    // New key selectors may route the backlog of any partition here.
+    boolean hasNewCode = definition.reconfiguration().orElseThrow().upgrade().isPresent();
+    CompletableFuture<Void> imported = CompletableFuture.completedFuture(null);
+    for (ChainPlan oldChain : listStateSources(definition.plan())) {
+      int oldCount = oldChain.partitionCount();
+      boolean isRerouted =
+          hasNewCode
+              && oldChain.inboundChannels().stream()
+                  .anyMatch(channel -> channel.routing() == Routing.HASH);
+      for (int partition :
+          isRerouted
+              ? listOverlaps(0, 1, oldCount)
+              : listOverlaps(spec.id().partition(), newChain.partitionCount(), oldCount)) {
+        TaskId source = new TaskId(spec.id().jobId(), oldChain.groupId(), partition);
+        imported = imported.thenCompose(previous -> importPartition(source, oldCount));
+      }
+    }
+    return imported.thenRun(store::finishReplay);
+  }
+
+  /**
+   * Returns the chains of {@code oldPlan} that may hold keyed state or input of this task's stages.
+   */
+  private List<ChainPlan> listStateSources(ExecutionPlan oldPlan) {
+    return newChain.stages().stream()
+        .filter(
+            stage ->
+                stage.kind() != StageKind.SOURCE
+                    && oldPlan.graph().findStage(stage.name()).isPresent())
+        .map(stage -> oldPlan.getChainOf(stage.name()))
+        .filter(ChainPlan::checkpointed)
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns the partitions of {@code otherCount} whose hash ranges overlap that of {@code
+   * partition}.
+   */
+  private static List<Integer> listOverlaps(int partition, int count, int otherCount) {
+    return IntStream.rangeClosed(
+            partition * otherCount / count, ((partition + 1) * otherCount - 1) / count)
+        .boxed()
+        .toList();
+  }
+
+  private CompletableFuture<Void> importPartition(TaskId source, int oldCount) {
+    BacklogImport backlog = new BacklogImport(name -> findRecordFilter(name, source, oldCount));
+    SectionConsumer keyedState =
+        section -> {
+          store.importSection(section, routingHash -> isOwnKey(routingHash, source, oldCount));
+          checkMemory();
+        };
+    return new CheckpointReplay(
+            Map.<String, SectionConsumer>of(
+                SectionNames.KEYED_STATE,
+                keyedState,
+                InputBacklog.SECTION_NAME,
+                backlog::importSection),
+            name -> SectionNames.isChannelSection(name) || isEndpointSection(name))
+        .replaySource(checkpointsByTask.apply(source))
+        .thenRun(() -> backlog.finishImport(inputBacklog));
+  }
+
+  /** These sections stay with the retired task. */
+  private static boolean isEndpointSection(String name) {
+    return name.startsWith("source/") || name.startsWith("sink/");
+  }
+
+  /** Running tasks may exceed the limit slightly, and their state must still be able to move. */
+  private void checkMemory() {
+    if (memory.getUsedBytes() > memory.getLimitBytes() + memory.getLimitBytes() / 16) {
+      throw new RequestException(
+          AdminErrors.INVALID_REQUEST, "the new task does not fit: " + memory.describeLimit());
+    }
+  }
+
+  private Optional<BacklogImport.RecordFilter> findRecordFilter(
+      String channelName, TaskId source, int oldCount) {
+    JobGraph graph = spec.plan().graph();
+    return graph
+        .findChannelId(channelName)
+        .filter(id -> newChain.getStageNames().contains(graph.channels().get(id).toStage()))
+        .map(id -> createRecordFilter(id, source, oldCount));
+  }
+
+  private BacklogImport.RecordFilter createRecordFilter(
+      int channelId, TaskId source, int oldCount) {
+    JobGraph graph = spec.plan().graph();
+    if (Routing.of(graph, graph.channels().get(channelId)) == Routing.HASH) {
+      ToIntFunction<Bytes> hasher = operators.createRoutingHasher(channelId);
+      return (sequence, record) -> isOwnHash(hasher.applyAsInt(record));
+    }
+    List<Integer> importers = listOverlaps(source.partition(), oldCount, newChain.partitionCount());
+    return (sequence, record) ->
+        importers.get(new SplittableRandom(sequence).nextInt(importers.size()))
+            == spec.id().partition();
+  }
+
+  private boolean isOwnKey(int routingHash, TaskId source, int oldCount) {
+    // Otherwise the key's new owner might not read this partition, and its state would be lost.
+    if (Partitioner.selectPartition(routingHash, oldCount) != source.partition()) {
+      throw new IllegalStateException(
+          "task "
+              + source
+              + " has state for a key of another partition; a stage's key must encode to the same bytes as its source's key");
+    }
+    return isOwnHash(routingHash);
+  }
+
+  private boolean isOwnHash(int routingHash) {
+    return Partitioner.selectPartition(routingHash, newChain.partitionCount())
+        == spec.id().partition();
+  }
+}

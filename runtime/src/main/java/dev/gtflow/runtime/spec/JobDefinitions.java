@@ -1,0 +1,47 @@
+package dev.gtflow.runtime.spec;
+
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatVersions;
+import dev.gtflow.protocol.wire.WireFormat;
+import dev.gtflow.protocol.wire.WireReader;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+
+/** Converts between a {@link JobDefinition} and the form in which the controller stores it. */
+public final class JobDefinitions {
+  private static final WireFormat<JobDefinition> FORMAT = WireFormat.of(JobDefinition.class);
+
+  /** Every metadata change and route request needs the definitions, which seldom change. */
+  private static final Map<Bytes, JobDefinition> DECODED =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  private JobDefinitions() {}
+
+  public static JobDefinition decodeDefinition(JobInfo job) {
+    return DECODED.computeIfAbsent(job.definition(), encoded -> decodeUncached(job));
+  }
+
+  private static JobDefinition decodeUncached(JobInfo job) {
+    // The first component is the format version, which is also the format level.
+    int version = (int) new WireReader(job.definition()).readSignedVarLong();
+    FormatVersions.requireVersion("job " + job.name(), version, 1, JobDefinition.FORMAT_VERSION);
+    return FORMAT.decode(job.definition(), version);
+  }
+
+  public static Bytes encodeDefinition(JobDefinition definition) {
+    return FORMAT.encode(definition);
+  }
+
+  /** Returns the task groups that run {@code plan}. */
+  public static List<TaskGroup> listChainGroups(ExecutionPlan plan) {
+    return plan.chains().stream()
+        .map(chain -> new TaskGroup(chain.groupId(), TaskGroup.Kind.CHAIN, chain.partitionCount()))
+        .toList();
+  }
+}

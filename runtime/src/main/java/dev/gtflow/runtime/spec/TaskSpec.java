@@ -1,0 +1,122 @@
+package dev.gtflow.runtime.spec;
+
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ChannelPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What one epoch of a task runs. It never changes during the epoch.
+ *
+ * @param plan the job's current plan, which has no chain for a relay or for a retired group
+ */
+public record TaskSpec(
+    TaskId id,
+    long epoch,
+    JobInfo job,
+    TaskGroup group,
+    ExecutionPlan plan,
+    TaskSettings settings) {
+  public static final String SPILL_DIRECTORY = "spill";
+
+  /**
+   * A task that a reconfiguration does not replace sees a running job, and its {@link TaskPhase}.
+   */
+  public static TaskSpec create(
+      TaskId id, long epoch, JobInfo job, TaskGroup group, TaskSettings settings) {
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    if (job.state() == JobState.IMPORTING) {
+      return new TaskSpec(
+          id,
+          epoch,
+          definition.isReplacingTasks() ? job : applyChange(job),
+          group,
+          definition.reconfiguration().orElseThrow().plan(),
+          settings);
+    }
+    JobState state = job.state() == JobState.QUIESCING ? JobState.RUNNING : job.state();
+    return new TaskSpec(
+        id,
+        epoch,
+        job.withContent(state, job.groups(), job.definition()),
+        group,
+        definition.plan(),
+        settings);
+  }
+
+  /** Returns the job with the jar and parameters that this task runs. */
+  public JobInfo getJobWithCode() {
+    return job.state() == JobState.IMPORTING ? applyChange(job) : job;
+  }
+
+  /** Returns the chain to run, which a relay or a read-only task does not have. */
+  public Optional<ChainPlan> findActiveChain() {
+    return job.state() == JobState.STOPPED ? Optional.empty() : plan.findChain(group.id());
+  }
+
+  /** Returns whether this is a new task of a repartitioning, which only copies and stores state. */
+  public boolean isImporting() {
+    return job.state() == JobState.IMPORTING && findActiveChain().isPresent();
+  }
+
+  public String getSpillPath(long serialNumber) {
+    return SPILL_DIRECTORY + "/" + id.toString().replace('/', '-') + "-" + serialNumber;
+  }
+
+  public String getLoopName() {
+    return "task-" + id;
+  }
+
+  public String[] getMetricLabels() {
+    return new String[] {"job", job.name(), "task", id.groupId() + "/" + id.partition()};
+  }
+
+  public boolean isReadOnly() {
+    return group.kind() == TaskGroup.Kind.RELAY
+        ? job.state() != JobState.RUNNING
+        : findActiveChain().isEmpty();
+  }
+
+  public boolean isRetired() {
+    return group.kind() == TaskGroup.Kind.CHAIN
+        && plan.findChain(group.id()).or(this::findReplacedChain).isEmpty();
+  }
+
+  public boolean isCheckpointed() {
+    return plan.findChain(group.id())
+        .or(this::findReplacedChain)
+        .map(ChainPlan::checkpointed)
+        .orElse(true);
+  }
+
+  public boolean hasSource() {
+    return findActiveChain().filter(chain -> !chain.getSources().isEmpty()).isPresent();
+  }
+
+  public List<ChannelPlan> getInboundChannels() {
+    return findActiveChain().map(ChainPlan::inboundChannels).orElse(List.of());
+  }
+
+  public List<ChannelPlan> getOutboundChannels() {
+    return findActiveChain().map(ChainPlan::outboundChannels).orElse(List.of());
+  }
+
+  /** A stateless one must not create a log: after a rollback, no task would open and repair it. */
+  private Optional<ChainPlan> findReplacedChain() {
+    return job.state() == JobState.IMPORTING
+        ? JobDefinitions.decodeDefinition(job).plan().findChain(group.id())
+        : Optional.empty();
+  }
+
+  private static JobInfo applyChange(JobInfo job) {
+    JobDefinition changed = JobDefinitions.decodeDefinition(job).commitReconfiguration();
+    return job.withContent(
+        JobState.RUNNING, job.groups(), JobDefinitions.encodeDefinition(changed));
+  }
+}

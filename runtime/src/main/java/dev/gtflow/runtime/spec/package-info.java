@@ -1,0 +1,2 @@
+/** Immutable descriptions of what a task runs, which any thread may read. */
+package dev.gtflow.runtime.spec;

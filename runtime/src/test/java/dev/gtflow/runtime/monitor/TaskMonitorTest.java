@@ -1,0 +1,56 @@
+package dev.gtflow.runtime.monitor;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.state.ListState;
+import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.SpillFile;
+import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.simulator.Simulator;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TaskMonitorTest {
+  private TaskMonitor monitor;
+
+  @Test
+  void blamesTheDiskOnlyDuringALongWaitForTheSpillFile() {
+    Disk target = new Simulator(0).createDisk();
+    Set<List<Boolean>> verdictsDuringAccess = new HashSet<>();
+    InvocationHandler observer =
+        (proxy, method, arguments) -> {
+          verdictsDuringAccess.add(listVerdictsAfter(499, 500));
+          return method.invoke(target, arguments);
+        };
+    Disk disk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, observer);
+    SpillFile spillFile = new SpillFile(disk, "spill");
+    monitor = new TaskMonitor(null, spillFile, 0);
+    KeyedStore store = new KeyedStore(new StateMemory(1), spillFile, 1);
+    ListState<String> list = store.createListState("list", Codecs.STRING);
+    store.open();
+    store.selectKey(new byte[1], 0, 1);
+
+    monitor.enterUserCode(0);
+    Stream.generate(() -> "x".repeat(1000)).limit(1000).forEach(list::add);
+
+    assertThat(verdictsDuringAccess).containsExactly(List.of(false, true));
+    assertThat(listVerdictsAfter(500)).containsExactly(false);
+  }
+
+  private List<Boolean> listVerdictsAfter(Integer... delaysMillis) {
+    return Stream.of(delaysMillis)
+        .map(millis -> monitor.isBlockedOnDisk(MILLISECONDS.toNanos(millis)))
+        .toList();
+  }
+}
