@@ -22,7 +22,7 @@ check_mutation() {
   printf '%s\n' "${source/"$3"/"$4"}" >"$path"
   run_seeds >build.log 2>&1 || true
   if failure=$(grep -m 1 -oE 'seed [0-9]+( failed|:).*' build.log ||
-    grep -m 1 -oE '\w+Test\.\w+:[0-9]+' build.log); then
+    grep -m 1 -oE '\w+Test\.\w+.* <<< (FAILURE|ERROR)' build.log); then
     echo "$1: ${failure:0:150}"
   else
     echo "$1: NOT DETECTED $(grep -m 3 ERROR build.log)"
