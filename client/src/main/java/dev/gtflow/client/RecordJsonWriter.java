@@ -1,6 +1,5 @@
 package dev.gtflow.client;
 
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.gtflow.api.codec.Decoder;
