@@ -41,6 +41,7 @@
     <compiler.warningOption>-Werror</compiler.warningOption>
     <slf4j.version>2.0.20</slf4j.version>
     <test.logLevel>error</test.logLevel>
+    <excludedGroups>slow</excludedGroups>
   </properties>
 
   <dependencyManagement>
@@ -84,6 +85,11 @@
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.6.0-1</version>
+      </dependency>
+      <dependency>
+        <groupId>com.github.davidmoten</groupId>
+        <artifactId>aws-lightweight-client-java</artifactId>
+        <version>0.1.24</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>
@@ -199,6 +205,13 @@
   </build>
 
   <profiles>
+    <!-- Adds the slow fault scenarios; see docs/fault-tests.md. -->
+    <profile>
+      <id>faults</id>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
     <!-- The formatter, the linter and the type checks. -Dquick omits them. -->
     <profile>
       <id>checks</id>

@@ -11,10 +11,6 @@
   <artifactId>gtflow-system-tests</artifactId>
   <description>Fault tests on real processes.</description>
 
-  <properties>
-    <excludedGroups>slow</excludedGroups>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.gtflow</groupId>
@@ -41,14 +37,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <profiles>
-    <!-- Adds the slow fault scenarios; see docs/fault-tests.md. -->
-    <profile>
-      <id>faults</id>
-      <properties>
-        <excludedGroups/>
-      </properties>
-    </profile>
-  </profiles>
 </project>

@@ -1,5 +1,8 @@
 package dev.gtflow.cli;
 
+import dev.gtflow.cli.backup.BackupCommand;
+import dev.gtflow.cli.backup.BackupsCommand;
+import dev.gtflow.cli.backup.RestoreCommand;
 import dev.gtflow.cli.options.ClientOptions;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.AdminErrors;
@@ -23,8 +26,10 @@ import picocli.CommandLine.Spec;
 /** The commands that manage deployed jobs. */
 @Command(
     name = "job",
-    description = "Lists, stops, resumes, upgrades, repartitions and deletes jobs.",
-    synopsisSubcommandLabel = "COMMAND")
+    description =
+        "Lists, stops, resumes, upgrades, repartitions, backs up, restores and deletes jobs.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {BackupCommand.class, BackupsCommand.class, RestoreCommand.class})
 final class JobCommand {
   @Spec private CommandSpec command;
 

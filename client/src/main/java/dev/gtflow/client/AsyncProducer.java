@@ -73,8 +73,11 @@ public final class AsyncProducer extends PartitioningProducer {
             .map(token -> new SequencePrefix(token.recordCount(), token.positions()))
             .orElse(SequencePrefix.EMPTY),
         routes ->
-            start.ifPresent(
-                token -> token.checkSource(routes.getClusterId(), routes.getJobId(), sourceName)),
+            start
+                .filter(token -> routes.findOrigin(token.clusterId(), token.jobId()).isEmpty())
+                .ifPresent(
+                    token ->
+                        token.checkSource(routes.getClusterId(), routes.getJobId(), sourceName)),
         options.linger(),
         options.bufferBytes(),
         options.acknowledgmentListener(),

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.api.internal.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.JobOrigin;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
@@ -62,12 +63,12 @@ public final class AsyncReader {
   private final EventLoop loop;
   private final RouteWatcher routes;
   private final String sinkName;
-  private final ReaderOptions options;
+
   private final Runnable lagListener;
   private final Cancellable subscription;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
   private final Map<TaskId, Long> offsets = new HashMap<>();
-  private final ReadHistory history;
+
   private final Set<Partition> unfinishedPartitions = new LinkedHashSet<>();
   private final Deque<Partition> readyPartitions = new ArrayDeque<>();
 
@@ -76,6 +77,9 @@ public final class AsyncReader {
   private final Deque<Partition> laggingPartitions = new ArrayDeque<>();
 
   private JobEndpoints.@Nullable Endpoint sink;
+  private ReaderOptions options;
+  private ReadHistory history;
+  private CompletableFuture<?> cursorLookup = CompletableFuture.completedFuture(null);
   private int generationIndex;
   private boolean isBulkAllowed;
   private boolean hasReturnedRecords;
@@ -199,11 +203,21 @@ public final class AsyncReader {
   }
 
   private void followRoutes() {
-    if (failure != null || !routes.isEndpointResolved(sinkName) || isAtEnd()) {
+    if (failure != null
+        || !routes.isEndpointResolved(sinkName)
+        || isAtEnd()
+        || !cursorLookup.isDone()) {
       return;
     }
     try {
       JobEndpoints.Endpoint current = routes.getSink(sinkName);
+      Optional<JobOrigin> origin =
+          options.cursor().flatMap(cursor -> routes.findOrigin(cursor.clusterId(), cursor.jobId()));
+      if (origin.isPresent()) {
+        startAfterLookup(
+            RestoredCursors.translateCursor(routes, options.cursor().orElseThrow(), origin.get()));
+        return;
+      }
       options
           .cursor()
           .filter(cursor -> !cursor.offsets().isEmpty())
@@ -222,6 +236,22 @@ public final class AsyncReader {
     } catch (RequestException e) {
       stop(e);
     }
+  }
+
+  private void startAfterLookup(CompletableFuture<Cursor> lookup) {
+    cursorLookup = lookup;
+    lookup.whenComplete(
+        (cursor, cause) -> {
+          if (cause != null) {
+            stop(RequestException.from(cause));
+            return;
+          }
+          options = options.withCursor(cursor);
+          history = new ReadHistory(options.cursor());
+          offsets.clear();
+          offsets.putAll(cursor.offsets());
+          loop.execute(this::followRoutes);
+        });
   }
 
   /** Partitions that are created later start at offset 0, so deleted records are reported. */

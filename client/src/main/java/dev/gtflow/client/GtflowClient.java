@@ -1,6 +1,9 @@
 package dev.gtflow.client;
 
+import dev.gtflow.api.internal.plan.JobOrigin;
 import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.client.backup.BackupClient;
+import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.client.producer.ProducerIds;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
@@ -21,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /**
@@ -151,6 +155,56 @@ public final class GtflowClient implements AutoCloseable {
   /** Creates a client for deployments and other administration, which shares this connection. */
   public AdminClient createAdminClient() {
     return new AdminClient(environment, connection.getMessenger(), config.servers());
+  }
+
+  /**
+   * Creates a client for backups, which runs its calls to {@code repository} on {@code executor}.
+   */
+  public BackupClient createBackupClient(BackupRepository repository, Executor executor) {
+    return new BackupClient(
+        environment, connection.getMessenger(), config.servers(), repository, executor);
+  }
+
+  /** Returns the id of the backup from which the job was restored, if it was. */
+  public Optional<String> findRestoredBackupId(String jobName) {
+    return callWithRoutes(
+        jobName,
+        routes ->
+            CompletableFuture.completedFuture(
+                routes.getOrigins().stream()
+                    .map(JobOrigin::backupId)
+                    .reduce((older, newer) -> newer)));
+  }
+
+  /**
+   * Has the job's next checkpoint store a producer's own text, such as a resume token and a file
+   * offset. A backup that has the text also has every record that was acknowledged before this
+   * call. Does not block.
+   */
+  public CompletableFuture<?> saveBookmark(
+      String jobName, String sourceName, String producerId, String bookmark) {
+    return bridge.submit(
+        loop,
+        () ->
+            connection
+                .watchRoutes(jobName)
+                .whenResolved()
+                .thenCompose(
+                    routes ->
+                        new ProducerIds(routes, routes.getSource(sourceName))
+                            .exchangeBookmark(producerId, Optional.of(bookmark))));
+  }
+
+  /**
+   * Returns a text from {@link #saveBookmark}: the last one, or after a failure or a restore an
+   * earlier one.
+   */
+  public Optional<String> findBookmark(String jobName, String sourceName, String producerId) {
+    return callWithRoutes(
+        jobName,
+        routes ->
+            new ProducerIds(routes, routes.getSource(sourceName))
+                .exchangeBookmark(producerId, Optional.empty()));
   }
 
   /** Returns what non-blocking producers and readers need, for use on the main loop. */

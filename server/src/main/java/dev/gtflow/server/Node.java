@@ -26,6 +26,9 @@ import dev.gtflow.server.artifact.ArtifactHost;
 import dev.gtflow.server.artifact.ArtifactLoader;
 import dev.gtflow.server.artifact.JobBuilder;
 import dev.gtflow.server.artifact.JobCodeCache;
+import dev.gtflow.server.backup.BackupService;
+import dev.gtflow.server.backup.BookmarkPlugin;
+import dev.gtflow.server.backup.CopyableLogs;
 import dev.gtflow.server.identity.IdentityService;
 import dev.gtflow.server.relay.RelayPlugin;
 import dev.gtflow.server.status.SelfCheck;
@@ -50,6 +53,7 @@ public final class Node {
   private final IdentityService identity;
   private final Storage storage;
   private final ClockService clockService;
+  private final CopyableLogs logs;
   private final NodeServices services;
   private final ClusterConnection connection;
   private final ArtifactHost artifactHost;
@@ -85,15 +89,10 @@ public final class Node {
         "gtflow_clock_error_seconds",
         "This node's wall clock minus the cluster time.",
         () -> clockService.getWallClockErrorMillis() / 1e3);
+    logs = new CopyableLogs(environment.getMainLoop(), storage.getLogService());
     services =
         new NodeServices(
-            environment,
-            messenger,
-            cluster,
-            failures,
-            storage.getLogService(),
-            metrics,
-            clockService.getClock());
+            environment, messenger, cluster, failures, logs, metrics, clockService.getClock());
     connection = new ClusterConnection(environment, messenger, identity);
 
     selfCheck =
@@ -112,6 +111,7 @@ public final class Node {
             List.of(
                 new SourcePlugin(services, settings.source()),
                 new SinkPlugin(services, settings.sink()),
+                new BookmarkPlugin(messenger),
                 new RelayPlugin(
                     connection, metrics, settings.source(), environment.getMemoryBudget())),
             settings.tasks(),
@@ -156,6 +156,8 @@ public final class Node {
                       control::isConnected)
                   .start();
               adminService.start();
+              BackupService.serveRequests(
+                  services, control.getLogCatalog(), logs, adminService::refreshView);
             },
             services.getMainLoop());
   }

@@ -64,6 +64,16 @@ final class Administrator {
     startCommand("deploy", () -> requestDeployment(ChannelTypesJob.NAME));
   }
 
+  void restoreJob(Backups.Backup backup) {
+    startCommand(
+        "the restore of " + backup.id(),
+        () ->
+            cluster
+                .startBackupClient(backup.repository())
+                .restoreJob(
+                    Optional.of(backup.id()), ChannelTypesJob.NAME, /* isStopped= */ false));
+  }
+
   void flushJob(Duration timeout, Runnable onFlushed) {
     startCommand("flush", () -> admin.flushJob(ChannelTypesJob.NAME, timeout).thenRun(onFlushed));
   }

@@ -98,6 +98,20 @@ record ClusterShape(
         hasHotStandbys);
   }
 
+  ClusterShape withMachineCount(int newMachineCount) {
+    return new ClusterShape(
+        newMachineCount,
+        workerCount,
+        partitionCount,
+        isFusionEnabled,
+        failureTimeout,
+        storage,
+        tasks,
+        source,
+        sink,
+        hasHotStandbys);
+  }
+
   DeployOptions createDeployOptions(RandomGenerator random) {
     return createDeployOptions(random, Map.of());
   }

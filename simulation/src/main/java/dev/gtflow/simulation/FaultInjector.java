@@ -23,6 +23,7 @@ final class FaultInjector {
           Fault.KILL,
           Fault.UPGRADE,
           Fault.REPARTITION,
+          Fault.BACKUP,
           Fault.DRAIN_AND_RESTART);
 
   /** The faults that lose no data and return at once, so that they fit inside any other. */
@@ -139,6 +140,7 @@ final class FaultInjector {
       case DEPLOY_AND_DELETE -> administrator.deployAndDeleteJob();
       case DRAIN_AND_RESTART ->
           administrator.drainNode(node, () -> simulator.schedule(0, () -> restartNode(node)));
+      case BACKUP -> workload.backUpJobIfDeployed();
       case MEMBERSHIP_CHANGE -> membership.changeMembership();
       case RESIZE -> membership.resizeCluster();
       case ROLE_CHANGE -> membership.changeRole();

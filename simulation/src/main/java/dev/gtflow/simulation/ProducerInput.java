@@ -33,6 +33,22 @@ final class ProducerInput {
     this.random = random;
   }
 
+  /**
+   * Returns the same lines for a restored job, which must already have the first {@code
+   * coveredCount}.
+   */
+  ProducerInput copyLines(History restoredHistory, int coveredCount) {
+    ProducerInput copy =
+        new ProducerInput(producerId, lineCountByKey.length, restoredHistory, random);
+    System.arraycopy(lineCountByKey, 0, copy.lineCountByKey, 0, lineCountByKey.length);
+    copy.lines.addAll(lines);
+    lines.forEach(line -> restoredHistory.recordSend(line.key(), line.sequence()));
+    lines
+        .subList(0, coveredCount)
+        .forEach(line -> restoredHistory.recordAcknowledgment(line.key(), line.sequence()));
+    return copy;
+  }
+
   String getProducerId() {
     return producerId;
   }

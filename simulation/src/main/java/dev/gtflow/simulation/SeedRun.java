@@ -5,6 +5,7 @@ import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -18,6 +19,19 @@ final class SeedRun {
 
   /** The time within which the status must reflect a failure. */
   private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(10);
+
+  /** What happens to the cluster into which a backup is restored. */
+  private static final List<Fault> RESTORE_FAULTS =
+      List.of(
+          Fault.KILL,
+          Fault.KILL_CONTROLLER,
+          Fault.PAUSE,
+          Fault.POWER_LOSS_EVERYWHERE,
+          Fault.PARTITION,
+          Fault.UNRELIABLE_NETWORK,
+          Fault.EMPTY_DISK,
+          Fault.REPARTITION,
+          Fault.CODE_CHANGE);
 
   /** The size of a run that kept every promise. */
   record Result(int faultCount, long recordCount, long traceHash) {}
@@ -78,7 +92,7 @@ final class SeedRun {
   }
 
   private Result runToEnd() {
-    int faultCount = injectFaults();
+    int faultCount = injectFaults(injector, faults);
     if (faults.contains(Fault.TOLERATED_FAILURES)) {
       destroyToleratedMachines();
     } else {
@@ -95,21 +109,46 @@ final class SeedRun {
     if (faults.contains(Fault.CLUSTER_RESTORE)) {
       new ClusterRestore(schedule.getSimulator(), schedule.getWorkload())
           .restoreAndCheckCursors(schedule);
+    } else if (faults.contains(Fault.BACKUP)) {
+      workload.awaitOperation("the last backup", workload.getBackups().startBackup());
+      // The checks of a new reader expect every record, also the expired ones.
+      if (!isTimed(faults)) {
+        restoreBackup(schedule.choose(workload.getBackups().getCompleteBackups()));
+      }
     }
     return new Result(faultCount, recordCount, simulator.getTraceHash());
   }
 
-  private int injectFaults() {
+  private int injectFaults(FaultInjector target, List<Fault> kinds) {
+    FaultSchedule timing = target.getSchedule();
     long deadlineNanos = simulator.nowNanos() + MAX_INJECTION_DURATION.toNanos();
     int maxFaultCount = random.nextInt(1, MAX_FAULT_COUNT + 1);
     int gapDivisor = random.nextInt(2, 10);
     int faultCount = 0;
     for (; faultCount < maxFaultCount && simulator.nowNanos() < deadlineNanos; faultCount++) {
-      workload.runFor(schedule.drawDuration().dividedBy(gapDivisor));
-      injector.injectFault(schedule.choose(faults));
+      timing.getWorkload().runFor(timing.drawDuration().dividedBy(gapDivisor));
+      target.injectFault(timing.choose(kinds));
     }
-    workload.runFor(schedule.drawDuration().dividedBy(2));
+    timing.getWorkload().runFor(timing.drawDuration().dividedBy(2));
     return faultCount;
+  }
+
+  /** Destroys the cluster, and requires exact output from another one of any size. */
+  private void restoreBackup(Backups.Backup backup) {
+    workload.stopClients();
+    workload.getCluster().getNodes().forEach(SimulatedNode::decommission);
+    Workload restored =
+        new Workload(
+            simulator,
+            workload.getCluster().getShape().withMachineCount(random.nextInt(1, 6)),
+            new Workload.Options("restored-", /* isTimed= */ false),
+            Optional.of(backup));
+    FaultInjector restoredInjector = new FaultInjector(simulator, restored);
+    injectFaults(restoredInjector, RESTORE_FAULTS);
+    restoredInjector.getSchedule().leaveFailedMachines(Integer.MAX_VALUE);
+    restored.awaitCommand();
+    restored.finishInput(FaultSchedule.PROGRESS_TIMEOUT);
+    restored.verifyStoredOutput();
   }
 
   /** Leaves some machines failed, and destroys as many more as the status calls tolerated. */

@@ -1,6 +1,8 @@
 package dev.gtflow.simulation;
 
 import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.client.backup.BackupClient;
+import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.NodeRole;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class SimulatedCluster {
   private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_REPOSITORY_LATENCY = Duration.ofMillis(300);
 
   private final Simulator simulator;
   private final ClusterShape shape;
@@ -230,6 +234,18 @@ final class SimulatedCluster {
   AdminClient startAdminClient() {
     SimulatedProcess client = startClient(Permission.ADMIN);
     return new AdminClient(client, new Messenger(client), listClientSeeds());
+  }
+
+  BackupClient startBackupClient(BackupRepository repository) {
+    SimulatedProcess client = startClient(Permission.ADMIN);
+    RandomGenerator random = client.createRandom();
+    return new BackupClient(
+        client,
+        new Messenger(client),
+        listClientSeeds(),
+        repository,
+        call ->
+            client.getMainLoop().schedule(random.nextLong(MAX_REPOSITORY_LATENCY.toNanos()), call));
   }
 
   /** Describes every running node and its tasks, to explain a failed run. */

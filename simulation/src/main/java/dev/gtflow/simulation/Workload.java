@@ -44,6 +44,7 @@ final class Workload {
   private final SimulatedCluster cluster;
   private final Administrator administrator;
   private final History history;
+  private final Backups backups;
   private final MetadataAgreement agreement = new MetadataAgreement();
   private final List<ProducerClient> producers = new ArrayList<>();
   private final List<ProducerInput> inputs = new ArrayList<>();
@@ -59,6 +60,14 @@ final class Workload {
   }
 
   Workload(Simulator simulator, ClusterShape shape, Options options) {
+    this(simulator, shape, options, Optional.empty());
+  }
+
+  /**
+   * With {@code backup}, restores the job instead, and the producers send all their input again.
+   */
+  Workload(
+      Simulator simulator, ClusterShape shape, Options options, Optional<Backups.Backup> backup) {
     this.simulator = simulator;
     cluster =
         new SimulatedCluster(
@@ -83,6 +92,15 @@ final class Workload {
       simulator.runFor(CHECK_INTERVAL);
     }
     cluster.recordClusterId();
+    backups = new Backups(cluster, inputs);
+    if (backup.isPresent()) {
+      administrator.restoreJob(backup.get());
+      backup
+          .get()
+          .coveredCounts()
+          .forEach((input, count) -> inputs.add(input.copyLines(history, count)));
+      return;
+    }
     administrator.deployJob();
     for (String producerId : List.of("http", "p0", "p1")) {
       inputs.add(
@@ -96,6 +114,10 @@ final class Workload {
 
   Administrator getAdministrator() {
     return administrator;
+  }
+
+  Backups getBackups() {
+    return backups;
   }
 
   AdminClient getAdmin() {
@@ -124,6 +146,12 @@ final class Workload {
     }
   }
 
+  void backUpJobIfDeployed() {
+    if (reader != null) {
+      backups.startBackup();
+    }
+  }
+
   void replaceReader() {
     if (reader != null) {
       reader.replaceProcess();
@@ -140,7 +168,7 @@ final class Workload {
             .limit(MAX_CHECKED_REPLICA_COUNT)
             .forEach(agreement::checkReplica);
       }
-      if (administrator.findUnfinishedCommand().isEmpty() && reader == null) {
+      if (administrator.findUnfinishedCommand().isEmpty() && httpProducer == null) {
         attachClients();
       }
     }
@@ -251,12 +279,18 @@ final class Workload {
   }
 
   private void attachClients() {
+    if (reader == null) {
+      reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW, 0);
+    }
+    // Input that is sent again would hide what a backup lacks.
+    if (history.findMissingOutput().isPresent()) {
+      return;
+    }
     httpProducer = new HttpProducerClient(simulator, cluster, inputs.get(0));
     httpProducer.startSending();
     for (ProducerInput input : inputs.subList(1, inputs.size())) {
       producers.add(new ProducerClient(cluster, input, simulator.createRandom(), Optional.empty()));
     }
-    reader = new ReaderClient(cluster, history, ReaderOptions.FOLLOW, 0);
   }
 
   private static void checkMemoryBudget(SimulatedNode node) {

@@ -1,6 +1,7 @@
 package dev.gtflow.cli.records;
 
 import dev.gtflow.client.Cursor;
+import dev.gtflow.protocol.system.DurableFiles;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

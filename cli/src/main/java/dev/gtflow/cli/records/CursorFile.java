@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.config.ConfigFile;
+import dev.gtflow.protocol.system.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,6 +1,7 @@
 package dev.gtflow.cli.records;
 
 import dev.gtflow.client.Cursor;
+import dev.gtflow.protocol.system.DurableFiles;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;

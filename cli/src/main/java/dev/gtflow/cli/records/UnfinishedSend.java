@@ -3,6 +3,7 @@ package dev.gtflow.cli.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.system.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

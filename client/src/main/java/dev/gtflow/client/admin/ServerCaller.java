@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to one server until it fails, and then to another that is healthy. */
-final class ServerCaller {
+public final class ServerCaller {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** A server may have to connect to every other one before it can answer. */
@@ -42,7 +42,7 @@ final class ServerCaller {
   private final RandomGenerator random;
   private @Nullable Peer preferredServer;
 
-  ServerCaller(
+  public ServerCaller(
       Environment environment, Messenger messenger, List<Peer> servers, RandomGenerator random) {
     this.random = random;
     this.messenger = messenger;
@@ -52,7 +52,7 @@ final class ServerCaller {
     preferredServer = servers.get(0);
   }
 
-  <R extends Record> CompletableFuture<R> callServer(
+  public <R extends Record> CompletableFuture<R> callServer(
       Peer server, Message request, Class<R> responseType) {
     return messenger.call(
         server,
@@ -62,7 +62,7 @@ final class ServerCaller {
   }
 
   /** Repeats {@code attempt} on successive servers until it succeeds or fails permanently. */
-  <T> CompletableFuture<T> callAnyServer(
+  public <T> CompletableFuture<T> callAnyServer(
       Duration timeout, Function<Peer, CompletableFuture<T>> attempt) {
     Request<T> request = new Request<>();
     loop.execute(() -> request.start(timeout, attempt));
@@ -70,7 +70,7 @@ final class ServerCaller {
   }
 
   /** Polls an operation until it is complete, running {@code preparation} on each new server. */
-  CompletableFuture<Void> completeOperation(
+  public CompletableFuture<Void> completeOperation(
       Duration timeout, Operation operation, Function<Peer, CompletableFuture<Void>> preparation) {
     Request<Void> request = new Request<>();
     Function<Peer, CompletableFuture<Void>> attempt =

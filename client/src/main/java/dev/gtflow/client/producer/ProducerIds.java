@@ -6,6 +6,7 @@ import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
+import dev.gtflow.protocol.backup.BookmarkRequest;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProducerRequest;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -68,6 +70,19 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
         List.copyOf(idsByTask.keySet()),
         task -> new RetireProducerRequest(getPartition(task), requireNonNull(idsByTask.get(task))),
         RetireProducerRequest.Response.class);
+  }
+
+  /** See {@link BookmarkRequest}. */
+  public CompletableFuture<Optional<String>> exchangeBookmark(
+      String producerId, Optional<String> bookmark) {
+    TaskId task = new TaskId(routes.getJobId(), source.generations().get(0).groupId(), 0);
+    return TaskCall.start(
+            routes,
+            task,
+            new BookmarkRequest(getPartition(task), producerId, bookmark),
+            BookmarkRequest.Response.class,
+            0)
+        .thenApply(BookmarkRequest.Response::bookmark);
   }
 
   /** Fails if any partition knows the id as retired or as that of a client library's producer. */

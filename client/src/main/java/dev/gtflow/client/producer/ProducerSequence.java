@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Maps a producer's single sequence of records onto partition streams, and their acknowledgments
@@ -123,6 +124,12 @@ final class ProducerSequence {
 
   /** Adds the generations that a handshake found, and moves unstored records to the newest. */
   void addGenerations(JobEndpoints.Endpoint source, Map<TaskId, ProducerRequest.Response> states) {
+    // The resume token may be that of a job from whose backup this one was restored.
+    Map<TaskId, StreamPosition> positions = new TreeMap<>(acknowledgedPositions);
+    acknowledgedPositions.clear();
+    positions.forEach(
+        (task, position) ->
+            acknowledgedPositions.put(task.withJobId(session.routes.getJobId()), position));
     int knownCount = generations.size();
     for (JobEndpoints.Generation generation :
         source.generations().subList(knownCount, source.generations().size())) {

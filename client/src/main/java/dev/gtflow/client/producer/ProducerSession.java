@@ -140,7 +140,10 @@ final class ProducerSession {
     return new RequestException(
         ProducerErrors.POSITION_AHEAD,
         "task %s has %s records of producer \"%s\", but %s were acknowledged"
-            .formatted(task, storedCount, producerId, acknowledgedCount));
+                .formatted(task, storedCount, producerId, acknowledgedCount)
+            + routes.getOrigins().stream()
+                .map(origin -> "; the job was restored from backup " + origin.backupId())
+                .reduce("", (older, newer) -> newer));
   }
 
   /** A superseded owner's answer to a probe may lack the epoch of this instance's predecessor. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.api.internal.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.JobOrigin;
 import dev.gtflow.client.cluster.ServerDirectory;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -178,6 +180,17 @@ public final class RouteWatcher {
   /** Returns a sink of the resolved job, or throws the reason why there is none. */
   public JobEndpoints.Endpoint getSink(String name) {
     return getEndpoint(getEndpoints().sinks(), "sink", name, ReadRequest.UNKNOWN_SINK);
+  }
+
+  /** Returns the jobs from whose backups the resolved job descends, oldest first. */
+  public List<JobOrigin> getOrigins() {
+    return getEndpoints().origins();
+  }
+
+  public Optional<JobOrigin> findOrigin(long clusterId, long jobId) {
+    return getOrigins().stream()
+        .filter(origin -> origin.clusterId() == clusterId && origin.jobId() == jobId)
+        .findAny();
   }
 
   /** Returns the tasks of a group, by partition. */

@@ -9,6 +9,7 @@ import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.connectors.audit.RetryingHttpClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Three real nodes that run the word count example as the job "words". */
+/** Real nodes that run the word count example as the job "words". */
 public final class WordCountCluster implements AutoCloseable {
   public static final int WORD_COUNT = 500;
 
@@ -26,11 +27,15 @@ public final class WordCountCluster implements AutoCloseable {
   private final List<ChildProcess> connectors = new ArrayList<>();
 
   public WordCountCluster(Path directory) throws IOException {
+    this(directory, 3);
+  }
+
+  public WordCountCluster(Path directory, int nodeCount) throws IOException {
     this.directory = directory;
     cluster =
         LocalCluster.create(
             directory.resolve("cluster"),
-            ClusterLayout.withFreePorts(3, 3),
+            ClusterLayout.withFreePorts(nodeCount, nodeCount),
             Map.of(LocalCluster.JVM_OPTIONS, "-XX:TieredStopAtLevel=1"));
   }
 
@@ -42,6 +47,19 @@ public final class WordCountCluster implements AutoCloseable {
   public void deployJob() throws IOException, InterruptedException {
     cluster.start();
     deployJar("examples/word-count/target/word-count.jar", "--name=words");
+  }
+
+  public void startNodes() throws IOException, InterruptedException {
+    cluster.start();
+  }
+
+  /** Runs a gtflow command with space-separated arguments, and returns all that it prints. */
+  public String runCommand(String arguments) throws IOException, InterruptedException {
+    return startConnector(Main.class, arguments).awaitExit(0);
+  }
+
+  public RetryingHttpClient createHttpClient() throws IOException {
+    return new RetryingHttpClient(ClientConfig.load(cluster.getClientConfigFile()), "words");
   }
 
   /** Deploys a jar of this project. */

@@ -87,6 +87,11 @@ public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
   }
 
   @Override
+  public CompletableFuture<Void> raiseEpochs(long jobId, long minEpoch) {
+    return client.submitChange(new Change.RaiseEpochs(jobId, minEpoch)).thenAccept(outcome -> {});
+  }
+
+  @Override
   public CompletableFuture<Void> recordTime(ClockReading reading) {
     return client.submitChange(new Change.RecordTime(reading)).thenAccept(outcome -> {});
   }

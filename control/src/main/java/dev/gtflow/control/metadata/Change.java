@@ -32,6 +32,10 @@ public sealed interface Change {
   @Tag(4)
   record RestartTask(TaskId task, long epoch) implements Change {}
 
+  /** See {@code JobCatalog.raiseEpochs}. */
+  @Tag(40)
+  record RaiseEpochs(long jobId, long minEpoch) implements Change {}
+
   /** See {@code JobCatalog.recordTime}. */
   @Tag(20)
   record RecordTime(ClockReading reading) implements Change {}

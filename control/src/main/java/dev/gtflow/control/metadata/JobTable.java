@@ -198,6 +198,15 @@ public final class JobTable {
     return Outcome.SUCCESS;
   }
 
+  Outcome raiseEpochs(Change.RaiseEpochs change) {
+    assignments.replaceAll(
+        (task, owner) ->
+            task.jobId() == change.jobId() && owner.epoch() < change.minEpoch()
+                ? new TaskAssignment(task, owner.nodeId(), owner.startId(), change.minEpoch())
+                : owner);
+    return Outcome.SUCCESS;
+  }
+
   Outcome recordTime(Change.RecordTime change) {
     recordedTime = Optional.of(change.reading());
     return Outcome.SUCCESS;

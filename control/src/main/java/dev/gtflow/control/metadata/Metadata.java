@@ -257,6 +257,8 @@ public final class Metadata {
       return nodes.setFault(fault);
     } else if (change instanceof Change.RestartTask restart) {
       return jobs.restartTask(restart);
+    } else if (change instanceof Change.RaiseEpochs raise) {
+      return jobs.raiseEpochs(raise);
     } else if (change instanceof Change.RecordTime time) {
       return jobs.recordTime(time);
     }

@@ -43,6 +43,9 @@ public interface JobCatalog {
   /** Gives the task a new epoch, if {@code epoch} is still its current one. */
   CompletableFuture<Void> restartTask(TaskId task, long epoch);
 
+  /** Gives each task of the job that has an owner at least the epoch {@code minEpoch}. */
+  CompletableFuture<Void> raiseEpochs(long jobId, long minEpoch);
+
   /** Stores the reading from which the age of the jobs' records continues after a full restart. */
   CompletableFuture<Void> recordTime(ClockReading reading);
 

@@ -10,6 +10,11 @@ public record TaskId(long jobId, int groupId, int partition) implements Comparab
           .thenComparingInt(TaskId::groupId)
           .thenComparingInt(TaskId::partition);
 
+  /** Returns the corresponding task of a job that was restored from this one's backup. */
+  public TaskId withJobId(long newJobId) {
+    return new TaskId(newJobId, groupId, partition);
+  }
+
   // The generated methods are slow without C2; see journal/forwarding.md.
   @Override
   public boolean equals(@Nullable Object other) {

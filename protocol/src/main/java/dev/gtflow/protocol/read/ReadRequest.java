@@ -49,4 +49,10 @@ public record ReadRequest(
   public record Response(
       long taskEpoch, List<EncodedChunk> chunks, long endOffset, List<HistoryRun> history)
       implements TaskResponse {}
+
+  /** Returns a request that checks a position and confirms the end, and fetches no record. */
+  public static ReadRequest createProbe(
+      TaskId task, String sinkName, long offset, Optional<Integer> historyId) {
+    return new ReadRequest(task, sinkName, offset, historyId, 0, true, 0, true);
+  }
 }

@@ -3,7 +3,6 @@ package dev.gtflow.runtime.route;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -75,8 +74,7 @@ public final class RouteService {
 
   /** Returns the sources and sinks in a job's definition. */
   public static JobEndpoints describeEndpoints(JobInfo job) {
-    JobDefinition definition = JobDefinitions.decodeDefinition(job);
-    return JobEndpoints.describe(definition.plan(), definition.retiredPlans());
+    return JobEndpoints.describe(JobDefinitions.decodeDefinition(job));
   }
 
   public void start() {

@@ -278,7 +278,8 @@ public final class CopyJobCluster {
             retentionMillis,
             base.artifact(),
             plans.subList(0, plans.size() - 1),
-            Optional.empty());
+            Optional.empty(),
+            List.of());
     List<TaskGroup> groups =
         plans.stream()
             .flatMap(plan -> plan.chains().stream())

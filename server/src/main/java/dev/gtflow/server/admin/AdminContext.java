@@ -64,6 +64,15 @@ public record AdminContext(
                         .isDeleted(new LogId(new TaskId(jobId, 0, 0), LogId.Kind.CHECKPOINT)));
   }
 
+  /** Keeps a delayed repeat of a request from recreating a job that was since deleted. */
+  void requireNoJobDeletedSince(long minJobId) {
+    if (streamUsedJobIds(minJobId).anyMatch(jobId -> getCluster().findJob(jobId).isEmpty())) {
+      throw new RequestException(
+          AdminErrors.CONCURRENT_CHANGE,
+          "a job was created and deleted during this request; try again");
+    }
+  }
+
   JobInfo getJob(String name) {
     return getCluster()
         .findJob(name)

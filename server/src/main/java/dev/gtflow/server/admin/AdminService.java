@@ -14,6 +14,7 @@ import dev.gtflow.protocol.admin.RepartitionJob;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.admin.UploadChunk;
+import dev.gtflow.protocol.backup.BackupMessages;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
@@ -93,6 +94,14 @@ public final class AdminService {
         RepartitionJob.class,
         Permission.ADMIN,
         (request, isActive) -> new RepartitionRequest(context, request, isActive).start());
+    JobRestoration restoration = new JobRestoration(context);
+    messenger.serve(
+        BackupMessages.BeginRestore.class,
+        Permission.ADMIN,
+        (peer, request) ->
+            refreshView().thenCompose(refreshed -> restoration.beginRestore(request)));
+    serveOperation(
+        BackupMessages.FinishRestore.class, Permission.ADMIN, restoration::finishRestore);
     new ReconfigurationDriver(context).start();
   }
 
@@ -148,7 +157,7 @@ public final class AdminService {
   }
 
   /** A request must see the effect of earlier ones, which other nodes may have served. */
-  private CompletableFuture<Void> refreshView() {
+  public CompletableFuture<Void> refreshView() {
     requireController();
     return context.refreshView();
   }

@@ -99,10 +99,13 @@ final class Deployment {
   /** Creates the job with only its artifact task, or takes over one whose deploy was abandoned. */
   private CompletableFuture<JobInfo> reserveName(ExecutionPlan plan) {
     JobInfo job = context.getCluster().findJob(request.name()).orElse(null);
-    if (job != null && (job.state() != JobState.DEPLOYING || isOwnJob(job))) {
+    if (job != null
+        && (job.state() != JobState.DEPLOYING
+            || isOwnJob(job)
+            || JobRestoration.isUnfinished(job))) {
       return CompletableFuture.completedFuture(job);
     }
-    requireNotDeleted();
+    context.requireNoJobDeletedSince(request.minJobId());
     int addedArtifactCount = job == null ? 1 : 0;
     TaskLimit.checkAddedTasks(
         context.getCluster(), plan.countTasks() + countRelays() + addedArtifactCount);
@@ -117,7 +120,8 @@ final class Deployment {
                 request.options().retentionMillis(),
                 new JobDefinition.Artifact(group.id(), jar.length()),
                 List.of(),
-                Optional.empty()));
+                Optional.empty(),
+                List.of()));
     return job == null
         ? context
             .getJobCatalog()
@@ -150,17 +154,6 @@ final class Deployment {
 
   private int countRelays() {
     return Math.min(MAX_RELAY_PARTITIONS, context.getCluster().getServers().size());
-  }
-
-  /** Keeps a delayed repeat of a finished deploy from recreating a job that was since deleted. */
-  private void requireNotDeleted() {
-    if (context
-        .streamUsedJobIds(request.minJobId())
-        .anyMatch(jobId -> context.getCluster().findJob(jobId).isEmpty())) {
-      throw new RequestException(
-          AdminErrors.CONCURRENT_CHANGE,
-          "a job was created and deleted during this deploy; deploy again");
-    }
   }
 
   private boolean isOwnJob(JobInfo job) {

@@ -60,8 +60,7 @@ final class RetentionGuard {
     for (TaskId task : job.listTasks()) {
       if (sink.hasGroup(task.groupId())) {
         ReadRequest request =
-            new ReadRequest(
-                task, sink.name(), ReadRequest.EARLIEST, Optional.empty(), 0, true, 0, true);
+            ReadRequest.createProbe(task, sink.name(), ReadRequest.EARLIEST, Optional.empty());
         total =
             total.thenCombine(
                 OwnerCalls.callOwner(

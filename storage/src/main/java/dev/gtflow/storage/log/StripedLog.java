@@ -66,10 +66,13 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     segmentStartNanos = context.loop().nowNanos();
   }
 
-  CompletableFuture<Log> open() {
+  /** {@code firstIndex} applies only if the log does not exist yet. */
+  CompletableFuture<Log> open(long firstIndex) {
     if (isSuperseded()) {
       context.loop().execute(this::fence);
     } else if (segmentList.getSegments().isEmpty()) {
+      trimIndex = firstIndex;
+      durableIndex = firstIndex;
       replaceUnusableMembers();
     } else {
       recovery =

@@ -58,6 +58,11 @@ public final class StripedLogService implements LogService {
 
   @Override
   public CompletableFuture<Log> open(LogId id, long epoch, Runnable onFenced) {
+    return openAt(id, epoch, 0, onFenced);
+  }
+
+  /** Like {@link #open}; a log that does not exist yet starts at {@code firstIndex}. */
+  public CompletableFuture<Log> openAt(LogId id, long epoch, long firstIndex, Runnable onFenced) {
     Optional<StripedLog> previous = findLog(id);
     if (previous.filter(log -> log.getEpoch() > epoch).isPresent()) {
       context.loop().execute(onFenced);
@@ -74,7 +79,7 @@ public final class StripedLogService implements LogService {
     StripedLog log =
         new StripedLog(context, id, epoch, onFenced, closed -> logs.remove(id, closed));
     logs.put(id, log);
-    return log.open();
+    return log.open(firstIndex);
   }
 
   @Override

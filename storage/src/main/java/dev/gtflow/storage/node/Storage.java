@@ -9,7 +9,6 @@ import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.storage.JournalState;
-import dev.gtflow.storage.LogService;
 import dev.gtflow.storage.StorageSettings;
 import dev.gtflow.storage.Tolerance;
 import dev.gtflow.storage.log.StripedLogService;
@@ -84,7 +83,7 @@ public final class Storage {
     return shardServer.findWriteFailure();
   }
 
-  public LogService getLogService() {
+  public StripedLogService getLogService() {
     return logService;
   }
 

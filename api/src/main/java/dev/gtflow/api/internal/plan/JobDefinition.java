@@ -1,5 +1,6 @@
 package dev.gtflow.api.internal.plan;
 
+import dev.gtflow.api.internal.graph.Since;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
  * @param retentionMillis by sink name, the age at which records are deleted; other sinks keep all
  * @param retiredPlans the sources and sinks of earlier plans, oldest first, whose tasks still serve
  *     their positions and records
+ * @param origins one for each restore that led to this job, oldest first
  */
 public record JobDefinition(
     int formatVersion,
@@ -23,7 +25,8 @@ public record JobDefinition(
     Map<String, Long> retentionMillis,
     Artifact artifact,
     List<ExecutionPlan> retiredPlans,
-    Optional<Reconfiguration> reconfiguration) {
+    Optional<Reconfiguration> reconfiguration,
+    @Since(2) List<JobOrigin> origins) {
 
   public static final int FORMAT_VERSION = 2;
 
@@ -50,7 +53,8 @@ public record JobDefinition(
         Map.of(),
         new Artifact(RELAY_GROUP_ID + 1, 0),
         List.of(),
-        Optional.empty());
+        Optional.empty(),
+        List.of());
   }
 
   /** Returns an id above that of every chain that the job has ever had. */
@@ -76,7 +80,24 @@ public record JobDefinition(
         newRetentionMillis,
         artifact,
         retiredPlans,
-        reconfiguration);
+        reconfiguration,
+        origins);
+  }
+
+  /** Returns the definition of a job that is restored from a backup of this one. */
+  public JobDefinition addOrigin(long clusterId, long jobId, String backupId) {
+    List<JobOrigin> extended = new ArrayList<>(origins);
+    extended.add(new JobOrigin(clusterId, jobId, backupId, computeNextGroupId()));
+    return new JobDefinition(
+        formatVersion,
+        deploymentId,
+        plan,
+        parameters,
+        retentionMillis,
+        artifact,
+        retiredPlans,
+        reconfiguration,
+        extended);
   }
 
   public JobDefinition withReconfiguration(Reconfiguration change) {
@@ -88,7 +109,8 @@ public record JobDefinition(
         retentionMillis,
         artifact,
         retiredPlans,
-        Optional.of(change));
+        Optional.of(change),
+        origins);
   }
 
   /** Returns the definition after the unfinished change has succeeded. */
@@ -110,7 +132,8 @@ public record JobDefinition(
             code.retentionMillis(),
             code.artifact(),
             retired.stream().map(ExecutionPlan::retainEndpoints).toList(),
-            reconfiguration)
+            reconfiguration,
+            origins)
         .finishReconfiguration(change.operationId(), "", Optional.empty());
   }
 

@@ -12,7 +12,7 @@ import java.util.Optional;
 /**
  * The part of a job that producers and readers see. It omits the parameters, which may be secret.
  */
-public record JobEndpoints(List<Endpoint> sources, List<Endpoint> sinks) {
+public record JobEndpoints(List<Endpoint> sources, List<Endpoint> sinks, List<JobOrigin> origins) {
   /** The task group that hosted a source or sink between two repartitionings. */
   public record Generation(int groupId, int partitionCount) {}
 
@@ -43,13 +43,14 @@ public record JobEndpoints(List<Endpoint> sources, List<Endpoint> sinks) {
     }
   }
 
-  /** Describes the sources and sinks of {@code plan}; {@code retiredPlans} is oldest first. */
-  public static JobEndpoints describe(ExecutionPlan plan, List<ExecutionPlan> retiredPlans) {
-    List<ExecutionPlan> history = new ArrayList<>(retiredPlans);
+  public static JobEndpoints describe(JobDefinition definition) {
+    ExecutionPlan plan = definition.plan();
+    List<ExecutionPlan> history = new ArrayList<>(definition.retiredPlans());
     history.add(plan);
     return new JobEndpoints(
         listEndpoints(plan, StageKind.SOURCE, history),
-        listEndpoints(plan, StageKind.SINK, history));
+        listEndpoints(plan, StageKind.SINK, history),
+        definition.origins());
   }
 
   private static List<Endpoint> listEndpoints(

@@ -84,6 +84,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
       }
       forwarders.values().forEach(PartitionForwarder::flushRecords);
       saveState(session);
+      forwarders.values().forEach(forwarder -> forwarder.saveBookmark().join());
     } catch (RequestException e) {
       throw e.getCode().equals(ProducerErrors.INPUT_MISMATCH)
           ? new ConnectorException(
@@ -126,6 +127,8 @@ final class KafkaSourceCommand extends ConnectorCommand {
                           session,
                           formatStateKey(session, partition),
                           firstOffset,
+                          new PositionBookmark(
+                              client, jobName, sourceName, formatStateKey(session, partition)),
                           options -> openProducer(client, options.withBufferBytes(bufferBytes)))));
       consumer.assign(forwarders.keySet());
       added.forEach(

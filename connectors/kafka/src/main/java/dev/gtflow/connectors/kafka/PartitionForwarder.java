@@ -6,6 +6,7 @@ import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.StoredRecords;
 import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.connectors.kafka.SendIntent.Entry;
+import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.RequestException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -26,6 +28,7 @@ final class PartitionForwarder {
   private final String stateKey;
   private final Function<ProducerOptions, Producer> producerFactory;
   private final IntentLog intents;
+  private final PositionBookmark bookmark;
 
   /** Records after the saved position that an earlier instance has stored. */
   private final Set<Entry> storedEntries;
@@ -50,8 +53,10 @@ final class PartitionForwarder {
       KafkaSession session,
       String stateKey,
       long firstOffset,
+      PositionBookmark bookmark,
       Function<ProducerOptions, Producer> producerFactory) {
     this.stateKey = stateKey;
+    this.bookmark = bookmark;
     this.producerFactory = producerFactory;
     intents = new IntentLog(session, stateKey);
     SourcePosition saved = session.findState(stateKey).map(SourcePosition::decode).orElse(null);
@@ -59,7 +64,12 @@ final class PartitionForwarder {
       producer = producerFactory.apply(ProducerOptions.DEFAULT.withProducerId(stateKey));
       acknowledgedOffset = new OffsetAndMetadata(firstOffset);
     } else {
-      producer = producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(saved.token()));
+      try {
+        producer = producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(saved.token()));
+      } catch (RequestException e) {
+        saved = rewindToBookmark(e);
+        producer = producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(saved.token()));
+      }
       acknowledgedOffset = resolveIntents(saved.offset());
     }
     nextOffset = acknowledgedOffset;
@@ -113,9 +123,14 @@ final class PartitionForwarder {
       replayEndCount = 0;
       intents.addEntries(false, List.copyOf(unacknowledgedEntries));
     }
-    state.put(stateKey, new SourcePosition(acknowledgedOffset, token).encode());
+    String position = new SourcePosition(acknowledgedOffset, token).encode();
+    state.put(stateKey, position);
     intents.removeIntentsBefore(acknowledgedOffset.offset());
     intents.collectState(state);
+    // Otherwise the token counts records after the offset.
+    if (intents.listEntries(true, acknowledgedOffset.offset()).isEmpty()) {
+      bookmark.setPosition(position);
+    }
   }
 
   void sendPreparedRecords() {
@@ -139,8 +154,27 @@ final class PartitionForwarder {
     producer.flush();
   }
 
+  CompletableFuture<?> saveBookmark() {
+    return bookmark.savePosition();
+  }
+
   void abortProducer() {
     producer.abort();
+  }
+
+  /** Returns the position to use if the job refuses the saved one, or throws {@code refusal}. */
+  private SourcePosition rewindToBookmark(RequestException refusal) {
+    if (!refusal.getCode().equals(ProducerErrors.POSITION_AHEAD)) {
+      throw refusal;
+    }
+    SourcePosition position = bookmark.findRewindPosition().orElseThrow(() -> refusal);
+    System.err.println(
+        "gtflow: the job lacks records before the saved position of "
+            + stateKey
+            + "; rewinding to offset "
+            + position.offset().offset());
+    intents.removeIntentsBefore(Long.MAX_VALUE);
+    return position;
   }
 
   /** Finds which intended records were stored, and returns the offset of the first other one. */

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Repeats a request at the next server after a 503 or no response, as the manual prescribes. */
-final class RetryingHttpClient {
+public final class RetryingHttpClient {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final int RETRY_DELAY_MILLIS = 50;
 
@@ -27,7 +27,7 @@ final class RetryingHttpClient {
   private int serverIndex;
 
   /** Creates a client of servers that use the default HTTP port. */
-  RetryingHttpClient(ClientConfig config, String jobName) throws IOException {
+  public RetryingHttpClient(ClientConfig config, String jobName) throws IOException {
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     if (config.tlsAuthority().isPresent()) {
       SslContextBuilder tls =
@@ -47,7 +47,7 @@ final class RetryingHttpClient {
   }
 
   /** Sends a POST, or a GET if {@code body} is empty, until the status is 200. */
-  JsonNode callApi(String path, String body) throws IOException, InterruptedException {
+  public JsonNode callApi(String path, String body) throws IOException, InterruptedException {
     for (; ; serverIndex = (serverIndex + 1) % jobUrls.size()) {
       HttpRequest request =
           HttpRequest.newBuilder(URI.create(jobUrls.get(serverIndex) + path))

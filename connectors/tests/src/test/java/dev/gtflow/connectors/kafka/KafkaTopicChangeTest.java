@@ -267,6 +267,8 @@ class KafkaTopicChangeTest {
                     session,
                     topic + "/" + topicId + "/" + partition,
                     0,
+                    new PositionBookmark(
+                        client, "words", "lines", topic + "/" + topicId + "/" + partition),
                     producerOptions -> client.openProducer("words", "lines", producerOptions));
             forwarder.prepareRecords(
                 records.records(topicPartition), records.nextOffsets().get(topicPartition));

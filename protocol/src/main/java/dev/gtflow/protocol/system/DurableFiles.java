@@ -1,4 +1,4 @@
-package dev.gtflow.cli.records;
+package dev.gtflow.protocol.system;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,11 +10,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
 /** File operations that survive a power loss once they have returned. */
-final class DurableFiles {
+public final class DurableFiles {
   private DurableFiles() {}
 
   /** Replaces a file's content atomically. */
-  static void replaceFile(Path path, byte[]... parts) throws IOException {
+  public static void replaceFile(Path path, byte[]... parts) throws IOException {
     Path temporary = addSuffix(path, ".tmp");
     try (FileOutputStream output = new FileOutputStream(temporary.toFile())) {
       for (byte[] part : parts) {
@@ -25,24 +25,24 @@ final class DurableFiles {
     moveFile(temporary, path);
   }
 
-  static void moveFile(Path source, Path target) throws IOException {
+  public static void moveFile(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     syncParent(target);
   }
 
-  static void deleteFile(Path path) throws IOException {
+  public static void deleteFile(Path path) throws IOException {
     Files.deleteIfExists(path);
     syncParent(path);
   }
 
-  static void syncParent(Path path) throws IOException {
+  public static void syncParent(Path path) throws IOException {
     try (FileChannel directory =
         FileChannel.open(requireNonNull(path.toAbsolutePath().getParent()))) {
       directory.force(true);
     }
   }
 
-  static Path addSuffix(Path path, String suffix) {
+  public static Path addSuffix(Path path, String suffix) {
     return path.resolveSibling(path.getFileName() + suffix);
   }
 }

@@ -1,0 +1,129 @@
+package dev.gtflow.client.backup;
+
+import dev.gtflow.protocol.backup.BackupMessages;
+import dev.gtflow.protocol.backup.JobCut;
+import dev.gtflow.protocol.backup.LogRange;
+import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.net.RequestException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** One backup: it takes a cut, copies its logs while it pins them, and writes the manifest. */
+final class JobBackup {
+  private static final Duration PIN_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PIN_REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_CUT_COUNT = 20;
+
+  private final Transfer transfer;
+  private final long jobId;
+  private final long pinId;
+  private final Map<LogId, NavigableMap<Long, BackupManifest.Chunk>> storedChunks = new HashMap<>();
+  private final Set<LogId> pinnedLogs = new LinkedHashSet<>();
+  private Cancellable pinTimer = Cancellable.NONE;
+  private int cutCount;
+  private long copiedBytes;
+
+  JobBackup(Transfer transfer, long jobId, long pinId) {
+    this.transfer = transfer;
+    this.jobId = jobId;
+    this.pinId = pinId;
+  }
+
+  /** A new owner may trim before it gets the pin. The next cut then reuses what was copied. */
+  CompletableFuture<BackupClient.Result> start() {
+    cutCount++;
+    return transfer
+        .callAnyServer(
+            Transfer.REQUEST_TIMEOUT, new BackupMessages.CutJob(jobId, pinId), JobCut.class)
+        .thenCompose(this::copyWhilePinned)
+        .exceptionallyCompose(
+            failure ->
+                cutCount < MAX_CUT_COUNT
+                        && RequestException.from(failure)
+                            .getCode()
+                            .equals(BackupMessages.LOG_DELETED)
+                    ? start()
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<BackupClient.Result> copyWhilePinned(JobCut cut) {
+    cut.logs().forEach(range -> pinnedLogs.add(range.log()));
+    schedulePins();
+    CompletableFuture<BackupClient.Result> result = copyCut(cut);
+    return result
+        .handle((value, failure) -> true)
+        .thenCompose(
+            ended -> {
+              pinTimer.cancel();
+              pinnedLogs.clear();
+              return sendPins();
+            })
+        .thenCompose(unpinned -> result);
+  }
+
+  private CompletableFuture<BackupClient.Result> copyCut(JobCut cut) {
+    // A pinned checkpoint log grows and lengthens a failover, so those are copied first.
+    List<LogRange> ranges =
+        cut.logs().stream().sorted(Comparator.comparing(range -> range.log().kind())).toList();
+    return transfer
+        .callRepository(repository -> repository.findReusableChunks(cut))
+        .thenAccept(reusable -> reusable.forEach(this::addReusableChunks))
+        .thenCompose(unused -> transfer.copyLogs(ranges, this::copyLog))
+        .thenCompose(
+            copied -> {
+              Map<LogId, List<BackupManifest.Chunk>> chunksByLog = new TreeMap<>();
+              ranges.forEach(
+                  range ->
+                      chunksByLog.put(range.log(), List.copyOf(getChunks(range.log()).values())));
+              return transfer.callRepository(
+                  repository -> repository.writeManifest(cut, chunksByLog));
+            })
+        .thenApply(manifest -> new BackupClient.Result(manifest, copiedBytes));
+  }
+
+  private void addReusableChunks(LogId log, List<BackupManifest.Chunk> chunks) {
+    if (!storedChunks.containsKey(log)) {
+      chunks.forEach(chunk -> getChunks(log).put(chunk.firstIndex(), chunk));
+    }
+  }
+
+  private CompletableFuture<?> copyLog(LogRange range) {
+    return new LogBackup(
+            transfer, range, getChunks(range.log()), byteCount -> copiedBytes += byteCount)
+        .start()
+        .thenRun(() -> pinnedLogs.remove(range.log()));
+  }
+
+  private NavigableMap<Long, BackupManifest.Chunk> getChunks(LogId log) {
+    return storedChunks.computeIfAbsent(log, unused -> new TreeMap<>());
+  }
+
+  private void schedulePins() {
+    pinTimer =
+        transfer.loop.schedule(
+            PIN_INTERVAL.toNanos(),
+            () -> {
+              sendPins();
+              schedulePins();
+            });
+  }
+
+  /** A lost pin costs at most another cut, and a lost unpin expires. */
+  private CompletableFuture<?> sendPins() {
+    return transfer
+        .callAnyServer(
+            PIN_REQUEST_TIMEOUT,
+            new BackupMessages.PinLogs(jobId, pinId, List.copyOf(pinnedLogs)),
+            BackupMessages.Done.class)
+        .handle((done, failure) -> true);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.gtflow.server.backup;
+
+import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.source.SectionFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The latest bookmark of each producer of one source. Beyond its limit it drops the oldest. */
+final class BookmarkTable implements CheckpointParticipant {
+  private static final int MAX_SIZE = 4 << 20;
+  private static final int ENTRY_OVERHEAD = 2 * ProducerRequest.MAX_ID_LENGTH;
+
+  record Section(Map<String, String> bookmarksByProducerId) {}
+
+  private final Map<String, String> bookmarks = new LinkedHashMap<>();
+  private final Map<String, String> unwrittenBookmarks = new LinkedHashMap<>();
+  private long size;
+
+  Optional<String> findBookmark(String producerId) {
+    return Optional.ofNullable(bookmarks.get(producerId));
+  }
+
+  void setBookmark(String producerId, String bookmark) {
+    removeBookmark(producerId);
+    bookmarks.put(producerId, bookmark);
+    unwrittenBookmarks.put(producerId, bookmark);
+    size += ENTRY_OVERHEAD + bookmark.length();
+    while (size > MAX_SIZE) {
+      removeBookmark(bookmarks.keySet().iterator().next());
+    }
+  }
+
+  @Override
+  public boolean hasChanges() {
+    return !unwrittenBookmarks.isEmpty();
+  }
+
+  @Override
+  public CheckpointSection writeSection() {
+    List<Bytes> parts = SectionFormat.encode(Section.class, new Section(unwrittenBookmarks));
+    unwrittenBookmarks.clear();
+    return new CheckpointSection(parts, () -> {});
+  }
+
+  @Override
+  public void restoreSection(Bytes data) {
+    SectionFormat.decode(Section.class, data).bookmarksByProducerId().forEach(this::setBookmark);
+    unwrittenBookmarks.clear();
+  }
+
+  @Override
+  public void beginSnapshot() {
+    unwrittenBookmarks.putAll(bookmarks);
+  }
+
+  @Override
+  public boolean isSnapshotComplete() {
+    return true;
+  }
+
+  private void removeBookmark(String producerId) {
+    unwrittenBookmarks.remove(producerId);
+    String removed = bookmarks.remove(producerId);
+    size -= removed == null ? 0 : ENTRY_OVERHEAD + removed.length();
+  }
+}

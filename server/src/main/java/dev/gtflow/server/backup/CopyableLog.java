@@ -1,0 +1,125 @@
+package dev.gtflow.server.backup;
+
+import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.storage.Log;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** A log whose trims and completions a backup can defer. Main loop only. */
+final class CopyableLog implements Log {
+  private final Log log;
+  private final long epoch;
+  private final BooleanSupplier isPinned;
+  private final Consumer<CopyableLog> onClosed;
+
+  /** The results of the last appends, which have not been completed yet. */
+  private final Deque<CompletableFuture<Void>> pendingAppends = new ArrayDeque<>();
+
+  /** The end index at the start of each hold, oldest first. */
+  private final Deque<Long> holdIndexes = new ArrayDeque<>();
+
+  private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
+  private long trimIndex;
+  private boolean isClosed;
+
+  CopyableLog(Log log, long epoch, BooleanSupplier isPinned, Consumer<CopyableLog> onClosed) {
+    this.log = log;
+    this.epoch = epoch;
+    this.isPinned = isPinned;
+    this.onClosed = onClosed;
+    trimIndex = log.getFirstIndex();
+  }
+
+  @Override
+  public long getFirstIndex() {
+    return trimIndex;
+  }
+
+  @Override
+  public long getEndIndex() {
+    return log.getEndIndex();
+  }
+
+  @Override
+  public long getDurableIndex() {
+    return log.getEndIndex() - pendingAppends.size();
+  }
+
+  @Override
+  public CompletableFuture<Void> append(Bytes entry) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    lastAppend = log.append(entry);
+    pendingAppends.add(result);
+    lastAppend.thenRun(this::completeAppends);
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<List<Bytes>> read(long fromIndex, int maxBytes) {
+    return log.read(fromIndex, maxBytes);
+  }
+
+  @Override
+  public void trim(long index) {
+    trimIndex = Math.max(trimIndex, index);
+    trimUnlessPinned();
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmOwnership() {
+    return log.confirmOwnership();
+  }
+
+  @Override
+  public Optional<String> findStallCause() {
+    return log.findStallCause();
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    log.close();
+    onClosed.accept(this);
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  /** A pin defers a trim as a whole, since a checkpoint log may start only at a snapshot pass. */
+  void trimUnlessPinned() {
+    if (!isPinned.getAsBoolean()) {
+      log.trim(trimIndex);
+    }
+  }
+
+  /** Until the result is cancelled, later appends become durable but do not complete. */
+  Cancellable holdAppends() {
+    Long holdIndex = log.getEndIndex();
+    holdIndexes.add(holdIndex);
+    return () -> {
+      holdIndexes.remove(holdIndex);
+      completeAppends();
+    };
+  }
+
+  /** Completes when the entries appended so far are durable, also during a hold. */
+  CompletableFuture<Void> whenDurable() {
+    return lastAppend;
+  }
+
+  private void completeAppends() {
+    long limitIndex =
+        Math.min(
+            log.getDurableIndex(), holdIndexes.isEmpty() ? Long.MAX_VALUE : holdIndexes.getFirst());
+    while (!isClosed && getDurableIndex() < limitIndex) {
+      pendingAppends.remove().complete(null);
+    }
+  }
+}
