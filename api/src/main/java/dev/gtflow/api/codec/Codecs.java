@@ -1,5 +1,11 @@
 package dev.gtflow.api.codec;
 
+import java.util.Set;
+import java.util.UUID;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.Instant;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -39,18 +45,38 @@ public final class Codecs {
           Text::toByteArray,
           bytes -> Text.wrap(bytes, 0, bytes.length));
 
-  private Codecs() {}
+  public static final Codec<Float> FLOAT = ValueTypes.FLOAT;
+
+/** Keeps the scale, so 1.0 and 1.00 are different keys, as they are under {@code equals}. */
+public static final Codec<BigDecimal> DECIMAL = ValueTypes.DECIMAL;
+
+public static final Codec<Instant> INSTANT = ValueTypes.INSTANT;
+public static final Codec<LocalDate> DATE = ValueTypes.DATE;
+public static final Codec<Duration> DURATION = ValueTypes.DURATION;
+public static final Codec<UUID> UUID = ValueTypes.UNIQUE_ID;
+
+private Codecs() {}
 
   /**
-   * Returns the codec of a Java record. Components may be boolean, int, long, double, their boxes,
-   * String, {@link Text}, byte[], enums, other records, and Optional, List or Map of these. None
-   * may be null.
+   * Returns the codec of a Java record. Components may have the type of any constant of this class,
+   * or be enums, records, sealed interfaces of records, and Optional, List, Set or Map of these.
+   * Only a component with a {@code @Nullable} annotation may be null.
    */
   public static <T extends Record> Codec<T> ofRecord(Class<T> type) {
     return new RecordCodecFactory().createRecordCodec(type);
   }
 
-  /** Returns a codec that stores {@code T} as {@code S}, such as an Instant as a long. */
+  /** Returns the codec of a sealed interface whose implementations are records. */
+public static <T> Codec<T> ofSealed(Class<T> type) {
+return new RecordCodecFactory().createUnionCodec(type);
+}
+
+/** Returns a set codec whose bytes do not depend on the set's iteration order. */
+public static <T> Codec<Set<T>> ofSet(Codec<T> elementCodec) {
+return CompositeCodecs.ofSet(elementCodec);
+}
+
+/** Returns a codec that stores {@code T} as {@code S}, such as a Currency as a string. */
   public static <S, T> Codec<T> ofConverted(
       Codec<S> storedCodec, Function<S, T> fromStored, Function<T, S> toStored) {
     return new ConvertedCodec<>(storedCodec, fromStored, toStored);
@@ -147,7 +173,7 @@ public final class Codecs {
         List.of(keyCodec, valueCodec));
   }
 
-  private static <T> long checkValues(Collection<T> values, Codec<T> codec) {
+  static <T> long checkValues(Collection<T> values, Codec<T> codec) {
     long maxBytes = Encoder.MAX_NUMBER_BYTES;
     for (T value : values) {
       maxBytes += codec.checkValue(value);

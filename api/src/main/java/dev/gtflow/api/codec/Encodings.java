@@ -47,7 +47,13 @@ public final class Encodings {
     }
   }
 
-  public static String formatBytes(byte[] bytes) {
+  /** Returns the standard codec of FLOAT, DECIMAL, INSTANT, DATE, DURATION or UUID. */
+@SuppressWarnings("unchecked") // Callers pass it only values of that kind.
+public static Codec<Object> getValueCodec(Schema.Kind kind) {
+return (Codec<Object>) ValueTypes.getCodec(kind);
+}
+
+public static String formatBytes(byte[] bytes) {
     return "0x" + HexFormat.of().formatHex(bytes);
   }
 
@@ -63,6 +69,11 @@ public final class Encodings {
       case LIST -> readElements(schema, decoder, decoder.readLength());
       case MAP -> new HashSet<>(readElements(schema, decoder, decoder.readLength()));
       case RECORD -> readFields(schema, decoder);
+case FLOAT, DECIMAL, INSTANT, DATE, DURATION, UUID -> getValueCodec(schema.kind()).read(decoder);
+case UNION -> {
+int ordinal = decoder.readOrdinal(schema.name(), schema.fields().size());
+yield List.of(ordinal, readTree(schema.fields().get(ordinal).schema(), decoder));
+}
     };
   }
 

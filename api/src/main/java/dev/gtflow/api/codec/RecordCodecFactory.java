@@ -1,5 +1,6 @@
 package dev.gtflow.api.codec;
 
+import dev.gtflow.api.internal.compile.Components;
 import static java.lang.invoke.MethodType.methodType;
 
 import dev.gtflow.api.internal.compile.ClassCopier;
@@ -48,17 +49,37 @@ final class RecordCodecFactory {
 
   private final Set<Class<?>> enclosingRecords = new HashSet<>();
 
-  @SuppressWarnings("unchecked") // Each class has its own codec.
   <T> Codec<T> createRecordCodec(Class<T> type) {
+// Decoders bound an element count by the remaining bytes, so every value needs one.
+if (type.getRecordComponents().length == 0) {
+throw new CodecException("record " + type.getSimpleName() + " needs at least one component");
+}
+return getCachedCodec(type);
+}
+
+@SuppressWarnings("unchecked") // The union gives each codec only values of its class.
+<T> Codec<T> createUnionCodec(Class<T> type) {
+List<Class<?>> classes = Components.listImplementations(type);
+if (!type.isSealed() || !classes.stream().allMatch(Class::isRecord)) {
+throw new CodecException(type.getName() + " is not a sealed interface of records");
+}
+if (classes.stream().map(Class::getSimpleName).distinct().count() < classes.size()) {
+throw new CodecException("two implementations of " + type.getName() + " have the same simple name");
+}
+return new CompositeCodecs.UnionCodec<>(type, classes, classes.stream().map(member -> (Codec<T>) getCachedCodec(member)).toList());
+}
+
+
+
+@SuppressWarnings("unchecked") // Each class has its own codec.
+private <T> Codec<T> getCachedCodec(Class<T> type) {
     return (Codec<T>)
         CODECS.get(type).updateAndGet(codec -> codec != null ? codec : deriveCodec(type));
   }
 
   private <T> Codec<T> deriveCodec(Class<T> type) {
     RecordComponent[] components = type.getRecordComponents();
-    if (components.length == 0) {
-      throw new CodecException("record " + type.getSimpleName() + " needs at least one component");
-    }
+    
     if (!enclosingRecords.add(type)) {
       throw new CodecException(
           "record " + type.getSimpleName() + " is recursive, which schemas cannot describe");
@@ -89,6 +110,9 @@ final class RecordCodecFactory {
     for (int index = components.length - 1; index >= 0; index--) {
       RecordComponent component = components[index];
       Codec<?> codec = createCodec(component.getGenericType(), component);
+if (Components.isNullable(component)) {
+codec = new CompositeCodecs.NullableCodec<>(codec);
+}
       fields.add(0, new Schema.Field(component.getName(), codec.getSchema()));
       MethodHandle componentWriter =
           MethodHandles.filterArguments(
@@ -163,9 +187,7 @@ final class RecordCodecFactory {
 
   private static MethodHandle findWriter(Class<?> type, Codec<?> codec)
       throws ReflectiveOperationException {
-    if (type.isPrimitive()) {
-      return LOOKUP.findVirtual(
-          Encoder.class,
+    if (PRIMITIVE_METHOD_SUFFIXES.containsKey(type)) { return LOOKUP.findVirtual( Encoder.class,
           "write" + PRIMITIVE_METHOD_SUFFIXES.get(type),
           methodType(void.class, type));
     }
@@ -177,9 +199,7 @@ final class RecordCodecFactory {
 
   private static MethodHandle findReader(Class<?> type, Codec<?> codec)
       throws ReflectiveOperationException {
-    if (type.isPrimitive()) {
-      return LOOKUP.findVirtual(
-          Decoder.class, "read" + PRIMITIVE_METHOD_SUFFIXES.get(type), methodType(type));
+    if (PRIMITIVE_METHOD_SUFFIXES.containsKey(type)) { return LOOKUP.findVirtual( Decoder.class, "read" + PRIMITIVE_METHOD_SUFFIXES.get(type), methodType(type));
     }
     return LOOKUP
         .findVirtual(Codec.class, "read", methodType(Object.class, Decoder.class))
@@ -188,7 +208,7 @@ final class RecordCodecFactory {
   }
 
   private Codec<?> createCodec(Type type, RecordComponent component) {
-    Codec<?> scalarCodec = SCALAR_CODECS.get(type);
+    Codec<?> scalarCodec = SCALAR_CODECS.getOrDefault(type, ValueTypes.CODECS_BY_TYPE.get(type));
     if (scalarCodec != null) {
       return scalarCodec;
     }
@@ -198,7 +218,10 @@ final class RecordCodecFactory {
     if (type instanceof Class<?> recordType && recordType.isRecord()) {
       return createRecordCodec(recordType);
     }
-    if (type instanceof ParameterizedType generic) {
+    if (type instanceof Class<?> sealedType && sealedType.isInterface() && sealedType.isSealed()) {
+return createUnionCodec(sealedType);
+}
+if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
       if (generic.getRawType().equals(Optional.class)) {
         return Codecs.ofOptional(createCodec(arguments[0], component));
@@ -206,7 +229,10 @@ final class RecordCodecFactory {
       if (generic.getRawType().equals(List.class)) {
         return Codecs.ofList(createCodec(arguments[0], component));
       }
-      if (generic.getRawType().equals(Map.class)) {
+      if (generic.getRawType().equals(Set.class)) {
+return Codecs.ofSet(createCodec(arguments[0], component));
+}
+if (generic.getRawType().equals(Map.class)) {
         return Codecs.ofMap(
             createCodec(arguments[0], component), createCodec(arguments[1], component));
       }
@@ -218,6 +244,6 @@ final class RecordCodecFactory {
             + component.getName()
             + " uses unsupported type "
             + type.getTypeName()
-            + "; use boolean, int, long, double, String, Text, byte[], an enum, a record, Optional, List or Map");
+            + "; use boolean, int, long, float, double, String, Text, byte[], BigDecimal, Instant, LocalDate, Duration, UUID, an enum, a record, a sealed interface, Optional, List, Set or Map");
   }
 }

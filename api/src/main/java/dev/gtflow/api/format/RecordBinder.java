@@ -1,5 +1,8 @@
 package dev.gtflow.api.format;
 
+import java.util.Set;
+import dev.gtflow.api.internal.compile.Components;
+import java.util.LinkedHashSet;
 import static java.lang.invoke.MethodType.methodType;
 
 import dev.gtflow.api.codec.CodecException;
@@ -34,7 +37,7 @@ final class RecordBinder {
     this.type = type;
     converters =
         Stream.of(type.getRecordComponents())
-            .map(component -> createConverter(component.getGenericType()))
+            .map(RecordBinder::createComponentConverter)
             .toList();
     constructor =
         findConstructor(type)
@@ -148,7 +151,28 @@ final class RecordBinder {
     }
   }
 
-  private static UnaryOperator<Object> createConverter(Type type) {
+  @SuppressWarnings("NullAway") // The component is declared nullable.
+private static UnaryOperator<Object> createComponentConverter(RecordComponent component) {
+UnaryOperator<Object> converter = createConverter(component.getGenericType());
+return Components.isNullable(component) ? optional -> ((Optional<?>) optional).map(converter).orElse(null) : converter;
+}
+
+private static UnaryOperator<Object> createUnionConverter(Class<?> type) {
+List<Class<?>> classes = Components.listImplementations(type);
+List<UnaryOperator<Object>> members = classes.stream().map(RecordBinder::createConverter).toList();
+return values -> {
+List<Object> present = new ArrayList<>(1);
+for (int index = 0; index < members.size(); index++) {
+((Optional<?>) ((Object[]) values)[index]).map(members.get(index)).ifPresent(present::add);
+}
+if (present.size() != 1) {
+throw new InvalidRecordException("a value of %s needs exactly one of the members %s".formatted(type.getSimpleName(), classes.stream().map(Class::getSimpleName).toList()));
+}
+return present.get(0);
+};
+}
+
+private static UnaryOperator<Object> createConverter(Type type) {
     if (type instanceof ParameterizedType container) {
       return createContainerConverter(container);
     }
@@ -161,7 +185,10 @@ final class RecordBinder {
       Object[] constants = valueClass.getEnumConstants();
       return ordinal -> constants[(Integer) ordinal];
     }
-    return valueClass == String.class ? Object::toString : IDENTITY;
+    if (valueClass.isInterface()) {
+return createUnionConverter(valueClass);
+}
+return valueClass == String.class ? Object::toString : IDENTITY;
   }
 
   private static UnaryOperator<Object> createContainerConverter(ParameterizedType type) {
@@ -172,11 +199,12 @@ final class RecordBinder {
           ? IDENTITY
           : optional -> ((Optional<?>) optional).map(element);
     }
-    if (type.getRawType().equals(List.class)) {
+    boolean isSet = type.getRawType().equals(Set.class);
+if (isSet || type.getRawType().equals(List.class)) {
       return list -> {
         List<Object> converted = new ArrayList<>((List<?>) list);
         converted.replaceAll(element);
-        return Collections.unmodifiableList(converted);
+        return isSet ? Collections.unmodifiableSet(new LinkedHashSet<>(converted)) : Collections.unmodifiableList(converted);
       };
     }
     UnaryOperator<Object> key = createConverter(arguments[0]);

@@ -33,7 +33,7 @@ class CodecsTest {
 
   private record Tree(List<Tree> children) {}
 
-  private record Timeout(Duration duration) {}
+  private record Timeout(char duration) {}
 
   private record Label(String value) {}
 
@@ -109,7 +109,7 @@ class CodecsTest {
   void explainsUnsupportedTypesAndNulls() {
     assertThatThrownBy(() -> Codecs.ofRecord(Tree.class)).hasMessageContaining("Tree is recursive");
     assertThatThrownBy(() -> Codecs.ofRecord(Timeout.class))
-        .hasMessageContaining("Timeout.duration uses unsupported type java.time.Duration");
+        .hasMessageContaining("Timeout.duration uses unsupported type char");
     assertThatThrownBy(() -> Codecs.ofRecord(Label.class).encode(new Label(null)))
         .hasMessageContaining("null in Label; use Optional");
   }

@@ -30,7 +30,7 @@ final class RowLayout {
       case STRING -> RowTexts.WORD_COUNT;
       case OPTIONAL -> 1 + fieldWordCount;
       case RECORD -> fieldWordCount;
-      case BYTES, LIST, MAP -> MAX_WORD_COUNT;
+      case BYTES, LIST, MAP, FLOAT, DECIMAL, INSTANT, DATE, DURATION, UUID, UNION -> MAX_WORD_COUNT;
     };
   }
 
@@ -55,7 +55,7 @@ final class RowLayout {
           fieldOffset += countWords(field.schema());
         }
       }
-      case BYTES, LIST, MAP ->
+      case BYTES, LIST, MAP, FLOAT, DECIMAL, INSTANT, DATE, DURATION, UUID, UNION ->
           throw new IllegalArgumentException(schema.kind() + " has no row layout");
     }
   }

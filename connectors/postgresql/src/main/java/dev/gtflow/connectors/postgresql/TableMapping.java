@@ -82,8 +82,8 @@ final class TableMapping {
       values.add(value);
       inputs.add("unnest(?::%s[]) AS %s".formatted(inputType, input));
       ValueCheck check = Objects.requireNonNull(checks.get(column));
-      boolean isExact =
-          isBinary || check.acceptsAllValues() || type.name().equals(selectType(field.schema()));
+      // An interval keeps only microseconds.
+boolean isExact = isBinary || check.acceptsAllValues() || (type.name().equals(selectType(field.schema())) && !type.name().equals("interval"));
       columns.add(new ColumnArray.Column(type.encoding(), isExact ? null : check));
     }
     return new Insert(
@@ -181,7 +181,13 @@ final class TableMapping {
       case STRING, ENUM -> "text";
       case BYTES -> "bytea";
       case OPTIONAL -> selectType(schema.fields().get(0).schema());
-      case LIST, MAP, RECORD -> "jsonb";
+      case FLOAT -> "real";
+case DECIMAL -> "numeric";
+case INSTANT -> "timestamptz";
+case DATE -> "date";
+case DURATION -> "interval";
+case UUID -> "uuid";
+case LIST, MAP, RECORD, UNION -> "jsonb";
     };
   }
 }
