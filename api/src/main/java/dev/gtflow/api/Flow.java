@@ -2,6 +2,8 @@ package dev.gtflow.api;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.internal.compile.ClassCopier;
+import dev.gtflow.api.internal.eventtime.EventTimes;
+import dev.gtflow.api.internal.eventtime.Report;
 import dev.gtflow.api.internal.graph.ChannelType;
 import dev.gtflow.api.internal.graph.Delivery;
 import dev.gtflow.api.internal.graph.Ordering;
@@ -13,8 +15,11 @@ import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.operator.StageContext;
 import java.lang.invoke.MethodHandles;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -112,6 +117,36 @@ public sealed class Flow<T, O extends Unordered, D extends AtLeastOnce> permits 
    */
   public <K> KeyedFlow<K, T, O, D> keyBy(Key<K> key, Function<? super T, K> keySelector) {
     return new KeyedFlow<>(this, key, keySelector);
+  }
+
+  /**
+   * Makes the flow complete by event time. It must be exactly-once and ordered by {@code
+   * producerKey}. For JSON lines, {@link Pipeline#readEvents} does this too.
+   *
+   * @param markSelector returns the time that a record states as its producer's mark, if it is one.
+   *     Such a record is not passed on. {@link Instant#MAX} ends a producer
+   * @param wireLate gets the records that are before their producer's mark, or have an undeclared
+   *     one
+   */
+  public EventFlow<T, KeyOrdered> completeBy(
+      String name,
+      Key<String> producerKey,
+      Function<? super T, String> producerSelector,
+      Function<? super T, Optional<Instant>> markSelector,
+      Completeness<T> completeness,
+      Consumer<Flow<T, KeyOrdered, ExactlyOnce>> wireLate) {
+    Flow<Report<T>, O, D> reports =
+        map(
+            DeadLetterSinks.shortenName(name) + "-reports",
+            Report.createCodec(codec),
+            record -> {
+              Optional<Instant> mark = markSelector.apply(record);
+              return new Report<>(
+                  producerSelector.apply(record),
+                  mark.isPresent() ? Optional.empty() : Optional.of(record),
+                  mark.map(EventTimes::toMarkMillis).orElse(0L));
+            });
+    return completeness.addStage(name, reports, producerKey, codec, wireLate);
   }
 
   /** Adds a sink, whose readers are promised {@code guarantee}. */

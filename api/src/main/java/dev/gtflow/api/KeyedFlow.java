@@ -277,7 +277,7 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
   }
 
   /** Requires no order, but keeps an existing order by this key, because that permits fusion. */
-  private ChannelType getAnyOrderType(Delivery delivery) {
+  ChannelType getAnyOrderType(Delivery delivery) {
     Ordering keyOrder = Ordering.ofKeys(key.name());
     Ordering ordering = getType().ordering().satisfies(keyOrder) ? keyOrder : Ordering.UNORDERED;
     return new ChannelType(getCodec().getSchema(), ordering, delivery);

@@ -38,6 +38,7 @@ record Origin(
     if (provided.delivery().satisfies(required.delivery())) {
       provided = provided.withDelivery(required.delivery());
     }
+    provided = provided.withCompleteness(provided.isComplete() && required.isComplete());
     String name =
         outputName.equals(StageBuilder.DEFAULT_OUTPUT) ? stageName : stageName + "." + outputName;
     return new Channel(name, stageName, outputIndex, receiver.name(), inputIndex, provided);

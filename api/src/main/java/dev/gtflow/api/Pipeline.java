@@ -85,6 +85,42 @@ public final class Pipeline {
         .keyBy(key, format.createKeySelector(keyFieldName, key.codec()));
   }
 
+  /**
+   * Adds a source of JSON lines or CSV rows that is complete by event time. The String field {@code
+   * producerFieldName} names each line's producer, and is the source's key. A JSON line with that
+   * member and {@code completeBefore} is a mark. Late records go to the sink {@code NAME-late}, and
+   * invalid lines to {@code NAME-dead-letters}.
+   */
+  public <T extends Record> EventFlow<T, Unordered> readEvents(
+      String name, RecordFormat<T> format, String producerFieldName, Completeness<T> completeness) {
+    String prefix = DeadLetterSinks.shortenName(name);
+    Key<String> key = Key.ofString(prefix + "-producer");
+    SourceKeyRule rule =
+        new SourceKeyRule(
+            SourceKeyRule.Kind.DECODED_FIELD,
+            0,
+            format.getKeyFieldIndex(producerFieldName, key.codec()),
+            Optional.of(format.getSourceFormat().withMarks()));
+    Flow<Text, KeyOrdered, ExactlyOnce> lines =
+        new StageBuilder(this, name, StageKind.SOURCE)
+            .setKey(key)
+            .setKeyRule(rule)
+            .buildSource(Codecs.TEXT);
+    EventFlow<T, KeyOrdered> events =
+        completeness.addStage(
+            prefix + "-progress",
+            DecodeStage.decodeReports(
+                name,
+                lines,
+                format,
+                rule,
+                format.createKeySelector(producerFieldName, key.codec())),
+            key,
+            format.getCodec(),
+            late -> late.writeTo(prefix + "-late", Guarantee.unordered().exactlyOnce()));
+    return new EventFlow<>(events.events.unordered(), events.codec);
+  }
+
   /** Adds a source of encoded records without a key. */
   public <T> Flow<T, Unordered, ExactlyOnce> readRecords(String name, Codec<T> codec) {
     return new StageBuilder(this, name, StageKind.SOURCE).buildSource(codec);

@@ -25,7 +25,10 @@ public final class StageOutputs<O extends Unordered, D extends AtLeastOnce> {
     }
     List<ChannelType> inputTypes =
         stage.inputs().stream().map(Stage.InputPort::requiredType).toList();
-    ChannelType type = TypeRules.inferOutputType(stage, inputTypes, output.codec().getSchema());
+    ChannelType type =
+        TypeRules.inferOutputType(stage, inputTypes, output.codec().getSchema())
+            .withCompleteness(
+                TypeRules.inferOutputType(stage, inputTypes, outputIndex).isComplete());
     return new Flow<>(
         pipeline,
         output.codec(),

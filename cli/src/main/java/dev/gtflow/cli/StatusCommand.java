@@ -92,6 +92,8 @@ final class StatusCommand implements Callable<Integer> {
     output.printf("%nJob %s: %s%n", job.name(), job.state());
     job.warnings().forEach(warning -> output.println("Warning: " + warning));
     job.recordCounts().forEach(output::println);
+    job.eventTimeProgress()
+        .forEach(progress -> output.println(TextTable.sanitizeText(progress.toString())));
     job.laggingProducers()
         .forEach(producer -> output.println(TextTable.sanitizeText(producer.describeLag())));
     if (job.stallCause() != null) {

@@ -1,10 +1,10 @@
 package dev.gtflow.client;
 
-import dev.gtflow.api.codec.Encodings;
-import dev.gtflow.api.codec.Codecs;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Utf8;
@@ -59,16 +59,21 @@ final class RecordJsonWriter {
               ? generator -> writeTextMap(generator, fields.get(1))
               : generator -> writeArray(generator, entry -> writeTuple(entry, fields));
       case RECORD -> createObjectWriter(schema, fields);
-case FLOAT -> generator -> generator.writeNumber(Codecs.FLOAT.read(decoder));
-case DECIMAL -> generator -> generator.writeNumber(Codecs.DECIMAL.read(decoder).toPlainString());
-case INSTANT, DATE, DURATION, UUID -> generator -> generator.writeString(Encodings.getValueCodec(schema.kind()).read(decoder).toString());
-case UNION -> generator -> {
-int ordinal = (int) decoder.readUnsigned();
-generator.writeStartObject();
-generator.writeFieldName(schema.fields().get(ordinal).name());
-fields.get(ordinal).writeValue(generator);
-generator.writeEndObject();
-};
+      case FLOAT -> generator -> generator.writeNumber(Codecs.FLOAT.read(decoder));
+      case DECIMAL ->
+          generator -> generator.writeNumber(Codecs.DECIMAL.read(decoder).toPlainString());
+      case INSTANT, DATE, DURATION, UUID ->
+          generator ->
+              generator.writeString(
+                  Encodings.getValueCodec(schema.kind()).read(decoder).toString());
+      case UNION ->
+          generator -> {
+            int ordinal = (int) decoder.readUnsigned();
+            generator.writeStartObject();
+            generator.writeFieldName(schema.fields().get(ordinal).name());
+            fields.get(ordinal).writeValue(generator);
+            generator.writeEndObject();
+          };
     };
   }
 

@@ -1,11 +1,9 @@
 package dev.gtflow.api.codec;
 
-import java.util.Set;
-import java.util.UUID;
-import java.time.Duration;
-import java.time.LocalDate;
-import java.time.Instant;
 import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -15,6 +13,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -47,15 +47,15 @@ public final class Codecs {
 
   public static final Codec<Float> FLOAT = ValueTypes.FLOAT;
 
-/** Keeps the scale, so 1.0 and 1.00 are different keys, as they are under {@code equals}. */
-public static final Codec<BigDecimal> DECIMAL = ValueTypes.DECIMAL;
+  /** Keeps the scale, so 1.0 and 1.00 are different keys, as they are under {@code equals}. */
+  public static final Codec<BigDecimal> DECIMAL = ValueTypes.DECIMAL;
 
-public static final Codec<Instant> INSTANT = ValueTypes.INSTANT;
-public static final Codec<LocalDate> DATE = ValueTypes.DATE;
-public static final Codec<Duration> DURATION = ValueTypes.DURATION;
-public static final Codec<UUID> UUID = ValueTypes.UNIQUE_ID;
+  public static final Codec<Instant> INSTANT = ValueTypes.INSTANT;
+  public static final Codec<LocalDate> DATE = ValueTypes.DATE;
+  public static final Codec<Duration> DURATION = ValueTypes.DURATION;
+  public static final Codec<UUID> UUID = ValueTypes.UNIQUE_ID;
 
-private Codecs() {}
+  private Codecs() {}
 
   /**
    * Returns the codec of a Java record. Components may have the type of any constant of this class,
@@ -67,16 +67,16 @@ private Codecs() {}
   }
 
   /** Returns the codec of a sealed interface whose implementations are records. */
-public static <T> Codec<T> ofSealed(Class<T> type) {
-return new RecordCodecFactory().createUnionCodec(type);
-}
+  public static <T> Codec<T> ofSealed(Class<T> type) {
+    return new RecordCodecFactory().createUnionCodec(type);
+  }
 
-/** Returns a set codec whose bytes do not depend on the set's iteration order. */
-public static <T> Codec<Set<T>> ofSet(Codec<T> elementCodec) {
-return CompositeCodecs.ofSet(elementCodec);
-}
+  /** Returns a set codec whose bytes do not depend on the set's iteration order. */
+  public static <T> Codec<Set<T>> ofSet(Codec<T> elementCodec) {
+    return CompositeCodecs.ofSet(elementCodec);
+  }
 
-/** Returns a codec that stores {@code T} as {@code S}, such as a Currency as a string. */
+  /** Returns a codec that stores {@code T} as {@code S}, such as a Currency as a string. */
   public static <S, T> Codec<T> ofConverted(
       Codec<S> storedCodec, Function<S, T> fromStored, Function<T, S> toStored) {
     return new ConvertedCodec<>(storedCodec, fromStored, toStored);

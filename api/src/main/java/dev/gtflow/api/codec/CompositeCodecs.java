@@ -1,15 +1,16 @@
 package dev.gtflow.api.codec;
 
-import java.util.TreeMap;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.Collections;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** Builds the codecs of sets, nullable components and sealed interfaces. */
 final class CompositeCodecs {
   private CompositeCodecs() {}
@@ -28,7 +29,8 @@ final class CompositeCodecs {
         (encoder, set) -> listCodec.write(encoder, sorter.apply(set)),
         decoder -> Collections.unmodifiableSet(new LinkedHashSet<>(listCodec.read(decoder))),
         set -> Collections.unmodifiableSet(new LinkedHashSet<>(listCodec.copy(sorter.apply(set)))),
-        set -> Codecs.checkValues(set, elementCodec), List.of(elementCodec));
+        set -> Codecs.checkValues(set, elementCodec),
+        List.of(elementCodec));
   }
 
   /** Has the schema and bytes of an Optional. */
@@ -59,11 +61,13 @@ final class CompositeCodecs {
     }
 
     @Override
-public long checkValue(@Nullable T value) {
-return value == null ? 1 : 1 + elementCodec.checkValue(value);
-}
+    public long checkValue(@Nullable T value) {
+      return value == null ? 1 : 1 + elementCodec.checkValue(value);
+    }
 
-@Override public boolean hasImmutableValues() { return elementCodec.hasImmutableValues();
+    @Override
+    public boolean hasImmutableValues() {
+      return elementCodec.hasImmutableValues();
     }
   }
 
@@ -75,7 +79,10 @@ return value == null ? 1 : 1 + elementCodec.checkValue(value);
       return new Schema(
           Schema.Kind.UNION,
           type.getSimpleName(),
-          codecs.stream().map(Codec::getSchema).map(schema -> new Schema.Field(schema.name(), schema)).toList(),
+          codecs.stream()
+              .map(Codec::getSchema)
+              .map(schema -> new Schema.Field(schema.name(), schema))
+              .toList(),
           List.of());
     }
 
@@ -97,11 +104,14 @@ return value == null ? 1 : 1 + elementCodec.checkValue(value);
     }
 
     @Override
-public long checkValue(T value) {
-return Encoder.MAX_NUMBER_BYTES + codecs.get(classes.indexOf(value.getClass())).checkValue(value);
-}
+    public long checkValue(T value) {
+      return Encoder.MAX_NUMBER_BYTES
+          + codecs.get(classes.indexOf(value.getClass())).checkValue(value);
+    }
 
-@Override public boolean hasImmutableValues() { return codecs.stream().allMatch(Codec::hasImmutableValues);
+    @Override
+    public boolean hasImmutableValues() {
+      return codecs.stream().allMatch(Codec::hasImmutableValues);
     }
   }
 }

@@ -48,12 +48,12 @@ public final class Encodings {
   }
 
   /** Returns the standard codec of FLOAT, DECIMAL, INSTANT, DATE, DURATION or UUID. */
-@SuppressWarnings("unchecked") // Callers pass it only values of that kind.
-public static Codec<Object> getValueCodec(Schema.Kind kind) {
-return (Codec<Object>) ValueTypes.getCodec(kind);
-}
+  @SuppressWarnings("unchecked") // Callers pass it only values of that kind.
+  public static Codec<Object> getValueCodec(Schema.Kind kind) {
+    return (Codec<Object>) ValueTypes.getCodec(kind);
+  }
 
-public static String formatBytes(byte[] bytes) {
+  public static String formatBytes(byte[] bytes) {
     return "0x" + HexFormat.of().formatHex(bytes);
   }
 
@@ -69,11 +69,12 @@ public static String formatBytes(byte[] bytes) {
       case LIST -> readElements(schema, decoder, decoder.readLength());
       case MAP -> new HashSet<>(readElements(schema, decoder, decoder.readLength()));
       case RECORD -> readFields(schema, decoder);
-case FLOAT, DECIMAL, INSTANT, DATE, DURATION, UUID -> getValueCodec(schema.kind()).read(decoder);
-case UNION -> {
-int ordinal = decoder.readOrdinal(schema.name(), schema.fields().size());
-yield List.of(ordinal, readTree(schema.fields().get(ordinal).schema(), decoder));
-}
+      case FLOAT, DECIMAL, INSTANT, DATE, DURATION, UUID ->
+          getValueCodec(schema.kind()).read(decoder);
+      case UNION -> {
+        int ordinal = decoder.readOrdinal(schema.name(), schema.fields().size());
+        yield List.of(ordinal, readTree(schema.fields().get(ordinal).schema(), decoder));
+      }
     };
   }
 

@@ -1,9 +1,9 @@
 package dev.gtflow.api.codec;
 
-import dev.gtflow.api.internal.compile.Components;
 import static java.lang.invoke.MethodType.methodType;
 
 import dev.gtflow.api.internal.compile.ClassCopier;
+import dev.gtflow.api.internal.compile.Components;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.ParameterizedType;
@@ -50,36 +50,36 @@ final class RecordCodecFactory {
   private final Set<Class<?>> enclosingRecords = new HashSet<>();
 
   <T> Codec<T> createRecordCodec(Class<T> type) {
-// Decoders bound an element count by the remaining bytes, so every value needs one.
-if (type.getRecordComponents().length == 0) {
-throw new CodecException("record " + type.getSimpleName() + " needs at least one component");
-}
-return getCachedCodec(type);
-}
+    // Decoders bound an element count by the remaining bytes, so every value needs one.
+    if (type.getRecordComponents().length == 0) {
+      throw new CodecException("record " + type.getSimpleName() + " needs at least one component");
+    }
+    return getCachedCodec(type);
+  }
 
-@SuppressWarnings("unchecked") // The union gives each codec only values of its class.
-<T> Codec<T> createUnionCodec(Class<T> type) {
-List<Class<?>> classes = Components.listImplementations(type);
-if (!type.isSealed() || !classes.stream().allMatch(Class::isRecord)) {
-throw new CodecException(type.getName() + " is not a sealed interface of records");
-}
-if (classes.stream().map(Class::getSimpleName).distinct().count() < classes.size()) {
-throw new CodecException("two implementations of " + type.getName() + " have the same simple name");
-}
-return new CompositeCodecs.UnionCodec<>(type, classes, classes.stream().map(member -> (Codec<T>) getCachedCodec(member)).toList());
-}
+  @SuppressWarnings("unchecked") // The union gives each codec only values of its class.
+  <T> Codec<T> createUnionCodec(Class<T> type) {
+    List<Class<?>> classes = Components.listImplementations(type);
+    if (!type.isSealed() || !classes.stream().allMatch(Class::isRecord)) {
+      throw new CodecException(type.getName() + " is not a sealed interface of records");
+    }
+    if (classes.stream().map(Class::getSimpleName).distinct().count() < classes.size()) {
+      throw new CodecException(
+          "two implementations of " + type.getName() + " have the same simple name");
+    }
+    return new CompositeCodecs.UnionCodec<>(
+        type, classes, classes.stream().map(member -> (Codec<T>) getCachedCodec(member)).toList());
+  }
 
-
-
-@SuppressWarnings("unchecked") // Each class has its own codec.
-private <T> Codec<T> getCachedCodec(Class<T> type) {
+  @SuppressWarnings("unchecked") // Each class has its own codec.
+  private <T> Codec<T> getCachedCodec(Class<T> type) {
     return (Codec<T>)
         CODECS.get(type).updateAndGet(codec -> codec != null ? codec : deriveCodec(type));
   }
 
   private <T> Codec<T> deriveCodec(Class<T> type) {
     RecordComponent[] components = type.getRecordComponents();
-    
+
     if (!enclosingRecords.add(type)) {
       throw new CodecException(
           "record " + type.getSimpleName() + " is recursive, which schemas cannot describe");
@@ -110,9 +110,9 @@ private <T> Codec<T> getCachedCodec(Class<T> type) {
     for (int index = components.length - 1; index >= 0; index--) {
       RecordComponent component = components[index];
       Codec<?> codec = createCodec(component.getGenericType(), component);
-if (Components.isNullable(component)) {
-codec = new CompositeCodecs.NullableCodec<>(codec);
-}
+      if (Components.isNullable(component)) {
+        codec = new CompositeCodecs.NullableCodec<>(codec);
+      }
       fields.add(0, new Schema.Field(component.getName(), codec.getSchema()));
       MethodHandle componentWriter =
           MethodHandles.filterArguments(
@@ -187,7 +187,9 @@ codec = new CompositeCodecs.NullableCodec<>(codec);
 
   private static MethodHandle findWriter(Class<?> type, Codec<?> codec)
       throws ReflectiveOperationException {
-    if (PRIMITIVE_METHOD_SUFFIXES.containsKey(type)) { return LOOKUP.findVirtual( Encoder.class,
+    if (PRIMITIVE_METHOD_SUFFIXES.containsKey(type)) {
+      return LOOKUP.findVirtual(
+          Encoder.class,
           "write" + PRIMITIVE_METHOD_SUFFIXES.get(type),
           methodType(void.class, type));
     }
@@ -199,7 +201,9 @@ codec = new CompositeCodecs.NullableCodec<>(codec);
 
   private static MethodHandle findReader(Class<?> type, Codec<?> codec)
       throws ReflectiveOperationException {
-    if (PRIMITIVE_METHOD_SUFFIXES.containsKey(type)) { return LOOKUP.findVirtual( Decoder.class, "read" + PRIMITIVE_METHOD_SUFFIXES.get(type), methodType(type));
+    if (PRIMITIVE_METHOD_SUFFIXES.containsKey(type)) {
+      return LOOKUP.findVirtual(
+          Decoder.class, "read" + PRIMITIVE_METHOD_SUFFIXES.get(type), methodType(type));
     }
     return LOOKUP
         .findVirtual(Codec.class, "read", methodType(Object.class, Decoder.class))
@@ -219,9 +223,9 @@ codec = new CompositeCodecs.NullableCodec<>(codec);
       return createRecordCodec(recordType);
     }
     if (type instanceof Class<?> sealedType && sealedType.isInterface() && sealedType.isSealed()) {
-return createUnionCodec(sealedType);
-}
-if (type instanceof ParameterizedType generic) {
+      return createUnionCodec(sealedType);
+    }
+    if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
       if (generic.getRawType().equals(Optional.class)) {
         return Codecs.ofOptional(createCodec(arguments[0], component));
@@ -230,9 +234,9 @@ if (type instanceof ParameterizedType generic) {
         return Codecs.ofList(createCodec(arguments[0], component));
       }
       if (generic.getRawType().equals(Set.class)) {
-return Codecs.ofSet(createCodec(arguments[0], component));
-}
-if (generic.getRawType().equals(Map.class)) {
+        return Codecs.ofSet(createCodec(arguments[0], component));
+      }
+      if (generic.getRawType().equals(Map.class)) {
         return Codecs.ofMap(
             createCodec(arguments[0], component), createCodec(arguments[1], component));
       }

@@ -36,21 +36,21 @@ public record Schema(Kind kind, String name, List<Field> fields, List<String> co
     /** A count, then alternating keys and values. */
     MAP,
     /** The fields in order. */
-RECORD,
-/** The IEEE 754 bits as an INT. */
-FLOAT,
-/** The scale as an INT, then the unscaled value as big-endian two's-complement BYTES. */
-DECIMAL,
-/** The seconds since the Unix epoch and the nanoseconds, each as a LONG. */
-INSTANT,
-/** The days since the Unix epoch as a LONG. */
-DATE,
-/** The seconds and the nanoseconds, each as a LONG. */
-DURATION,
-/** The high and the low half, each as a LONG. */
-UUID,
-/** The ordinal of one of the fields, which are records sorted by name, then that field. */
-UNION
+    RECORD,
+    /** The IEEE 754 bits as an INT. */
+    FLOAT,
+    /** The scale as an INT, then the unscaled value as big-endian two's-complement BYTES. */
+    DECIMAL,
+    /** The seconds since the Unix epoch and the nanoseconds, each as a LONG. */
+    INSTANT,
+    /** The days since the Unix epoch as a LONG. */
+    DATE,
+    /** The seconds and the nanoseconds, each as a LONG. */
+    DURATION,
+    /** The high and the low half, each as a LONG. */
+    UUID,
+    /** The ordinal of one of the fields, which are records sorted by name, then that field. */
+    UNION
   }
 
   /** A named part of a composite schema. */
@@ -84,7 +84,19 @@ UNION
   /** Returns the whole structure, such as {@code Alert(truckId: string, seq: long)}. */
   public String describeStructure() {
     return switch (kind) {
-      case BOOLEAN, INT, LONG, DOUBLE, STRING, BYTES, FLOAT, DECIMAL, INSTANT, DATE, DURATION, UUID -> name;
+      case BOOLEAN,
+          INT,
+          LONG,
+          DOUBLE,
+          STRING,
+          BYTES,
+          FLOAT,
+          DECIMAL,
+          INSTANT,
+          DATE,
+          DURATION,
+          UUID ->
+          name;
       case ENUM -> name + "{" + String.join(", ", constants) + "}";
       case OPTIONAL, LIST, MAP, UNION ->
           fields.stream()

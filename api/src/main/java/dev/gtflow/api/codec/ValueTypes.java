@@ -1,17 +1,17 @@
 package dev.gtflow.api.codec;
 
-import java.util.List;
-import java.util.function.Function;
-import java.util.function.BiConsumer;
 import java.lang.reflect.Type;
-import java.util.Map;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** The codecs of JDK value classes, each of which has a {@link Schema.Kind} of its own. */
 final class ValueTypes {
@@ -24,7 +24,13 @@ final class ValueTypes {
           (encoder, value) -> encoder.writeInt(Float.floatToIntBits(value)),
           decoder -> Float.intBitsToFloat(decoder.readInt()));
   static final Codec<BigDecimal> DECIMAL =
-      new Codecs.FunctionCodec<>(Schema.ofScalar(Schema.Kind.DECIMAL), ValueTypes::writeDecimal, ValueTypes::readDecimal, null, ValueTypes::checkDecimal, List.of());
+      new Codecs.FunctionCodec<>(
+          Schema.ofScalar(Schema.Kind.DECIMAL),
+          ValueTypes::writeDecimal,
+          ValueTypes::readDecimal,
+          null,
+          ValueTypes::checkDecimal,
+          List.of());
   static final Codec<Instant> INSTANT =
       createCodec(
           Schema.Kind.INSTANT,
@@ -108,14 +114,15 @@ final class ValueTypes {
   }
 
   private static long checkDecimal(BigDecimal value) {
-checkScale(value.scale());
-return 2L * Encoder.MAX_NUMBER_BYTES + value.precision();
-}
+    checkScale(value.scale());
+    return 2L * Encoder.MAX_NUMBER_BYTES + value.precision();
+  }
 
-private static int checkScale(int scale) {
+  private static int checkScale(int scale) {
     if (scale > MAX_DECIMAL_SCALE || scale < -MAX_DECIMAL_SCALE) {
       throw new CodecException(
-          "a decimal has scale %d; the limit is %d in either direction".formatted(scale, MAX_DECIMAL_SCALE));
+          "a decimal has scale %d; the limit is %d in either direction"
+              .formatted(scale, MAX_DECIMAL_SCALE));
     }
     return scale;
   }

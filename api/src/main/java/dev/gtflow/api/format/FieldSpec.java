@@ -1,8 +1,8 @@
 package dev.gtflow.api.format;
 
-import dev.gtflow.api.internal.compile.Components;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.internal.compile.Components;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -43,7 +43,9 @@ public record FieldSpec(
           describeType(
               fieldName == null ? component.getName() : fieldName.value(),
               component.getGenericType(),
-              schema.fields().get(fields.size()).schema(), component, Components.isNullable(component)));
+              schema.fields().get(fields.size()).schema(),
+              component,
+              Components.isNullable(component)));
     }
     if (fields.stream().map(FieldSpec::name).distinct().count() < fields.size()) {
       throw new IllegalArgumentException(
@@ -52,15 +54,17 @@ public record FieldSpec(
     return fields;
   }
 
-  private static FieldSpec describeType(String name, Type type, Schema schema, RecordComponent component, boolean isNullable) {
-if (!isNullable) {
-return describeType(name, type, schema, component);
-}
-FieldSpec element = describeType(name, type, schema.fields().get(0).schema(), component);
-return new FieldSpec(name, Schema.Kind.OPTIONAL, 0, false, ValueLimits.NONE, List.of(element), List.of());
-}
+  private static FieldSpec describeType(
+      String name, Type type, Schema schema, RecordComponent component, boolean isNullable) {
+    if (!isNullable) {
+      return describeType(name, type, schema, component);
+    }
+    FieldSpec element = describeType(name, type, schema.fields().get(0).schema(), component);
+    return new FieldSpec(
+        name, Schema.Kind.OPTIONAL, 0, false, ValueLimits.NONE, List.of(element), List.of());
+  }
 
-private static FieldSpec describeType(
+  private static FieldSpec describeType(
       String name, Type type, Schema schema, RecordComponent component) {
     Schema.Kind kind = schema.kind();
     List<FieldSpec> children = new ArrayList<>();
@@ -82,15 +86,25 @@ private static FieldSpec describeType(
       children.addAll(describeFields((Class<?>) type, schema));
     }
     if (kind == Schema.Kind.UNION) {
-// An object with one optional member for each implementation, of which the binder requires one.
-for (Class<?> member : Components.listImplementations((Class<?>) type)) {
-Schema.Field field = schema.fields().get(children.size());
-FieldSpec element = describeType(field.name(), member, field.schema(), component);
-children.add(new FieldSpec(field.name(), Schema.Kind.OPTIONAL, 0, false, ValueLimits.NONE, List.of(element), List.of()));
-}
-return new FieldSpec(name, Schema.Kind.RECORD, 0, false, ValueLimits.NONE, children, List.of());
-}
-Decimal decimal = component.getAnnotation(Decimal.class);
+      // An object with one optional member for each implementation, of which the binder requires
+      // one.
+      for (Class<?> member : Components.listImplementations((Class<?>) type)) {
+        Schema.Field field = schema.fields().get(children.size());
+        FieldSpec element = describeType(field.name(), member, field.schema(), component);
+        children.add(
+            new FieldSpec(
+                field.name(),
+                Schema.Kind.OPTIONAL,
+                0,
+                false,
+                ValueLimits.NONE,
+                List.of(element),
+                List.of()));
+      }
+      return new FieldSpec(
+          name, Schema.Kind.RECORD, 0, false, ValueLimits.NONE, children, List.of());
+    }
+    Decimal decimal = component.getAnnotation(Decimal.class);
     return new FieldSpec(
         name,
         kind,

@@ -150,10 +150,12 @@ final class JsonParser extends RecordParser {
   private static ValueReader createReader(FieldSpec field) {
     return switch (field.kind()) {
       case BOOLEAN -> JsonScanner::readBoolean;
-      
-case UNION -> throw new IllegalArgumentException("a FieldSpec describes a union as a record");
-case INT, LONG, DOUBLE, FLOAT, DECIMAL -> scanner -> ScalarParser.parseScalar(scanner.readNumber(), field);
-      case STRING, BYTES, ENUM, INSTANT, DATE, DURATION, UUID -> scanner -> ScalarParser.parseScalar(scanner.readString(), field);
+
+      case UNION -> throw new IllegalArgumentException("a FieldSpec describes a union as a record");
+      case INT, LONG, DOUBLE, FLOAT, DECIMAL ->
+          scanner -> ScalarParser.parseScalar(scanner.readNumber(), field);
+      case STRING, BYTES, ENUM, INSTANT, DATE, DURATION, UUID ->
+          scanner -> ScalarParser.parseScalar(scanner.readString(), field);
       case RECORD -> new JsonParser(field.children())::readRecord;
       case OPTIONAL -> {
         ValueReader element = createReader(field.getElement());

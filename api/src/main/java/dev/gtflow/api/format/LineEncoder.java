@@ -1,8 +1,8 @@
 package dev.gtflow.api.format;
 
-import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
 import java.nio.ByteBuffer;
@@ -141,7 +141,8 @@ public final class LineEncoder {
     switch (field.kind()) {
       case BOOLEAN -> encoder.writeBoolean((Boolean) value);
       case INT -> encoder.writeInt((Integer) value);
-case FLOAT, DECIMAL, INSTANT, DATE, DURATION, UUID, UNION -> Encodings.getValueCodec(field.kind()).write(encoder, value);
+      case FLOAT, DECIMAL, INSTANT, DATE, DURATION, UUID, UNION ->
+          Encodings.getValueCodec(field.kind()).write(encoder, value);
       case LONG -> encoder.writeLong((Long) value);
       case DOUBLE -> encoder.writeDouble((Double) value);
       case STRING -> Codecs.TEXT.write(encoder, (Text) value);

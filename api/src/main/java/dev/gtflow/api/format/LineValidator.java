@@ -22,7 +22,9 @@ public final class LineValidator {
       fieldIndex.validateFields();
       return Optional.empty();
     } catch (InvalidRecordException e) {
-      return format.isBlankLine(line) ? Optional.empty() : parser.findError(line);
+      return format.isBlankLine(line) || format.findMark(line).isPresent()
+          ? Optional.empty()
+          : parser.findError(line);
     }
   }
 }

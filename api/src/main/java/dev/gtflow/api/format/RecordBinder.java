@@ -1,13 +1,11 @@
 package dev.gtflow.api.format;
 
-import java.util.Set;
-import dev.gtflow.api.internal.compile.Components;
-import java.util.LinkedHashSet;
 import static java.lang.invoke.MethodType.methodType;
 
 import dev.gtflow.api.codec.CodecException;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.compile.Components;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.ParameterizedType;
@@ -16,9 +14,11 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -36,9 +36,7 @@ final class RecordBinder {
   RecordBinder(Class<?> type) {
     this.type = type;
     converters =
-        Stream.of(type.getRecordComponents())
-            .map(RecordBinder::createComponentConverter)
-            .toList();
+        Stream.of(type.getRecordComponents()).map(RecordBinder::createComponentConverter).toList();
     constructor =
         findConstructor(type)
             .asSpreader(Object[].class, converters.size())
@@ -152,27 +150,33 @@ final class RecordBinder {
   }
 
   @SuppressWarnings("NullAway") // The component is declared nullable.
-private static UnaryOperator<Object> createComponentConverter(RecordComponent component) {
-UnaryOperator<Object> converter = createConverter(component.getGenericType());
-return Components.isNullable(component) ? optional -> ((Optional<?>) optional).map(converter).orElse(null) : converter;
-}
+  private static UnaryOperator<Object> createComponentConverter(RecordComponent component) {
+    UnaryOperator<Object> converter = createConverter(component.getGenericType());
+    return Components.isNullable(component)
+        ? optional -> ((Optional<?>) optional).map(converter).orElse(null)
+        : converter;
+  }
 
-private static UnaryOperator<Object> createUnionConverter(Class<?> type) {
-List<Class<?>> classes = Components.listImplementations(type);
-List<UnaryOperator<Object>> members = classes.stream().map(RecordBinder::createConverter).toList();
-return values -> {
-List<Object> present = new ArrayList<>(1);
-for (int index = 0; index < members.size(); index++) {
-((Optional<?>) ((Object[]) values)[index]).map(members.get(index)).ifPresent(present::add);
-}
-if (present.size() != 1) {
-throw new InvalidRecordException("a value of %s needs exactly one of the members %s".formatted(type.getSimpleName(), classes.stream().map(Class::getSimpleName).toList()));
-}
-return present.get(0);
-};
-}
+  private static UnaryOperator<Object> createUnionConverter(Class<?> type) {
+    List<Class<?>> classes = Components.listImplementations(type);
+    List<UnaryOperator<Object>> members =
+        classes.stream().map(RecordBinder::createConverter).toList();
+    return values -> {
+      List<Object> present = new ArrayList<>(1);
+      for (int index = 0; index < members.size(); index++) {
+        ((Optional<?>) ((Object[]) values)[index]).map(members.get(index)).ifPresent(present::add);
+      }
+      if (present.size() != 1) {
+        throw new InvalidRecordException(
+            "a value of %s needs exactly one of the members %s"
+                .formatted(
+                    type.getSimpleName(), classes.stream().map(Class::getSimpleName).toList()));
+      }
+      return present.get(0);
+    };
+  }
 
-private static UnaryOperator<Object> createConverter(Type type) {
+  private static UnaryOperator<Object> createConverter(Type type) {
     if (type instanceof ParameterizedType container) {
       return createContainerConverter(container);
     }
@@ -186,9 +190,9 @@ private static UnaryOperator<Object> createConverter(Type type) {
       return ordinal -> constants[(Integer) ordinal];
     }
     if (valueClass.isInterface()) {
-return createUnionConverter(valueClass);
-}
-return valueClass == String.class ? Object::toString : IDENTITY;
+      return createUnionConverter(valueClass);
+    }
+    return valueClass == String.class ? Object::toString : IDENTITY;
   }
 
   private static UnaryOperator<Object> createContainerConverter(ParameterizedType type) {
@@ -200,11 +204,13 @@ return valueClass == String.class ? Object::toString : IDENTITY;
           : optional -> ((Optional<?>) optional).map(element);
     }
     boolean isSet = type.getRawType().equals(Set.class);
-if (isSet || type.getRawType().equals(List.class)) {
+    if (isSet || type.getRawType().equals(List.class)) {
       return list -> {
         List<Object> converted = new ArrayList<>((List<?>) list);
         converted.replaceAll(element);
-        return isSet ? Collections.unmodifiableSet(new LinkedHashSet<>(converted)) : Collections.unmodifiableList(converted);
+        return isSet
+            ? Collections.unmodifiableSet(new LinkedHashSet<>(converted))
+            : Collections.unmodifiableList(converted);
       };
     }
     UnaryOperator<Object> key = createConverter(arguments[0]);

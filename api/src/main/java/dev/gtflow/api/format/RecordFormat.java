@@ -1,8 +1,8 @@
 package dev.gtflow.api.format;
 
-import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.RecordComponent;
@@ -98,9 +98,12 @@ public final class RecordFormat<T extends Record> {
    * text. Use it for a busy source with a stable record.
    */
   public RecordFormat<T> withProducerParsing() {
-if (codec.getSchema().containsKind(Schema.Kind.UNION)) {
-throw new IllegalArgumentException("producers cannot parse " + type.getSimpleName() + ", because it contains a sealed interface");
-}
+    if (codec.getSchema().containsKind(Schema.Kind.UNION)) {
+      throw new IllegalArgumentException(
+          "producers cannot parse "
+              + type.getSimpleName()
+              + ", because it contains a sealed interface");
+    }
     return new RecordFormat<>(
         this, sourceFormat.delimiter(), sourceFormat.hasHeader(), /* isParsedByProducers= */ true);
   }

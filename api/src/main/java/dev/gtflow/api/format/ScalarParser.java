@@ -21,12 +21,12 @@ final class ScalarParser {
       case ENUM -> findOrdinal(text, field.constants());
       case BYTES -> decodeBase64(text);
       case FLOAT -> ValueParser.parseFloat(text);
-case DECIMAL -> ValueParser.parseDecimal(text);
-case INSTANT -> ValueParser.parseInstant(text);
-case DATE -> ValueParser.parseDate(text);
-case DURATION -> ValueParser.parseDuration(text);
-case UUID -> ValueParser.parseUuid(text);
-case OPTIONAL, LIST, MAP, RECORD, UNION ->
+      case DECIMAL -> ValueParser.parseDecimal(text);
+      case INSTANT -> ValueParser.parseInstant(text);
+      case DATE -> ValueParser.parseDate(text);
+      case DURATION -> ValueParser.parseDuration(text);
+      case UUID -> ValueParser.parseUuid(text);
+      case OPTIONAL, LIST, MAP, RECORD, UNION ->
           throw new IllegalStateException(field.kind() + " is not a scalar kind");
     };
   }

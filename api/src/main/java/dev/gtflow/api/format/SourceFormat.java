@@ -1,7 +1,9 @@
 package dev.gtflow.api.format;
 
 import dev.gtflow.api.codec.Text;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -16,7 +18,8 @@ public record SourceFormat(
     int delimiter,
     boolean hasHeader,
     boolean isParsedByProducers,
-    List<FieldSpec> fields) {
+    List<FieldSpec> fields,
+    boolean hasMarks) {
   /** How a record is written. */
   public enum Syntax {
     JSON,
@@ -25,6 +28,28 @@ public record SourceFormat(
 
   public SourceFormat {
     fields = List.copyOf(fields);
+  }
+
+  public SourceFormat(
+      Syntax syntax,
+      int delimiter,
+      boolean hasHeader,
+      boolean isParsedByProducers,
+      List<FieldSpec> fields) {
+    this(syntax, delimiter, hasHeader, isParsedByProducers, fields, false);
+  }
+
+  /** Returns the format of a source that is complete by event time. Only JSON can express marks. */
+  public SourceFormat withMarks() {
+    return new SourceFormat(
+        syntax, delimiter, hasHeader, isParsedByProducers, fields, syntax == Syntax.JSON);
+  }
+
+  /**
+   * Returns the time that a line states, if it is a mark. Ask only about lines that are no record.
+   */
+  public Optional<Instant> findMark(Text line) {
+    return hasMarks ? MarkLine.findTime(line) : Optional.empty();
   }
 
   public RecordParser createParser() {

@@ -7,6 +7,7 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.compile.ClassCopier;
+import dev.gtflow.api.internal.eventtime.EventCodec;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
@@ -16,8 +17,10 @@ import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.OrderOrigins;
+import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.guard.LeakDetector;
@@ -39,6 +42,7 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fused stages of one task, wired as direct calls. It has no network and no log, and is used by
@@ -69,6 +73,10 @@ public final class OperatorChain {
   private final Map<String, Set<String>> upstreamNamesByStage = new HashMap<>();
 
   private final Set<String> pausedStageNames = new HashSet<>();
+  private final Map<Integer, ChainOutput> outputsByChannelId = new HashMap<>();
+
+  /** Null in a job without event time. */
+  private final @Nullable MarkTracker marks;
 
   /** Creates the operators and their states in {@code store}, which can then be restored. */
   public OperatorChain(
@@ -90,6 +98,11 @@ public final class OperatorChain {
       addStage(chain.stages().get(index));
     }
     chain.getStageNames().forEach(this::addUpstreamNames);
+    marks =
+        plan.graph().stages().stream().anyMatch(stage -> stage.kind() == StageKind.PROGRESS)
+            ? new MarkTracker(
+                plan, chain, partition, job, store, runnersByStage, outputsByChannelId)
+            : null;
     chain.inboundChannels().forEach(inbound -> getChannelInput(inbound.id()));
     store.open();
     skipStatesOfOtherChains(store);
@@ -101,16 +114,22 @@ public final class OperatorChain {
 
   /** Also serves a fused channel, for the records that waited in it before a repartitioning. */
   public ChainInput getChannelInput(int channelId) {
+    return channelInputs.computeIfAbsent(channelId, this::createChannelInput);
+  }
+
+  private ChainInput createChannelInput(int channelId) {
     Channel channel = plan.graph().channels().get(channelId);
-    return channelInputs.computeIfAbsent(
-        channelId,
-        id ->
-            createInput(
-                channel.toStage(),
-                OrderOrigins.carriesOrigin(plan, channel)
-                    ? new OriginCodec(getCodec(channel), invocation)
-                    : getCodec(channel),
-                createReceiver(channel)));
+    boolean isComplete = channel.type().isComplete();
+    Codec<Object> codec =
+        isComplete
+            ? new MarkCodec((EventCodec<?>) (Codec<?>) getCodec(channel))
+            : getCodec(channel);
+    return createInput(
+        channel.toStage(),
+        OrderOrigins.carriesOrigin(plan, channel) ? new OriginCodec(codec, invocation) : codec,
+        isComplete
+            ? Objects.requireNonNull(marks).createReceiver(channelId, () -> createReceiver(channel))
+            : createReceiver(channel));
   }
 
   /**
@@ -188,7 +207,16 @@ public final class OperatorChain {
         operatorsByStage, (stageName, error) -> new StageFailure(stageName, "(none)", error));
   }
 
+  /** Returns the slowest producer of each stage that follows marks. Any thread may call this. */
+  public List<EventTimeProgress> getEventTimeProgress() {
+    return marks == null ? List.of() : marks.getProgress();
+  }
+
+  /** Returns whether yielded invocations, or the results that marks have made due, remain. */
   public boolean hasResumptions() {
+    if (marks != null && marks.hasWork()) {
+      return true;
+    }
     for (StageRunner runner : runnersByStage.values()) {
       if (runner.hasResumptions()) {
         return true;
@@ -202,12 +230,22 @@ public final class OperatorChain {
     return runCallbacks(
         (stageName, runner) ->
             runner.getTimers().tryFireTimer(invocation.sliceTimeMillis)
+                || (marks != null && marks.tryFireTimer(stageName))
                 || tryFireIdleTimer(stageName, runner.getTimers()));
   }
 
   /** Continues a bounded number of yielded invocations, and returns whether it continued any. */
   public boolean runResumptions() {
-    return runCallbacks((stageName, runner) -> runner.tryResume());
+    boolean hasRun = runCallbacks((stageName, runner) -> runner.tryResume());
+    MarkTracker tracker = marks;
+    if (tracker != null && (hasRun || tracker.hasWork())) {
+      tracker.advanceMarks();
+      if (runCallbacks((stageName, runner) -> tracker.tryFireTimer(stageName))) {
+        tracker.advanceMarks();
+        return true;
+      }
+    }
+    return hasRun;
   }
 
   /** What a resumption or an earlier upstream timer has yet to emit is input that waits. */
@@ -352,6 +390,11 @@ public final class OperatorChain {
     for (ChannelPlan outbound : chain.outboundChannels()) {
       if (isConsumer.test(outbound.channel())) {
         ChainOutput output = environment.getChannelOutput(outbound);
+        outputsByChannelId.put(outbound.id(), output);
+        if (outbound.routing() == Routing.BROADCAST) {
+          output =
+              new BroadcastOutput(output, plan.getChain(outbound.toGroupId()).partitionCount());
+        }
         consumers.add(
             new RecordWriter(
                 job.getCode(stageName).outputCodecs().get(outputIndex),
@@ -403,7 +446,7 @@ public final class OperatorChain {
       case HASH ->
           new KeyRouter(plan, job, channel, partition, createOriginGetter(channel), invocation);
       case FORWARD -> record -> partition % receiverCount;
-      case ANY -> record -> ChainOutput.ANY_PARTITION;
+      case ANY, BROADCAST -> record -> ChainOutput.ANY_PARTITION;
     };
   }
 

@@ -50,6 +50,11 @@ final class StageRunner implements KeyedContext<Object> {
   private final @Nullable TimerColumn resumptions;
   private final Operator operator;
 
+  /** The default timer of an event-time stage, which marks fire instead of the clock. */
+  private final @Nullable TimerColumn eventTimers;
+
+  private long eventTimeMillis = Long.MIN_VALUE;
+
   StageRunner(
       Stage stage,
       StageCode code,
@@ -63,9 +68,13 @@ final class StageRunner implements KeyedContext<Object> {
     this.outputs = outputs;
     guard = DeadLetterGuard.createIfDeclared(stage, invocation.store, outputs);
     timers = new StageTimers(environment);
+    eventTimers =
+        stage.kind().usesEventTime()
+            ? invocation.store.createTimers(StateNames.ofTimers(stage))
+            : null;
     defaultTimer =
-        stage.key().isEmpty()
-            ? null
+        stage.key().isEmpty() || eventTimers != null
+            ? eventTimers
             : createTimer(StateNames.ofTimers(stage), this::fireDefaultTimer);
     resumptions =
         stage.key().isEmpty()
@@ -117,6 +126,25 @@ final class StageRunner implements KeyedContext<Object> {
 
   boolean hasResumptions() {
     return resumptions != null && resumptions.getNextDeadline() != Long.MAX_VALUE;
+  }
+
+  void setEventTimeMillis(long timeMillis) {
+    eventTimeMillis = timeMillis;
+  }
+
+  boolean hasEventTimer(long limitMillis) {
+    return eventTimers != null
+        && eventTimers.getNextDeadline() <= Math.min(limitMillis, Long.MAX_VALUE - 1);
+  }
+
+  boolean tryFireEventTimer(long limitMillis) {
+    boolean isDue =
+        hasEventTimer(limitMillis)
+            && Objects.requireNonNull(eventTimers).trySelectDueKey(limitMillis);
+    if (isDue) {
+      runCallback(() -> operator.onTimer(limitMillis));
+    }
+    return isDue;
   }
 
   boolean tryResume() {
@@ -176,7 +204,7 @@ final class StageRunner implements KeyedContext<Object> {
 
   @Override
   public long getCurrentTimeMillis() {
-    return environment.getCurrentTimeMillis();
+    return eventTimers != null ? eventTimeMillis : environment.getCurrentTimeMillis();
   }
 
   @Override
@@ -239,7 +267,7 @@ final class StageRunner implements KeyedContext<Object> {
   }
 
   /** Runs {@code callback} as an invocation for the selected key. */
-  private void runCallback(Runnable callback) {
+  void runCallback(Runnable callback) {
     Object key = decodeKey();
     invocation.activateKeys(new Object[] {key}, Objects.requireNonNull(code.keyCodec()));
     try {

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.monitor;
 
 import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.runtime.guard.JobThread;
@@ -43,6 +44,7 @@ public final class TaskMonitor {
       new Progress(TaskState.RESTORING, Optional.empty(), 0, 0, 0, 0, TaskMonitor.NO_CHANGE);
   private final ProducerLags producerLags = new ProducerLags();
   private volatile Supplier<List<RecordCount>> recordCounts = List::of;
+  private volatile Supplier<List<EventTimeProgress>> eventTimeProgress = List::of;
   private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
 
   public TaskMonitor(TaskSpec spec, SpillFile spillFile, long startNanos) {
@@ -75,6 +77,10 @@ public final class TaskMonitor {
 
   public void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
     recordCounts = threadSafeSource;
+  }
+
+  public void setEventTimeProgress(Supplier<List<EventTimeProgress>> threadSafeSource) {
+    eventTimeProgress = threadSafeSource;
   }
 
   public void enterUserCode(long nowNanos) {
@@ -131,6 +137,7 @@ public final class TaskMonitor {
         current.retainedOutputBytes(),
         current.checkpointCount(),
         recordCounts.get(),
+        eventTimeProgress.get(),
         commitLagMillis,
         meter.getInputLagMillis(nowNanos),
         meter.getBusyPermille(),

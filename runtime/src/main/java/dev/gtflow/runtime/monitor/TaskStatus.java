@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.monitor;
 
+import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.LaggingProducer;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.cluster.TaskId;
@@ -28,6 +29,7 @@ public record TaskStatus(
     long retainedOutputBytes,
     long checkpointCount,
     List<RecordCount> recordCounts,
+    List<EventTimeProgress> eventTimeProgress,
     long lagMillis,
     long inputLagMillis,
     int busyPermille,

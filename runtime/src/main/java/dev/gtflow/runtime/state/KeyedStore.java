@@ -117,6 +117,10 @@ public final class KeyedStore implements CheckpointParticipant {
     return column;
   }
 
+  public SharedColumn createSharedEntries(String name) {
+    return addColumn(name, new SharedColumn(this));
+  }
+
   public CountColumn createCount(String name) {
     return addColumn(name, new CountColumn(this));
   }
@@ -232,8 +236,10 @@ public final class KeyedStore implements CheckpointParticipant {
         section,
         /* isImport= */ true,
         key ->
-            isLocalHash.test(
-                Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength())));
+            key.equals(SharedColumn.KEY)
+                || isLocalHash.test(
+                    Partitioner.computeRoutingHash(
+                        key.getArray(), key.getOffset(), key.getLength())));
   }
 
   /** Makes {@link #importSection} skip a state whose stage moves to another task. */

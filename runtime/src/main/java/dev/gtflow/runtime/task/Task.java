@@ -361,6 +361,7 @@ public final class Task implements TaskContext, ChannelContext {
           addParticipant(InputBacklog.SECTION_NAME, driver.getInputs().getBacklog());
           chain = driver;
           monitor.setRecordCounts(driver::getRecordCounts);
+          monitor.setEventTimeProgress(driver.getOperators()::getEventTimeProgress);
           executeOnMainLoop(() -> host.addChainGauges(driver.getStore(), driver::getRecordCounts));
         });
     created.complete(null);

@@ -72,6 +72,7 @@ final class ArtifactLog {
         0,
         0,
         List.of(),
+        List.of(),
         0,
         0,
         0,

@@ -10,6 +10,7 @@ import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.PlanReport;
+import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.JobSummary.ChannelSummary;
 import dev.gtflow.protocol.admin.JobSummary.StageSummary;
@@ -79,6 +80,11 @@ final class JobSummarizer {
                 .map(statuses::get)
                 .filter(Objects::nonNull)
                 .flatMap(status -> status.recordCounts().stream())),
+        EventTimeProgress.selectSlowest(
+            job.listTasks().stream()
+                .map(statuses::get)
+                .filter(Objects::nonNull)
+                .flatMap(status -> status.eventTimeProgress().stream())),
         LaggingProducer.selectWorst(
             job.listTasks().stream()
                 .map(statuses::get)

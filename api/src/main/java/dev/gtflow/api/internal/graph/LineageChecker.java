@@ -131,7 +131,7 @@ final class LineageChecker {
   private static Optional<String> findArrivalOrderStage(
       Stage stage, List<ChannelType> inputTypes, Lineage input) {
     return switch (stage.kind()) {
-      case SOURCE, REORDER -> Optional.empty();
+      case SOURCE, REORDER, EVENT_TIME, BROADCAST_JOIN -> Optional.empty();
       case COMMIT_ORDER, COMMUTATIVE_AGGREGATE, IDEMPOTENT_AGGREGATE ->
           inputTypes.get(0).ordering().satisfies(Ordering.ofKeys(stage.key().orElseThrow().name()))
               ? input.arrivalOrderStage()
@@ -140,7 +140,7 @@ final class LineageChecker {
           interleavesInputs(stage) && !isLookupJoin(stage)
               ? Optional.of(stage.name())
               : input.arrivalOrderStage();
-      case SINK, TRANSFORM, DEDUPLICATE, COMMUTATIVE_PROCESS -> input.arrivalOrderStage();
+      case SINK, TRANSFORM, PROGRESS, DEDUPLICATE, COMMUTATIVE_PROCESS -> input.arrivalOrderStage();
     };
   }
 

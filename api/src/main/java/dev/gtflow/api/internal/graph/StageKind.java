@@ -21,7 +21,17 @@ public enum StageKind {
   /** A fold whose final value depends on neither order nor repeats. */
   IDEMPOTENT_AGGREGATE,
   /** User code with two inputs, whose output does not depend on how they interleave. */
-  COMMUTATIVE_PROCESS;
+  COMMUTATIVE_PROCESS,
+  /** Follows the marks of its keys, which are producers. That makes its first output complete. */
+  PROGRESS,
+  /** Has complete inputs, and the time before which they are complete as its clock. */
+  EVENT_TIME,
+  /** Like EVENT_TIME, but every partition gets all of the second input. */
+  BROADCAST_JOIN;
+
+  public boolean usesEventTime() {
+    return this == EVENT_TIME || this == BROADCAST_JOIN;
+  }
 
   /** Returns whether the stage runs arbitrary user code. */
   public boolean isProcess() {

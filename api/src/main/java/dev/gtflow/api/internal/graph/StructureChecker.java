@@ -141,8 +141,14 @@ final class StructureChecker {
       case SINK -> inputCount == 1 && stage.outputs().isEmpty() && !isKeyed;
       case TRANSFORM -> inputCount == 1 && !isKeyed;
       case PROCESS -> inputCount == 1 || (inputCount == 2 && isKeyed);
-      case COMMUTATIVE_PROCESS -> inputCount == 2 && isKeyed;
-      case DEDUPLICATE, REORDER, COMMIT_ORDER, COMMUTATIVE_AGGREGATE, IDEMPOTENT_AGGREGATE ->
+      case EVENT_TIME -> (inputCount == 1 || inputCount == 2) && isKeyed;
+      case COMMUTATIVE_PROCESS, BROADCAST_JOIN -> inputCount == 2 && isKeyed;
+      case PROGRESS,
+          DEDUPLICATE,
+          REORDER,
+          COMMIT_ORDER,
+          COMMUTATIVE_AGGREGATE,
+          IDEMPOTENT_AGGREGATE ->
           inputCount == 1 && isKeyed;
     };
   }

@@ -95,9 +95,7 @@ public final class TypeChecker {
     Stage sender = graph.getStage(channel.fromStage());
     ChannelType outputType =
         TypeRules.inferOutputType(
-            sender,
-            requireNonNull(inputTypesByStage.get(sender.name())),
-            sender.outputs().get(channel.outputIndex()).element());
+            sender, requireNonNull(inputTypesByStage.get(sender.name())), channel.outputIndex());
     ChannelType routedType = TypeRules.inferRoutedType(outputType, receiver);
     String origin =
         routedType.equals(outputType)
@@ -133,6 +131,9 @@ public final class TypeChecker {
           "keep the upstream channels exactly-once, or add "
               + (actual.ordering().keys().size() == 1 ? "deduplicate" : "reorder")
               + " to drop repeats");
+    }
+    if (required.isComplete() && !actual.isComplete()) {
+      remedies.add("no window would ever close, so begin the flow with readEvents or completeBy");
     }
     if (!remedies.isEmpty()) {
       violations.add(

@@ -9,6 +9,16 @@ public final class TypeRules {
 
   /** Returns the strongest type of an output of {@code stage}, given what each input receives. */
   public static ChannelType inferOutputType(
+      Stage stage, List<ChannelType> inputTypes, int outputIndex) {
+    boolean passesMarks =
+        (stage.kind() == StageKind.TRANSFORM || stage.kind().usesEventTime())
+            && inputTypes.stream().allMatch(ChannelType::isComplete);
+    return inferOutputType(stage, inputTypes, stage.outputs().get(outputIndex).element())
+        .withCompleteness(outputIndex == 0 && (passesMarks || stage.kind() == StageKind.PROGRESS));
+  }
+
+  /** Returns the ordering and delivery that all outputs of {@code stage} share. */
+  public static ChannelType inferOutputType(
       Stage stage, List<ChannelType> inputTypes, Schema element) {
     Ordering keyOrder =
         stage.key().map(key -> Ordering.ofKeys(key.name())).orElse(Ordering.UNORDERED);
@@ -17,12 +27,13 @@ public final class TypeRules {
     return switch (stage.kind()) {
       case SOURCE, REORDER, IDEMPOTENT_AGGREGATE ->
           new ChannelType(element, keyOrder, Delivery.EXACTLY_ONCE);
-      case TRANSFORM, PROCESS, COMMUTATIVE_PROCESS, SINK -> inherited;
+      case TRANSFORM, PROGRESS, PROCESS, COMMUTATIVE_PROCESS, SINK -> inherited;
       case DEDUPLICATE ->
           inherited.ordering().satisfies(keyOrder)
               ? inherited.withDelivery(Delivery.EXACTLY_ONCE)
               : inherited;
-      case COMMIT_ORDER, COMMUTATIVE_AGGREGATE -> inherited.withOrdering(keyOrder);
+      case COMMIT_ORDER, COMMUTATIVE_AGGREGATE, EVENT_TIME, BROADCAST_JOIN ->
+          inherited.withOrdering(keyOrder);
     };
   }
 
@@ -39,7 +50,11 @@ public final class TypeRules {
     ChannelType first = channelTypes.get(0);
     return channelTypes.size() == 1
         ? first
-        : new ChannelType(first.element(), Ordering.UNORDERED, findWeakestDelivery(channelTypes));
+        : new ChannelType(
+            first.element(),
+            Ordering.UNORDERED,
+            findWeakestDelivery(channelTypes),
+            channelTypes.stream().allMatch(ChannelType::isComplete));
   }
 
   private static Ordering findWeakestOrdering(List<ChannelType> types) {

@@ -19,13 +19,14 @@ public final class CarriedChannels {
     return names;
   }
 
-  /** An ordered record without a key can only stay in its partition. */
+  /** An ordered record without a key can only stay in its partition, and marks cannot move. */
   private static Set<String> listMovable(ExecutionPlan plan, boolean keepsPartitions) {
     JobGraph graph = plan.graph();
     Set<String> names = new TreeSet<>();
     for (int id = 0; id < graph.channels().size(); id++) {
       Channel channel = graph.channels().get(id);
       if (plan.getChainOf(channel.toStage()).checkpointed()
+          && !channel.type().isComplete()
           && (keepsPartitions || Routing.of(graph, channel) != Routing.FORWARD)) {
         names.add(graph.getStableChannelName(id));
       }

@@ -13,6 +13,6 @@ public record ChannelPlan(
     int id, Channel channel, int fromGroupId, int toGroupId, Routing routing, boolean exactlyOnce) {
   /** Returns whether the receiver must process each sender's records in sequence. */
   public boolean isOrdered() {
-    return channel.type().ordering().isOrdered();
+    return channel.type().ordering().isOrdered() || channel.type().isComplete();
   }
 }

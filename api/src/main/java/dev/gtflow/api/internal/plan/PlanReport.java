@@ -50,6 +50,7 @@ public final class PlanReport {
           case HASH ->
               "shuffle by "
                   + plan.graph().getStage(channel.channel().toStage()).key().orElseThrow().name();
+          case BROADCAST -> "every receiver";
           case FORWARD -> "fixed route";
           case ANY ->
               channel.exactlyOnce()

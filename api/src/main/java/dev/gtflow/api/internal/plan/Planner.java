@@ -77,6 +77,9 @@ public final class Planner {
     List<ChannelPlan> outbound = planChannels(startsHere.and(endsHere.negate()));
     boolean checkpointed =
         stages.stream().anyMatch(stage -> stage.kind() != StageKind.TRANSFORM)
+            || graph.channels().stream()
+                .filter(endsHere)
+                .anyMatch(channel -> channel.type().isComplete())
             || outbound.stream().anyMatch(ChannelPlan::exactlyOnce);
     if (!checkpointed) {
       groupsWithoutCheckpoints.add(groupId);

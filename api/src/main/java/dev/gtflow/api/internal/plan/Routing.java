@@ -2,6 +2,7 @@ package dev.gtflow.api.internal.plan;
 
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.StageKind;
 
 /** How a sender chooses the receiving partition of a record. */
 public enum Routing {
@@ -10,10 +11,16 @@ public enum Routing {
   /** The sender's partition modulo the receiver count, which is a fixed route for every key. */
   FORWARD,
   /** Any receiver with credit. */
-  ANY;
+  ANY,
+  /** Every receiver. */
+  BROADCAST;
 
   /** Returns the routing that {@code channel} has whenever it is not fused. */
   public static Routing of(JobGraph graph, Channel channel) {
+    if (graph.getStage(channel.toStage()).kind() == StageKind.BROADCAST_JOIN
+        && channel.inputIndex() == 1) {
+      return BROADCAST;
+    }
     if (graph.getStage(channel.toStage()).key().isPresent()) {
       return HASH;
     }

@@ -111,7 +111,10 @@ final class StageGrouper {
         receiverKey.isEmpty()
             || (channel.type().ordering().isOrdered()
                 && receiverKey.equals(partitionKeyByStage.get(channel.fromStage())));
-    return (options.fusion() || isAttached) && hasEqualCounts(channel) && isPartitioned;
+    return (options.fusion() || isAttached)
+        && hasEqualCounts(channel)
+        && isPartitioned
+        && Routing.of(graph, channel) != Routing.BROADCAST;
   }
 
   private Optional<KeySpec> inheritPartitionKey(Stage stage) {

@@ -83,7 +83,11 @@ final class TableMapping {
       inputs.add("unnest(?::%s[]) AS %s".formatted(inputType, input));
       ValueCheck check = Objects.requireNonNull(checks.get(column));
       // An interval keeps only microseconds.
-boolean isExact = isBinary || check.acceptsAllValues() || (type.name().equals(selectType(field.schema())) && !type.name().equals("interval"));
+      boolean isExact =
+          isBinary
+              || check.acceptsAllValues()
+              || (type.name().equals(selectType(field.schema()))
+                  && !type.name().equals("interval"));
       columns.add(new ColumnArray.Column(type.encoding(), isExact ? null : check));
     }
     return new Insert(
@@ -182,12 +186,12 @@ boolean isExact = isBinary || check.acceptsAllValues() || (type.name().equals(se
       case BYTES -> "bytea";
       case OPTIONAL -> selectType(schema.fields().get(0).schema());
       case FLOAT -> "real";
-case DECIMAL -> "numeric";
-case INSTANT -> "timestamptz";
-case DATE -> "date";
-case DURATION -> "interval";
-case UUID -> "uuid";
-case LIST, MAP, RECORD, UNION -> "jsonb";
+      case DECIMAL -> "numeric";
+      case INSTANT -> "timestamptz";
+      case DATE -> "date";
+      case DURATION -> "interval";
+      case UUID -> "uuid";
+      case LIST, MAP, RECORD, UNION -> "jsonb";
     };
   }
 }

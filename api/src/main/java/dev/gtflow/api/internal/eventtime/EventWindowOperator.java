@@ -1,0 +1,105 @@
+package dev.gtflow.api.internal.eventtime;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encodings;
+import dev.gtflow.api.library.EventWindows;
+import dev.gtflow.api.library.Window;
+import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.state.MapState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Folds each event into its windows on arrival, so it stores accumulators and no events. */
+public final class EventWindowOperator<K, T, A, R> implements OneInputOperator<Event<T>> {
+  private final KeyedContext<K> stage;
+  private final Emitter<Event<R>> emitter;
+  private final EventWindows windows;
+  private final WindowAggregate<K, T, A, R> aggregate;
+  private final MapState<Window, A> accumulators;
+
+  /** The start of each open window, at the time of its end. */
+  private final EventQueue<Long> openWindows;
+
+  /** The windows of the previous event's time, which events often share. */
+  private final List<Window> cachedWindows = new ArrayList<>();
+
+  private long cachedTimeMillis = Long.MIN_VALUE;
+
+  public EventWindowOperator(
+      KeyedContext<K> stage,
+      Emitter<Event<R>> emitter,
+      EventWindows windows,
+      WindowAggregate<K, T, A, R> aggregate) {
+    this.stage = stage;
+    this.emitter = emitter;
+    this.windows = windows;
+    this.aggregate = aggregate;
+    accumulators =
+        stage.getMapState(
+            "accumulators", Codecs.ofRecord(Window.class), aggregate.accumulatorCodec());
+    openWindows = new EventQueue<>(stage, "open-windows", Codecs.LONG);
+  }
+
+  @Override
+  public void process(Event<T> event) {
+    EventTimers.requireIncompleteTime(stage, event);
+    for (Window window : listWindows(event.timeMillis())) {
+      A accumulator = accumulators.get(window);
+      if (accumulator == null) {
+        accumulator = aggregate.accumulatorCodec().copy(aggregate.initialValue());
+        openWindows.addEvent(new Event<>(window.endMillis(), window.startMillis()));
+        EventTimers.setIfEarlier(stage, window.endMillis());
+      }
+      accumulators.put(window, aggregate.addFunction().apply(accumulator, event.value()));
+    }
+  }
+
+  @Override
+  public void onTimer(long timeMillis) {
+    while (EventTimers.continueOrWait(stage, openWindows.getFirstTimeMillis(), timeMillis)) {
+      Event<Long> entry = openWindows.removeFirst();
+      Window window = new Window(entry.value(), entry.timeMillis(), Window.Trigger.COMPLETE);
+      A accumulator = requireNonNull(accumulators.get(window));
+      accumulators.remove(window);
+      emitResult(
+          stage,
+          aggregate,
+          window,
+          accumulator,
+          result -> emitter.emit(new Event<>(window.endMillis() - 1, result)));
+    }
+  }
+
+  static <K, A, R> void emitResult(
+      KeyedContext<K> context,
+      WindowAggregate<K, ?, A, R> aggregate,
+      Window window,
+      A accumulator,
+      Emitter<R> results) {
+    K key = context.getKey();
+    context.runIsolated(
+        () -> results.emit(aggregate.resultFunction().createResult(key, window, accumulator)),
+        () ->
+            "key %s, %s, accumulator %s"
+                .formatted(
+                    key, window, Encodings.formatValue(aggregate.accumulatorCodec(), accumulator)));
+  }
+
+  private List<Window> listWindows(long timeMillis) {
+    if (timeMillis != cachedTimeMillis) {
+      cachedWindows.clear();
+      for (long start = windows.getStartMillis(timeMillis);
+          windows.getEndMillis(start) > timeMillis;
+          start = windows.getStartMillis(start - 1)) {
+        cachedWindows.add(new Window(start, windows.getEndMillis(start), Window.Trigger.COMPLETE));
+      }
+      cachedTimeMillis = timeMillis;
+    }
+    return cachedWindows;
+  }
+}

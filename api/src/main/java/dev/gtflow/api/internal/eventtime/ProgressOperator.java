@@ -1,0 +1,159 @@
+package dev.gtflow.api.internal.eventtime;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.state.ValueState;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Follows each producer's mark, and separates its late records. It sees a producer's whole sequence
+ * in order, so both depend on that sequence alone.
+ */
+public final class ProgressOperator<T> implements OneInputOperator<Report<T>> {
+  /** Derived marks are multiples of this, which bounds their number on each link. */
+  private static final long GRANULARITY_MILLIS = 1000;
+
+  private final KeyedContext<String> context;
+  private final ProgressRule<T> rule;
+  private final Emitter<Event<T>> events;
+  private final Emitter<T> lateRecords;
+  private final MetricCounter lateCount;
+  private final MetricCounter undeclaredCount;
+
+  /** Less the grace period, so that an upgrade that extends that reopens nothing. */
+  private final ValueState<Long> mark;
+
+  /** The mark that each device has supported since the producer's last derived mark. */
+  private final ValueState<Map<String, Long>> candidates;
+
+  private final Map<String, Long> marksByProducer = new HashMap<>();
+  private final NavigableSet<Event<String>> sortedMarks =
+      new TreeSet<>(
+          Comparator.<Event<String>>comparingLong(Event::timeMillis).thenComparing(Event::value));
+
+  public ProgressOperator(
+      KeyedContext<String> context,
+      ProgressRule<T> rule,
+      Emitter<Event<T>> events,
+      Emitter<T> lateRecords) {
+    this.context = context;
+    this.rule = rule;
+    this.events = events;
+    this.lateRecords = lateRecords;
+    lateCount = context.getRecordCount("late");
+    undeclaredCount = context.getRecordCount("undeclared-producer");
+    mark = context.getValueState("mark", Codecs.LONG);
+    candidates = context.getValueState("candidates", Codecs.ofMap(Codecs.STRING, Codecs.LONG));
+  }
+
+  public Set<String> getProducers() {
+    return rule.startMillisByProducer().keySet();
+  }
+
+  /** The runtime calls this after a restore, with each of the task's producers as the key. */
+  public void loadProducer() {
+    indexMark(context.getKey(), getMarkMillis(context.getKey()));
+  }
+
+  /** Returns the task's producer with the least mark, and that mark. */
+  public Optional<Event<String>> findSlowestProducer() {
+    return sortedMarks.isEmpty() ? Optional.empty() : Optional.of(sortedMarks.first());
+  }
+
+  @Override
+  public void process(Report<T> report) {
+    String producer = report.producer();
+    if (!rule.startMillisByProducer().containsKey(producer)) {
+      undeclaredCount.add(1);
+      report.record().ifPresent(lateRecords::emit);
+      return;
+    }
+    long markMillis = getMarkMillis(producer);
+    long newMarkMillis =
+        report.record().isPresent()
+            ? processRecord(report.record().get(), markMillis)
+            : subtractGrace(report.markMillis());
+    if (newMarkMillis > markMillis) {
+      mark.set(newMarkMillis);
+      // A dead letter may still undo this invocation, which would not undo a change of the index.
+      context.resumeLater();
+    }
+  }
+
+  @Override
+  public void onResume() {
+    if (getProducers().contains(context.getKey())) {
+      loadProducer();
+    }
+  }
+
+  /** Returns the producer's mark after {@code record}. */
+  private long processRecord(T record, long markMillis) {
+    Instant time = rule.timeSelector().apply(record);
+    if (!EventTimes.isInRange(time) || time.toEpochMilli() < markMillis) {
+      lateCount.add(1);
+      lateRecords.emit(record);
+      return markMillis;
+    }
+    events.emit(new Event<>(time.toEpochMilli(), record));
+    return rule.derivation().isEmpty()
+        ? markMillis
+        : deriveMark(rule.derivation().get(), record, time.toEpochMilli(), markMillis);
+  }
+
+  /** Each mark needs new support from all its devices, so wrong clocks do not accumulate. */
+  private long deriveMark(
+      ProgressRule.Derivation<T> derivation, T record, long timeMillis, long markMillis) {
+    long boundMillis = timeMillis - derivation.maxDisorderMillis();
+    long candidateMillis =
+        subtractGrace(boundMillis - Math.floorMod(boundMillis, GRANULARITY_MILLIS));
+    if (candidateMillis <= markMillis) {
+      return markMillis;
+    }
+    Map<String, Long> support =
+        new LinkedHashMap<>(Objects.requireNonNullElse(candidates.get(), Map.of()));
+    support.put(derivation.deviceSelector().apply(record), candidateMillis);
+    support.values().removeIf(millis -> millis <= markMillis);
+    if (support.size() < derivation.deviceCount()) {
+      candidates.set(support);
+      return markMillis;
+    }
+    candidates.clear();
+    return Collections.min(support.values());
+  }
+
+  private long subtractGrace(long millis) {
+    return millis == Long.MIN_VALUE || millis == Long.MAX_VALUE
+        ? millis
+        : millis - rule.graceMillis();
+  }
+
+  private long getMarkMillis(String producer) {
+    long startMillis = requireNonNull(rule.startMillisByProducer().get(producer));
+    Long stored = mark.get();
+    return stored == null ? startMillis : Math.max(stored, startMillis);
+  }
+
+  private void indexMark(String producer, long markMillis) {
+    Long previous = marksByProducer.put(producer, markMillis);
+    if (previous != null) {
+      sortedMarks.remove(new Event<>(previous, producer));
+    }
+    sortedMarks.add(new Event<>(markMillis, producer));
+  }
+}

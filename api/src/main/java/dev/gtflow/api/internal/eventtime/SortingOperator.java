@@ -1,0 +1,111 @@
+package dev.gtflow.api.internal.eventtime;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Encodings;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Operator;
+import dev.gtflow.api.operator.TwoInputOperator;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an operator on each key's events and timers in the order of their times, as far as the input
+ * is complete. At one time, timers go first, then the second input, then the first.
+ */
+public final class SortingOperator<K, A, B>
+    implements OneInputOperator<Event<A>>, TwoInputOperator<Event<A>, Event<B>> {
+  private record Input<T>(Codec<T> codec, EventQueue<T> queue, Consumer<T> consumer) {}
+
+  private final KeyedContext<K> stage;
+  private final EventTimeContext<K> context;
+  private final Operator operator;
+  private final MetricCounter waitingCount;
+  private final Input<A> first;
+  private final @Nullable Input<B> second;
+
+  /** With a {@code secondCodec}, {@code factory} must return a {@link TwoInputOperator}. */
+  @SuppressWarnings("unchecked") // The signatures of the fluent API have matched the types.
+  public SortingOperator(
+      KeyedContext<K> stage,
+      Codec<A> firstCodec,
+      @Nullable Codec<B> secondCodec,
+      Function<KeyedContext<K>, ? extends Operator> factory) {
+    this.stage = stage;
+    context = new EventTimeContext<>(stage, this::fireDefaultTimer);
+    operator = factory.apply(context);
+    waitingCount = stage.getRecordCount("waiting");
+    if (secondCodec == null) {
+      first = createInput("first-events", firstCodec, ((OneInputOperator<A>) operator)::process);
+      second = null;
+    } else {
+      TwoInputOperator<A, B> inputs = (TwoInputOperator<A, B>) operator;
+      first = createInput("first-events", firstCodec, inputs::processFirst);
+      second = createInput("second-events", secondCodec, inputs::processSecond);
+    }
+  }
+
+  @Override
+  public void process(Event<A> event) {
+    addEvent(first, event);
+  }
+
+  @Override
+  public void processFirst(Event<A> event) {
+    addEvent(first, event);
+  }
+
+  @Override
+  public void processSecond(Event<B> event) {
+    addEvent(requireNonNull(second), event);
+  }
+
+  @Override
+  public void onTimer(long timeMillis) {
+    while (true) {
+      long timerMillis = context.getNextDeadlineMillis();
+      long firstMillis = first.queue.getFirstTimeMillis();
+      long secondMillis = second == null ? Long.MAX_VALUE : second.queue.getFirstTimeMillis();
+      long eventMillis = Math.min(firstMillis, secondMillis);
+      long dueMillis = timerMillis <= eventMillis ? timerMillis : eventMillis + 1;
+      if (!EventTimers.continueOrWait(stage, dueMillis, timeMillis)) {
+        return;
+      }
+      if (timerMillis <= eventMillis) {
+        context.fireNextTimer();
+      } else if (firstMillis < secondMillis) {
+        releaseEvent(first);
+      } else {
+        releaseEvent(requireNonNull(second));
+      }
+    }
+  }
+
+  private <T> Input<T> createInput(String name, Codec<T> codec, Consumer<T> consumer) {
+    return new Input<>(codec, new EventQueue<>(stage, name, codec), consumer);
+  }
+
+  private <T> void addEvent(Input<T> input, Event<T> event) {
+    EventTimers.requireIncompleteTime(stage, event);
+    input.queue.addEvent(event);
+    waitingCount.add(1);
+    EventTimers.setIfEarlier(stage, event.timeMillis() + 1);
+  }
+
+  private <T> void releaseEvent(Input<T> input) {
+    Event<T> event = input.queue.removeFirst();
+    waitingCount.add(-1);
+    context.beginEvent(event.timeMillis());
+    stage.runIsolated(
+        () -> input.consumer.accept(event.value()),
+        () -> Encodings.formatValue(input.codec, event.value()));
+  }
+
+  private void fireDefaultTimer(long timeMillis) {
+    operator.onTimer(timeMillis);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.gtflow.runtime.chain;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Text;
+
+/**
+ * Names a checkpointed fact of a task's {@link MarkTracker}.
+ *
+ * @param subject a stable channel name for MARK, and otherwise a stage name
+ * @param groupId with {@code partition}, the task that wrote a MARK or a FINAL_TIME
+ * @param row the encoded event of a ROW
+ */
+record EventTimeEntry(Kind kind, String subject, int groupId, int partition, int sender, Text row) {
+  enum Kind {
+    /** The last mark of one sender. */
+    MARK,
+    /** The time before which a stage may have emitted results. */
+    FINAL_TIME,
+    /** A version of a row of a stage's broadcast table. */
+    ROW
+  }
+
+  static final Text NO_ROW = Text.of("");
+
+  private static final Codec<EventTimeEntry> CODEC = Codecs.ofRecord(EventTimeEntry.class);
+
+  static EventTimeEntry decodeName(Text name) {
+    return CODEC.decode(name.getArray(), name.getOffset(), name.getLength());
+  }
+
+  Text encodeName() {
+    byte[] bytes = CODEC.encode(this);
+    return Text.wrap(bytes, 0, bytes.length);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.gtflow.runtime.chain;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.internal.eventtime.Event;
+import dev.gtflow.api.internal.eventtime.EventCodec;
+
+/** Reads a complete channel, whose records are events or, with an impossible time, marks. */
+record MarkCodec(EventCodec<?> events) implements Codec<Object> {
+  /**
+   * States that no later record of partition {@code sender} has a time before {@code timeMillis}.
+   */
+  record Mark(int sender, long timeMillis) {}
+
+  private static final long MARK_TAG = Long.MIN_VALUE;
+
+  static void writeMark(Encoder encoder, Mark mark) {
+    encoder.writeLong(MARK_TAG);
+    encoder.writeInt(mark.sender);
+    encoder.writeLong(mark.timeMillis);
+  }
+
+  @Override
+  public Schema getSchema() {
+    return events.getSchema();
+  }
+
+  @Override
+  public void write(Encoder encoder, Object value) {
+    throw new UnsupportedOperationException("a RecordWriter writes events, and writeMark marks");
+  }
+
+  @Override
+  public Object read(Decoder decoder) {
+    long timeMillis = decoder.readLong();
+    return timeMillis == MARK_TAG
+        ? new Mark(decoder.readInt(), decoder.readLong())
+        : new Event<>(timeMillis, events.valueCodec().read(decoder));
+  }
+}

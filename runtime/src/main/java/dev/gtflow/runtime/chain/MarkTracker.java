@@ -1,0 +1,302 @@
+package dev.gtflow.runtime.chain;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.eventtime.Event;
+import dev.gtflow.api.internal.eventtime.EventTimers;
+import dev.gtflow.api.internal.eventtime.ProgressOperator;
+import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ChannelPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.OrderOrigins;
+import dev.gtflow.api.internal.plan.Routing;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.TwoInputOperator;
+import dev.gtflow.protocol.admin.EventTimeProgress;
+import dev.gtflow.runtime.chain.EventTimeEntry.Kind;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.SharedColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Moves marks through one task. A stage's input is complete before the least mark of its senders.
+ * It passes that time on once its timers have emitted everything before it. Marks are ordinary
+ * records of their channels, and are checkpointed with the task's state. See journal/event-time.md.
+ */
+final class MarkTracker {
+  /** A stage that passes marks on. */
+  private static final class Vertex {
+    final Stage stage;
+    final StageRunner runner;
+    final List<Vertex> fusedSenders = new ArrayList<>();
+    final List<long[]> marksByChannel = new ArrayList<>();
+    final List<LongConsumer> markWriters = new ArrayList<>();
+    long inputMillis = Long.MIN_VALUE;
+    long outputMillis = Long.MIN_VALUE;
+
+    /** Each epoch sends its first mark even if unchanged, since its receivers may be new. */
+    boolean hasSentMark;
+
+    Vertex(Stage stage, StageRunner runner) {
+      this.stage = stage;
+      this.runner = runner;
+    }
+  }
+
+  private final ExecutionPlan plan;
+  private final ChainPlan chain;
+  private final int partition;
+  private final LoadedJob job;
+  private final KeyedStore store;
+  private final SharedColumn entries;
+
+  /** In topological order. */
+  private final Map<String, Vertex> vertices = new LinkedHashMap<>();
+
+  private final Map<String, long[]> marksByChannelName = new HashMap<>();
+  private boolean isLoaded;
+  private boolean hasWork = true;
+  private volatile List<EventTimeProgress> progress = List.of();
+
+  MarkTracker(
+      ExecutionPlan plan,
+      ChainPlan chain,
+      int partition,
+      LoadedJob job,
+      KeyedStore store,
+      Map<String, StageRunner> runners,
+      Map<Integer, ChainOutput> outputsByChannelId) {
+    this.plan = plan;
+    this.chain = chain;
+    this.partition = partition;
+    this.job = job;
+    this.store = store;
+    entries = store.createSharedEntries("#event-time");
+    for (Stage stage : chain.stages()) {
+      if (stage.kind() == StageKind.PROGRESS
+          || stage.inputs().stream().anyMatch(input -> input.requiredType().isComplete())) {
+        vertices.put(stage.name(), new Vertex(stage, requireNonNull(runners.get(stage.name()))));
+      }
+    }
+    for (Channel channel : chain.fusedChannels()) {
+      if (channel.type().isComplete()) {
+        getVertex(channel.toStage()).fusedSenders.add(getVertex(channel.fromStage()));
+      }
+    }
+    for (ChannelPlan outbound : chain.outboundChannels()) {
+      if (outbound.channel().type().isComplete()) {
+        getVertex(outbound.channel().fromStage())
+            .markWriters
+            .add(createMarkWriter(outbound, requireNonNull(outputsByChannelId.get(outbound.id()))));
+      }
+    }
+  }
+
+  /** Returns the receiver of an inbound complete channel's marks and events. */
+  Emitter<Object> createReceiver(int channelId, Supplier<Emitter<Object>> stageInputFactory) {
+    Channel channel = plan.graph().channels().get(channelId);
+    String channelName = plan.graph().getStableChannelName(channelId);
+    Vertex vertex = getVertex(channel.toStage());
+    long[] marks = new long[plan.getChainOf(channel.fromStage()).partitionCount()];
+    Arrays.fill(marks, Long.MIN_VALUE);
+    marksByChannelName.put(channelName, marks);
+    vertex.marksByChannel.add(marks);
+    Emitter<Object> events =
+        Routing.of(plan.graph(), channel) == Routing.BROADCAST
+            ? row -> storeRow(vertex, (Event<?>) row)
+            : stageInputFactory.get();
+    return record -> {
+      loadState();
+      if (record instanceof MarkCodec.Mark mark) {
+        marks[mark.sender()] = mark.timeMillis();
+        entries.setEntry(nameOwnEntry(Kind.MARK, channelName, mark.sender()), mark.timeMillis());
+        hasWork = true;
+      } else {
+        events.emit(record);
+      }
+    };
+  }
+
+  /** Returns whether marks have yet to be applied or passed on. */
+  boolean hasWork() {
+    return hasWork;
+  }
+
+  /** Any thread may call this. */
+  List<EventTimeProgress> getProgress() {
+    return progress;
+  }
+
+  /** Fires one timer of a stage if its input is complete before the deadline. */
+  boolean tryFireTimer(String stageName) {
+    Vertex vertex = vertices.get(stageName);
+    return vertex != null && vertex.runner.tryFireEventTimer(vertex.inputMillis);
+  }
+
+  /** Advances every stage that has no due timer. No record may be buffered in the chain. */
+  void advanceMarks() {
+    loadState();
+    hasWork = false;
+    List<EventTimeProgress> slowestProducers = new ArrayList<>();
+    for (Vertex vertex : vertices.values()) {
+      // A stage finishes one time before it takes the next, so a backfill cannot starve its mark.
+      if (!vertex.runner.hasEventTimer(vertex.inputMillis)) {
+        long finishedMillis = vertex.inputMillis;
+        vertex.inputMillis = computeInputMillis(vertex, slowestProducers);
+        raiseFinalTime(vertex, vertex.inputMillis);
+        sendMark(
+            vertex,
+            vertex.runner.hasEventTimer(vertex.inputMillis) ? finishedMillis : vertex.inputMillis);
+      }
+      hasWork |= vertex.runner.hasEventTimer(vertex.inputMillis);
+    }
+    progress = slowestProducers;
+  }
+
+  /** Reads the restored entries once, and removes those that a repartitioning has made obsolete. */
+  private void loadState() {
+    if (isLoaded) {
+      return;
+    }
+    isLoaded = true;
+    entries
+        .copyEntries()
+        .forEach(
+            (name, value) -> {
+              if (!loadEntry(EventTimeEntry.decodeName(name), value)) {
+                entries.setEntry(name, null);
+              }
+            });
+    for (Vertex vertex : vertices.values()) {
+      if (vertex.runner.getOperator() instanceof ProgressOperator<?> operator) {
+        for (String producer : operator.getProducers()) {
+          byte[] key = Codecs.STRING.encode(producer);
+          if (Partitioner.computePartition(key, 0, key.length, chain.partitionCount())
+              == partition) {
+            store.selectKey(key, 0, key.length);
+            vertex.runner.runCallback(operator::loadProducer);
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns whether the entry is to be kept. */
+  private boolean loadEntry(EventTimeEntry entry, long value) {
+    boolean isOwn = entry.groupId() == chain.groupId() && entry.partition() == partition;
+    if (entry.kind() == Kind.MARK) {
+      long[] marks = marksByChannelName.get(entry.subject());
+      if (marks == null || !isOwn) {
+        return false;
+      }
+      marks[entry.sender()] = value;
+      return true;
+    }
+    Vertex vertex = vertices.get(entry.subject());
+    if (vertex == null) {
+      return false;
+    }
+    if (entry.kind() == Kind.ROW) {
+      indexRow(vertex, entry.row());
+      return true;
+    }
+    raiseFinalTime(vertex, value);
+    return isOwn;
+  }
+
+  private long computeInputMillis(Vertex vertex, List<EventTimeProgress> slowestProducers) {
+    long millis = Long.MAX_VALUE;
+    if (vertex.runner.getOperator() instanceof ProgressOperator<?> operator) {
+      Event<String> slowest = operator.findSlowestProducer().orElse(null);
+      if (slowest != null && slowest.timeMillis() < millis) {
+        millis = slowest.timeMillis();
+        slowestProducers.add(new EventTimeProgress(vertex.stage.name(), slowest.value(), millis));
+      }
+    }
+    for (Vertex sender : vertex.fusedSenders) {
+      millis = Math.min(millis, sender.outputMillis);
+    }
+    for (long[] marks : vertex.marksByChannel) {
+      for (long mark : marks) {
+        millis = Math.min(millis, mark);
+      }
+    }
+    return millis;
+  }
+
+  private void raiseFinalTime(Vertex vertex, long millis) {
+    if (vertex.stage.kind().usesEventTime() && millis > vertex.runner.getCurrentTimeMillis()) {
+      vertex.runner.setEventTimeMillis(millis);
+      entries.setEntry(nameOwnEntry(Kind.FINAL_TIME, vertex.stage.name(), 0), millis);
+    }
+  }
+
+  private static void sendMark(Vertex vertex, long millis) {
+    if (millis != vertex.outputMillis || !vertex.hasSentMark) {
+      vertex.outputMillis = millis;
+      vertex.hasSentMark = true;
+      vertex.markWriters.forEach(writer -> writer.accept(millis));
+    }
+  }
+
+  private LongConsumer createMarkWriter(ChannelPlan outbound, ChainOutput output) {
+    ChainOutput receivers =
+        new BroadcastOutput(output, plan.getChain(outbound.toGroupId()).partitionCount());
+    boolean carriesOrigin = OrderOrigins.carriesOrigin(plan, outbound.channel());
+    Encoder encoder = new Encoder();
+    return millis -> {
+      encoder.reset();
+      if (carriesOrigin) {
+        encoder.writeUnsigned(partition);
+      }
+      MarkCodec.writeMark(encoder, new MarkCodec.Mark(partition, millis));
+      receivers.write(ChainOutput.ANY_PARTITION, encoder.getArray(), 0, encoder.getLength());
+    };
+  }
+
+  private void storeRow(Vertex vertex, Event<?> version) {
+    EventTimers.requireIncompleteTime(vertex.runner, version);
+    byte[] bytes = getRowCodec(vertex).encode(version);
+    Text row = Text.wrap(bytes, 0, bytes.length);
+    entries.setEntry(
+        new EventTimeEntry(Kind.ROW, vertex.stage.name(), 0, 0, 0, row).encodeName(), 0L);
+    indexRow(vertex, row);
+  }
+
+  @SuppressWarnings("unchecked") // The type checker has matched the element types.
+  private void indexRow(Vertex vertex, Text row) {
+    ((TwoInputOperator<Object, Object>) vertex.runner.getOperator())
+        .processSecond(
+            getRowCodec(vertex).decode(row.getArray(), row.getOffset(), row.getLength()));
+  }
+
+  private Codec<Object> getRowCodec(Vertex vertex) {
+    return job.getCode(vertex.stage.name()).inputCodecs().get(1);
+  }
+
+  private Text nameOwnEntry(Kind kind, String subject, int sender) {
+    return new EventTimeEntry(
+            kind, subject, chain.groupId(), partition, sender, EventTimeEntry.NO_ROW)
+        .encodeName();
+  }
+
+  private Vertex getVertex(String stageName) {
+    return requireNonNull(vertices.get(stageName));
+  }
+}

@@ -1,0 +1,212 @@
+package dev.gtflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.api.Completeness;
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.Job;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.format.RecordFormat;
+import dev.gtflow.api.library.EventWindows;
+import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.EventTimeProgress;
+import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulation.EventTimeJob.Line;
+import dev.gtflow.simulator.Simulator;
+import dev.gtflow.testkit.JobTester;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares generated event-time jobs with their batch computation. */
+class EventTimeJobTest {
+  private static final int ROUND_COUNT = 6;
+  private static final long SEED_COUNT = Long.getLong("gtflow.generatedJobCount", 3);
+  private static final Duration TIMEOUT = DeployedJob.TIMEOUT;
+
+  static LongStream listClusterSeeds() {
+    return LongStream.range(0, SEED_COUNT);
+  }
+
+  static LongStream listTesterSeeds() {
+    return LongStream.range(0, 8 * SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTesterSeeds")
+  void matchesTheBatchInTheTester(long seed) {
+    EventTimeJob job = new EventTimeJob(seed);
+    RandomGenerator random = new SplittableRandom(~seed);
+    EventTimeInput input = new EventTimeInput(random);
+    JobTester tester = new JobTester(job, Map.of(), seed);
+    boolean isBackfill = random.nextBoolean();
+    BiConsumer<String, List<String>> sender =
+        (source, lines) -> tester.sendLines(source, lines.toArray(String[]::new));
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      EventTimeJob.SOURCES.forEach(source -> sender.accept(source, input.drawLines(source)));
+      if (!isBackfill) {
+        tester.flush();
+      }
+    }
+
+    completeAndVerify(
+        job, input, sender, tester::flush, sink -> tester.readSink(sink, EventTimeJob.ITEMS));
+    assertThat(tester.readSink("stated-late", Line.class))
+        .containsExactlyInAnyOrderElementsOf(input.lateLines);
+    assertThat(tester.readSink("derived-late", Line.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listClusterSeeds")
+  void matchesTheBatchThroughCrashesAndReconfigurations(long seed) {
+    Simulator simulator = new Simulator(seed);
+    RandomGenerator random = simulator.createRandom();
+    EventTimeJob job = new EventTimeJob(random.nextLong());
+    EventTimeInput input = new EventTimeInput(random);
+    DeployedJob deployment =
+        new DeployedJob(
+            simulator,
+            job,
+            new DeployOptions(
+                Map.of(),
+                Optional.of(random.nextInt(1, 4)),
+                Map.of(),
+                random.nextInt(4) > 0,
+                Map.of()));
+    Map<String, AsyncProducer> producers = new TreeMap<>();
+    BiConsumer<String, List<String>> sender =
+        (source, lines) -> {
+          producers
+              .computeIfAbsent(source, deployment::openProducer)
+              .append(lines.stream().map(Bytes::encodeUtf8).toList());
+          simulator.runFor(Duration.ofMillis(random.nextInt(400)));
+        };
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      EventTimeJob.SOURCES.forEach(source -> sender.accept(source, input.drawLines(source)));
+      disturbJob(simulator, deployment, random);
+    }
+
+    Runnable flush =
+        () -> {
+          disturbJob(simulator, deployment, random);
+          producers.values().forEach(producer -> simulator.await(producer.flush(), TIMEOUT));
+          deployment.flushChannels();
+        };
+    completeAndVerify(
+        job, input, sender, flush, sink -> deployment.readSink(sink, EventTimeJob.ITEMS));
+    assertThat(deployment.readSink("stated-late", Codecs.ofRecord(Line.class)))
+        .containsExactlyInAnyOrderElementsOf(input.lateLines);
+  }
+
+  @Test
+  void namesTheSilentProducerAndAddsOneByAnUpgrade() {
+    Simulator simulator = new Simulator(1);
+    Job job =
+        (pipeline, parameters) -> {
+          var events =
+              pipeline.readEvents(
+                  "in",
+                  RecordFormat.ofJson(Line.class),
+                  "gateway",
+                  Completeness.of(
+                      Line::time, List.of(parameters.getString("gateways", "g0,g1").split(","))));
+          events.writeTo("live", Guarantee.unordered().exactlyOnce());
+          events
+              .keyBy(Key.ofString("device"), Line::device)
+              .aggregateWindows(
+                  "count",
+                  EventWindows.ofTumbling(Duration.ofDays(1)),
+                  WindowAggregate.ofCount(Codecs.LONG, (key, window, count) -> count))
+              .writeTo("counts", Guarantee.unordered().exactlyOnce());
+        };
+    DeployedJob deployment =
+        new DeployedJob(
+            simulator, job, new DeployOptions(Map.of(), Optional.of(5), Map.of(), true, Map.of()));
+    AsyncProducer producer = deployment.openProducer("in");
+    BiConsumer<String, Integer> sendDay =
+        (gateway, day) -> {
+          Instant start = Instant.EPOCH.plus(Duration.ofDays(day));
+          producer.append(
+              Stream.of(
+                      EventTimeInput.formatLine(new Line(gateway, "d", start, 1)),
+                      EventTimeInput.formatMark(gateway, start.plus(Duration.ofDays(1)).toString()))
+                  .map(Bytes::encodeUtf8)
+                  .toList());
+          simulator.await(producer.flush(), TIMEOUT);
+          deployment.flushChannels();
+          simulator.runFor(Duration.ofSeconds(3));
+        };
+
+    sendDay.accept("g0", 0);
+    assertThat(deployment.getSummary().eventTimeProgress())
+        .containsExactly(new EventTimeProgress("in-progress", "g1", Long.MIN_VALUE));
+    assertThat(deployment.readSink("live", Codecs.ofRecord(Line.class))).hasSize(1);
+    assertThat(deployment.readSink("counts", Codecs.LONG)).isEmpty();
+
+    sendDay.accept("g1", 0);
+    simulator.await(
+        deployment.startUpgrade(Map.of("gateways", "g0,g2 from 1970-01-02T00:00:00Z")), TIMEOUT);
+    sendDay.accept("g2", 0);
+    sendDay.accept("g0", 1);
+    assertThat(deployment.readSink("counts", Codecs.LONG)).containsExactly(2L);
+
+    sendDay.accept("g2", 1);
+    assertThat(deployment.readSink("counts", Codecs.LONG)).containsExactly(2L, 2L);
+    assertThat(deployment.getSummary().recordCounts())
+        .containsExactly(new RecordCount("in-progress", "late", 1));
+  }
+
+  private static void completeAndVerify(
+      EventTimeJob job,
+      EventTimeInput input,
+      BiConsumer<String, List<String>> sender,
+      Runnable flush,
+      Function<String, List<EventTimeJob.Item>> sinkReader) {
+    EventTimeJob.SOURCES.forEach(source -> sender.accept(source, input.completeSource(source)));
+    flush.run();
+    job.verifySinks(input.acceptedBySource, input.getCompleteMillis(), sinkReader);
+    EventTimeJob.SOURCES.forEach(source -> sender.accept(source, EventTimeInput.listFinalMarks()));
+    flush.run();
+    job.verifySinks(input.acceptedBySource, Long.MAX_VALUE, sinkReader);
+  }
+
+  private static void disturbJob(
+      Simulator simulator, DeployedJob deployment, RandomGenerator random) {
+    CompletableFuture<Void> command =
+        switch (random.nextInt(4)) {
+          case 0 ->
+              deployment
+                  .startChange(ChangeJob.Action.STOP)
+                  .thenCompose(stopped -> deployment.startChange(ChangeJob.Action.RESUME));
+          case 1 -> deployment.startUpgrade(Map.of("version", Long.toString(random.nextLong())));
+          case 2 -> deployment.startRepartition(Optional.of(random.nextInt(1, 5)), Map.of());
+          default -> CompletableFuture.completedFuture(null);
+        };
+    simulator.runFor(Duration.ofMillis(random.nextInt(600)));
+    List<SimulatedNode> nodes =
+        deployment.getCluster().getNodes().stream().filter(node -> random.nextInt(3) == 0).toList();
+    nodes.forEach(node -> node.getProcess().losePower());
+    simulator.runFor(Duration.ofMillis(random.nextInt(3000)));
+    nodes.forEach(SimulatedNode::ensureRunning);
+    simulator.await(command, TIMEOUT);
+    simulator.await(deployment.getCluster().waitUntilServersConnected(), TIMEOUT);
+  }
+}
