@@ -17,6 +17,12 @@ public final class ChainInput {
   /** Above the node's limit, each input may still add this fraction, so none can block another. */
   private static final int STATE_RESERVE_DIVISOR = 128;
 
+  /**
+   * A slice is prefetched and parsed together, and the limits of outputs and state apply between
+   * slices.
+   */
+  private static final int MAX_SLICE_BYTES = 64 << 10;
+
   private final String stageName;
   private final Invocation invocation;
   private final ChainEnvironment environment;
@@ -28,9 +34,14 @@ public final class ChainInput {
   private final Emitter<Object> target;
   private final BooleanSupplier hasOutputCapacity;
   private final Decoder decoder = new Decoder();
-  private final SliceSizer sliceSizer = new SliceSizer();
+  private final StepSizer stepSizer = new StepSizer();
   private long usedReserveBytes;
-  private int sliceBytes;
+
+  /** Grows from one record, because nothing is known about the output of a record at first. */
+  private int sliceBytes = 1;
+
+  private long stepStartNanos;
+  private long deadlineNanos;
 
   ChainInput(
       String stageName,
@@ -71,25 +82,16 @@ public final class ChainInput {
     KeyedStore store = invocation.store;
     int position = offset;
     int end = offset + length;
-    long nowNanos = environment.nowNanos();
-    long deadlineNanos = nowNanos + SliceSizer.TARGET_DURATION_NANOS;
-    while (position < end && nowNanos < deadlineNanos && isReady()) {
-      int sliceStart = position;
-      long sliceStartNanos = nowNanos;
-      sliceBytes = sliceSizer.computeSliceBytes(nowNanos);
+    stepStartNanos = environment.nowNanos();
+    deadlineNanos = stepStartNanos + StepSizer.TARGET_DURATION_NANOS;
+    while (position < end && stepStartNanos < deadlineNanos && isReady()) {
+      stepSizer.beginSlice(stepStartNanos);
       invocation.sliceTimeMillis = environment.getCurrentTimeMillis();
-      long previousRecordCount = invocation.processedRecordCount;
       long previousBytes = store.getUsedBytes();
 
       RecordCursor.prefetchBytes(batch, position, Math.min(end - position, sliceBytes));
       position = isText ? processLines(batch, position, end) : processSlice(batch, position, end);
-      invocation.flushInputs();
-      invocation.throwIfFailed();
-      nowNanos = environment.nowNanos();
-      sliceSizer.recordSlice(
-          position - sliceStart,
-          invocation.processedRecordCount - previousRecordCount,
-          nowNanos - sliceStartNanos);
+      sliceBytes = Math.min(MAX_SLICE_BYTES, 2 * Math.max(sliceBytes, position - offset));
       usedReserveBytes =
           store.getNodeMemory().isShareExhausted()
               ? usedReserveBytes + store.getUsedBytes() - previousBytes
@@ -100,37 +102,61 @@ public final class ChainInput {
 
   private int processSlice(byte[] batch, int start, int end) {
     int position = start;
-    int recordCount = 0;
+    int startLimit = start + Math.min(end - start, sliceBytes);
     try {
       RecordCursor cursor = new RecordCursor(new Bytes(batch, start, end - start));
-      while (position - start < sliceBytes
-          && recordCount < TextBatch.MAX_SIZE
-          && cursor.advance()) {
-        position = cursor.getOffset();
-        Object record = codec.readRecord(decoder.reset(batch, position, cursor.getLength()));
-        decoder.requireEnd();
-        target.emit(record);
-        position += cursor.getLength();
-        recordCount++;
-      }
+      int remainingCount = TextBatch.MAX_SIZE;
+      int recordCount;
+      do {
+        int maxCount = Math.min(remainingCount, stepSizer.getStepRecordCount());
+        for (recordCount = 0;
+            recordCount < maxCount && position < startLimit && cursor.advance();
+            recordCount++) {
+          position = cursor.getOffset();
+          Object record = codec.readRecord(decoder.reset(batch, position, cursor.getLength()));
+          decoder.requireEnd();
+          target.emit(record);
+          position += cursor.getLength();
+        }
+        remainingCount -= recordCount;
+      } while (finishStep(recordCount) && remainingCount > 0 && position < startLimit);
     } catch (Exception e) {
       throw recordFailure(batch, position, end, e);
     }
-    invocation.processedRecordCount += recordCount;
     return position;
   }
 
   private int processLines(byte[] batch, int start, int end) {
     try {
       TextBatch lines = new TextBatch(batch, start, end - start, sliceBytes);
-      for (int index = 0; index < lines.getSize(); index++) {
-        target.emit(lines.getRecord(index));
-      }
-      invocation.processedRecordCount += lines.getSize();
-      return lines.getEnd(lines.getSize() - 1);
+      int nextIndex = 0;
+      int recordCount;
+      do {
+        recordCount = Math.min(lines.getSize() - nextIndex, stepSizer.getStepRecordCount());
+        emitLines(lines, nextIndex, nextIndex + recordCount);
+        nextIndex += recordCount;
+      } while (finishStep(recordCount) && nextIndex < lines.getSize());
+      return lines.getEnd(nextIndex - 1);
     } catch (Exception e) {
       throw recordFailure(batch, start, end, e);
     }
+  }
+
+  private void emitLines(TextBatch lines, int fromIndex, int toIndex) {
+    for (int index = fromIndex; index < toIndex; index++) {
+      target.emit(lines.getRecord(index));
+    }
+  }
+
+  /** Passes the step's records through all stages, and returns whether time remains for another. */
+  private boolean finishStep(int recordCount) {
+    invocation.flushInputs();
+    invocation.throwIfFailed();
+    invocation.processedRecordCount += recordCount;
+    long nowNanos = environment.nowNanos();
+    stepSizer.recordStep(recordCount, nowNanos - stepStartNanos);
+    stepStartNanos = nowNanos;
+    return nowNanos < deadlineNanos;
   }
 
   private StageFailure recordFailure(byte[] batch, int position, int end, Exception cause) {

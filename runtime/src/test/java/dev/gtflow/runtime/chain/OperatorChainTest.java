@@ -18,6 +18,7 @@ import dev.gtflow.api.Unordered;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.codec.TextBatch;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
@@ -141,6 +142,27 @@ class OperatorChainTest {
     sendLines(input, Collections.nCopies(2000, "line"));
 
     assertThat(sink.timeMillis - startMillis).isBetween(100L, 1000L);
+  }
+
+  @Test
+  void linesAtALowRateShareLargeBatches() {
+    int[] batchSize = {0};
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("first")
+                .filter(
+                    "measure",
+                    line -> (batchSize[0] = ((TextBatch.Element) line).getBatch().getSize()) < 0)
+                .writeTo("lines", ANY_ORDER);
+    ChainInput input = createChain(job, createStore()).getSourceInput("first");
+
+    for (int batch = 0; batch < 8; batch++) {
+      sink.timeMillis += 250;
+      sendLines(input, Collections.nCopies(500, "line"));
+    }
+
+    assertThat(batchSize[0]).isEqualTo(500);
   }
 
   @Test
