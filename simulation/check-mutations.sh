@@ -47,7 +47,8 @@ check_mutation snapshot_omits_producers ProducerTable \
 check_mutation relay_forwards_before_durable RelayOutbox \
   'Map<Integer, PartitionQueue.Part> parts = new' 'forwardBatches(Map.copyOf(added), false); added.clear(); Map<Integer, PartitionQueue.Part> parts = new'
 check_mutation relay_answers_before_durable RelayBuffer \
-  'acknowledged.thenRun(' 'respond(call, body.sequence() + body.recordCount()); acknowledged.thenRun('
+  'CompletableFuture<Void> acknowledged =' \
+  'respond(call, body.sequence() + body.recordCount()); CompletableFuture<Void> acknowledged ='
 check_mutation sink_exposes_before_durable SinkPartition \
   'return new CheckpointSection(' 'commitRecords(endOffset, rolledOffset); if (true) return new CheckpointSection(FORMAT.encode(section)); return new CheckpointSection('
 check_mutation sink_trusts_unwritten_block SinkPartition \

@@ -62,7 +62,7 @@ check_mutation empty_member_counts_as_holder RepairPolicy \
 check_mutation copy_is_published_early SegmentCopy \
   'holders.countHolders(index) < target.writeQuorum()' 'false'
 check_mutation member_deletes_its_shards ShardRetention \
-  'noneMatch(member -> member.nodeId().equals(nodeId))' 'noneMatch(member -> false)'
+  'findMemberIndex(segment).isEmpty()' 'true'
 
 # Random faults seldom wipe a sealed member while the superseded owner still appends to it, and
 # witnesses also expose a dropped last batch.

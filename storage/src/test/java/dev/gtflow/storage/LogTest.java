@@ -189,6 +189,23 @@ class LogTest {
     assertThat(append).isNotDone();
   }
 
+  /** The member's metadata may lag, so it cannot rule out that it has lost a seal. */
+  @Test
+  void newIncarnationRefusesAppendsToOldSegmentsOfTheLatestEpochThatItKnows() {
+    Log log = openLog(0);
+    appendEntries(log, 3);
+    cluster.controller.removeReplica(getServer(0).getId());
+    cluster.simulator.getNetwork().isolate(getServer(2).getPeer());
+    getServer(1).wipeDisk();
+    cluster.startServers(List.of(getServer(1)));
+
+    CompletableFuture<Void> append = log.append(Bytes.EMPTY);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(append).isNotDone();
+    assertThat(fencedEpochs).isEmpty();
+  }
+
   @Test
   void trimsWithoutMetadataWrites() {
     Log log = openLog(0);
