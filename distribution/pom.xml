@@ -65,6 +65,12 @@
     </dependency>
     <dependency>
       <groupId>dev.gtflow</groupId>
+      <artifactId>gtflow-example-invoicing</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.gtflow</groupId>
       <artifactId>gtflow-testkit</artifactId>
       <version>${project.version}</version>
       <scope>provided</scope>

@@ -173,6 +173,15 @@ components:
         name: { type: string }
         state: { type: string }
         stallCause: { type: string, nullable: true }
+        eventTimeProgress:
+          type: array
+          description: The slowest producer of each source that is complete by event time.
+          items:
+            type: object
+            properties:
+              stage: { type: string }
+              producer: { type: string }
+              completeBeforeMillis: { type: integer, format: int64, description: The least int64 if it has no mark yet. }
         laggingProducers: { type: array, items: { $ref: "#/components/schemas/LaggingProducer" } }
         stages: { type: array, items: { $ref: "#/components/schemas/StageSummary" } }
         channels: { type: array, items: { $ref: "#/components/schemas/ChannelSummary" } }

@@ -108,8 +108,33 @@
         <include>docs/**</include>
         <include>template/pom.xml</include>
         <include>template/src/**</include>
+        <include>examples/*/data/**</include>
         <include>examples/*/src/main/**</include>
         <include>examples/*/target/*.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.parent.basedir}/api/target</directory>
+      <outputDirectory>maven/repository/dev/gtflow/gtflow-api/${project.version}</outputDirectory>
+      <includes>
+        <include>*-javadoc.jar</include>
+        <include>*-sources.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.parent.basedir}/client/target</directory>
+      <outputDirectory>maven/repository/dev/gtflow/gtflow-client/${project.version}</outputDirectory>
+      <includes>
+        <include>*-javadoc.jar</include>
+        <include>*-sources.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.parent.basedir}/testkit/target</directory>
+      <outputDirectory>maven/repository/dev/gtflow/gtflow-testkit/${project.version}</outputDirectory>
+      <includes>
+        <include>*-javadoc.jar</include>
+        <include>*-sources.jar</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -142,7 +142,8 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
                 getCodec(),
                 sequence,
                 firstSequence,
-                maxLookahead));
+                maxLookahead,
+                /* skipsGaps= */ false));
   }
 
   /**
@@ -154,6 +155,18 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
       ToLongFunction<? super T> sequence,
       long firstSequence,
       int maxLookahead,
+      Consumer<Flow<T, Unordered, AtLeastOnce>> wireHeld,
+      Consumer<Flow<T, Unordered, AtLeastOnce>> wireDropped) {
+    return addReorderStage(
+        name, sequence, firstSequence, maxLookahead, /* skipsGaps= */ false, wireHeld, wireDropped);
+  }
+
+  private KeyedFlow<K, T, KeyOrdered, ExactlyOnce> addReorderStage(
+      String name,
+      ToLongFunction<? super T> sequence,
+      long firstSequence,
+      int maxLookahead,
+      boolean skipsGaps,
       Consumer<Flow<T, Unordered, AtLeastOnce>> wireHeld,
       Consumer<Flow<T, Unordered, AtLeastOnce>> wireDropped) {
     Output<T> output = new Output<>(StageBuilder.DEFAULT_OUTPUT, getCodec());
@@ -172,10 +185,34 @@ public final class KeyedFlow<K, T, O extends Unordered, D extends AtLeastOnce>
                         getCodec(),
                         sequence,
                         firstSequence,
-                        maxLookahead));
+                        maxLookahead,
+                        skipsGaps));
     wireHeld.accept(outputs.get(held).unordered().atLeastOnce());
     wireDropped.accept(outputs.get(dropped).unordered().atLeastOnce());
     return outputs.get(output).keyBy(key, keySelector);
+  }
+
+  /**
+   * Like {@link #reorder(String, ToLongFunction, long, int)}, but gives up on a missing number once
+   * a record is more than {@code maxLookahead} ahead of it. Which numbers are skipped depends on
+   * the order of arrival; {@link KeyedEventFlow#sortByTime} has no such dependence.
+   *
+   * @param wireDropped gets the repeats, and the records that arrive after their number was skipped
+   */
+  public KeyedFlow<K, T, KeyOrdered, ExactlyOnce> reorderSkippingGaps(
+      String name,
+      ToLongFunction<? super T> sequence,
+      long firstSequence,
+      int maxLookahead,
+      Consumer<Flow<T, Unordered, AtLeastOnce>> wireDropped) {
+    return addReorderStage(
+        name,
+        sequence,
+        firstSequence,
+        maxLookahead,
+        /* skipsGaps= */ true,
+        held -> {},
+        wireDropped);
   }
 
   /**

@@ -53,6 +53,7 @@ class ModuleDependencyTest {
           examples/word-count  | examples    | api
           examples/miswired    | examples    | api
           examples/clickstream | examples    | api
+          examples/invoicing   | examples    | api
           """)
   void usesOnlyAllowedPackages(String moduleDirectory, String packageName, String allowedNames) {
     JavaClasses classes =

@@ -19,7 +19,14 @@ class ManualExamplesTest {
   private static final Pattern JAVA_BLOCK = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL);
 
   @ParameterizedTest
-  @ValueSource(strings = {"first-job.md", "channel-types.md", "job-api.md", "testing-jobs.md"})
+  @ValueSource(
+      strings = {
+        "first-job.md",
+        "channel-types.md",
+        "job-api.md",
+        "testing-jobs.md",
+        "event-time.md"
+      })
   void quotesOnlyCompiledCode(String pageName) throws IOException {
     String sources = readSources("examples") + readSources("template");
     String page = Files.readString(PROJECT_DIRECTORY.resolve("docs").resolve(pageName));

@@ -20,8 +20,21 @@ public final class CodecClasses {
 
   /** Returns the class from which a standard codec of a record or a number is derived. */
   public static Optional<Class<?>> findValueClass(Codec<?> codec) {
+    if (hasNullableComponent(codec)) {
+      // Its schema has an optional that its declared types do not show.
+      return Optional.empty();
+    }
     return Optional.ofNullable(
         codec instanceof RecordCodec<?> record ? record.type : SCALAR_CLASSES.get(codec));
+  }
+
+  private static boolean hasNullableComponent(Codec<?> codec) {
+    if (codec instanceof RecordCodec<?> record) {
+      return record.componentCodecs.stream().anyMatch(CodecClasses::hasNullableComponent);
+    }
+    return codec instanceof Codecs.FunctionCodec<?> function
+        ? function.elementCodecs().stream().anyMatch(CodecClasses::hasNullableComponent)
+        : codec instanceof CompositeCodecs.NullableCodec;
   }
 
   /** Returns whether a copy of a value is cheap, and holds no view of other bytes. */

@@ -10,7 +10,7 @@ import java.util.Optional;
  *
  * @param completeBefore a time, or {@code infinity} if the producer will send no more records
  */
-record MarkLine(Text completeBefore) {
+record MarkLine(String completeBefore) {
   private static final RecordParser PARSER =
       RecordFormat.ofJson(MarkLine.class).getSourceFormat().createParser();
 

@@ -62,7 +62,7 @@ final class ServerSearch {
     } else {
       disconnectedServer = server;
     }
-    if (--unansweredCount == 0) {
+    if (--unansweredCount == 0 && !result.isDone()) {
       if (disconnectedServer == null) {
         result.completeExceptionally(cause);
       } else {

@@ -11,7 +11,8 @@ import dev.gtflow.api.codec.Text;
  * @param groupId with {@code partition}, the task that wrote a MARK or a FINAL_TIME
  * @param row the encoded event of a ROW
  */
-record EventTimeEntry(Kind kind, String subject, int groupId, int partition, int sender, Text row) {
+record EventTimeEntry(
+    Kind kind, String subject, int groupId, int partition, int sender, byte[] row) {
   enum Kind {
     /** The last mark of one sender. */
     MARK,
@@ -20,8 +21,6 @@ record EventTimeEntry(Kind kind, String subject, int groupId, int partition, int
     /** A version of a row of a stage's broadcast table. */
     ROW
   }
-
-  static final Text NO_ROW = Text.of("");
 
   private static final Codec<EventTimeEntry> CODEC = Codecs.ofRecord(EventTimeEntry.class);
 

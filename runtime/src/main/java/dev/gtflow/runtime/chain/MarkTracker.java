@@ -272,18 +272,16 @@ final class MarkTracker {
 
   private void storeRow(Vertex vertex, Event<?> version) {
     EventTimers.requireIncompleteTime(vertex.runner, version);
-    byte[] bytes = getRowCodec(vertex).encode(version);
-    Text row = Text.wrap(bytes, 0, bytes.length);
+    byte[] row = getRowCodec(vertex).encode(version);
     entries.setEntry(
         new EventTimeEntry(Kind.ROW, vertex.stage.name(), 0, 0, 0, row).encodeName(), 0L);
     indexRow(vertex, row);
   }
 
   @SuppressWarnings("unchecked") // The type checker has matched the element types.
-  private void indexRow(Vertex vertex, Text row) {
+  private void indexRow(Vertex vertex, byte[] row) {
     ((TwoInputOperator<Object, Object>) vertex.runner.getOperator())
-        .processSecond(
-            getRowCodec(vertex).decode(row.getArray(), row.getOffset(), row.getLength()));
+        .processSecond(getRowCodec(vertex).decode(row, 0, row.length));
   }
 
   private Codec<Object> getRowCodec(Vertex vertex) {
@@ -291,8 +289,7 @@ final class MarkTracker {
   }
 
   private Text nameOwnEntry(Kind kind, String subject, int sender) {
-    return new EventTimeEntry(
-            kind, subject, chain.groupId(), partition, sender, EventTimeEntry.NO_ROW)
+    return new EventTimeEntry(kind, subject, chain.groupId(), partition, sender, new byte[0])
         .encodeName();
   }
 

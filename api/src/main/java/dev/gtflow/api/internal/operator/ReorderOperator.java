@@ -10,6 +10,7 @@ import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Emits each key's records once, in the order of a sequence without gaps. */
 public final class ReorderOperator<T> implements OneInputOperator<T> {
@@ -33,6 +34,9 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
   private final long firstSequence;
   private final int maxLookahead;
 
+  /** Null unless the stage skips gaps. */
+  private final @Nullable MetricCounter skippedCount;
+
   public ReorderOperator(
       KeyedContext<?> context,
       Emitter<T> emitter,
@@ -41,7 +45,9 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
       Codec<T> codec,
       ToLongFunction<? super T> sequenceSelector,
       long firstSequence,
-      int maxLookahead) {
+      int maxLookahead,
+      boolean skipsGaps) {
+    skippedCount = skipsGaps ? context.getRecordCount("skipped") : null;
     this.context = context;
     this.emitter = emitter;
     this.heldRecords = heldRecords;
@@ -60,6 +66,9 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
     if (sequence < firstSequence && !hasStartedBeforeFirstSequence()) {
       throw new IllegalArgumentException(
           "sequence " + sequence + " is below firstSequence " + firstSequence);
+    }
+    if (skippedCount != null && Math.subtractExact(sequence, getNextSequence()) > maxLookahead) {
+      skippedCount.add(skipTo(sequence - maxLookahead));
     }
     long lookahead = Math.subtractExact(sequence, getNextSequence());
     if (lookahead > maxLookahead) {
@@ -107,10 +116,33 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
     return stored < 0 ? ~stored : firstSequence + stored;
   }
 
+  /**
+   * Emits the stored records before {@code endSequence}, and returns how many numbers were missing.
+   */
+  private long skipTo(long endSequence) {
+    long nextSequence = getNextSequence();
+    long missingCount = endSequence - nextSequence;
+    for (long sequence = nextSequence;
+        sequence < endSequence && !earlyRecords.isEmpty();
+        sequence++) {
+      T record = earlyRecords.get(sequence);
+      if (record != null) {
+        earlyRecords.remove(sequence);
+        emitter.emit(record);
+        missingCount--;
+      }
+    }
+    setNextSequence(endSequence);
+    return missingCount;
+  }
+
   private void emitNext(T record) {
-    long nextSequence = getNextSequence() + 1;
+    setNextSequence(getNextSequence() + 1);
+    emitter.emit(record);
+  }
+
+  private void setNextSequence(long nextSequence) {
     progress.set(
         Field.EMITTED_COUNT, nextSequence < 0 ? nextSequence - firstSequence : ~nextSequence);
-    emitter.emit(record);
   }
 }

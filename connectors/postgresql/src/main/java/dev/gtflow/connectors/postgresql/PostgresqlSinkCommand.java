@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
@@ -39,6 +41,13 @@ public final class PostgresqlSinkCommand extends SinkCommand {
       paramLabel = "[SCHEMA.]TABLE",
       description = "Created from the sink's schema if it is missing.")
   private String tableName;
+
+  @Option(
+      names = "--upsert-key",
+      split = ",",
+      paramLabel = "FIELD",
+      description = "A record replaces the row that has its values of these fields.")
+  private List<String> keyFields = new ArrayList<>();
 
   @Option(
       names = "--jdbc-config",
@@ -79,7 +88,8 @@ public final class PostgresqlSinkCommand extends SinkCommand {
       CursorRow row = CursorRow.claimRow(database, connectorName, instanceId, claimedEpoch);
       claimedEpoch = row.getEpoch();
       Optional<SinkPosition> start = row.findSavedPosition();
-      TableWriter writer = new TableWriter(database, row, tableName, listAllowedChanges());
+      TableWriter writer =
+          new TableWriter(database, row, tableName, keyFields, listAllowedChanges());
       String target = TableMapping.identifyTarget(database, tableName);
       copyTransactions(
           client,

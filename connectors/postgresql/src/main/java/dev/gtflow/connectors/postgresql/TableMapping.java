@@ -49,13 +49,21 @@ final class TableMapping {
 
   private TableMapping() {}
 
-  /** Creates the table if it is missing, and returns the statement that inserts {@code fields}. */
+  /**
+   * Creates the table if it is missing, and returns the statement that inserts {@code fields}, or
+   * with {@code keyFields} upserts them.
+   */
   static Insert prepareInsert(
-      Database database, String tableName, List<Schema.Field> fields, boolean allowsRounding)
+      Database database,
+      String tableName,
+      List<Schema.Field> fields,
+      List<String> keyFields,
+      boolean allowsRounding)
       throws SQLException {
+    UpsertKey key = UpsertKey.findFields(fields, keyFields);
     String table = quoteTableName(database, tableName);
     if (listColumns(database, table).isEmpty()) {
-      createTable(database, table, fields);
+      createTable(database, table, fields, key);
     }
     String target = identifyTarget(database, table);
     requireLoggedTable(database, table);
@@ -93,12 +101,11 @@ final class TableMapping {
     return new Insert(
         table,
         target,
-        "INSERT INTO %s (%s) SELECT %s FROM (SELECT %s) AS input"
-            .formatted(
-                table,
-                String.join(", ", targets),
-                String.join(", ", values),
-                String.join(", ", inputs)),
+        key.formatInsert(
+            table,
+            targets,
+            "SELECT %s FROM (SELECT %s) AS input"
+                .formatted(String.join(", ", values), String.join(", ", inputs))),
         columns);
   }
 
@@ -115,10 +122,12 @@ final class TableMapping {
         .collect(Collectors.joining("."));
   }
 
-  private static void createTable(Database database, String table, List<Schema.Field> fields)
+  private static void createTable(
+      Database database, String table, List<Schema.Field> fields, UpsertKey key)
       throws SQLException {
     String definitions =
-        fields.stream().map(TableMapping::defineColumn).collect(Collectors.joining(", "));
+        fields.stream().map(TableMapping::defineColumn).collect(Collectors.joining(", "))
+            + key.formatConstraint(fields.stream().map(TableMapping::nameColumn).toList());
     try {
       database.executeStatement("CREATE TABLE IF NOT EXISTS " + table + " (" + definitions + ")");
     } catch (SQLException e) {
@@ -170,10 +179,14 @@ final class TableMapping {
     return matches.get(0);
   }
 
+  private static String nameColumn(Schema.Field field) {
+    return Database.quoteIdentifier(
+        field.name().replaceAll("([a-z0-9])([A-Z])", "$1_$2").toLowerCase(Locale.ROOT));
+  }
+
   private static String defineColumn(Schema.Field field) {
-    String name = field.name().replaceAll("([a-z0-9])([A-Z])", "$1_$2").toLowerCase(Locale.ROOT);
     String constraint = field.schema().kind() == Schema.Kind.OPTIONAL ? "" : " NOT NULL";
-    return Database.quoteIdentifier(name) + " " + selectType(field.schema()) + constraint;
+    return nameColumn(field) + " " + selectType(field.schema()) + constraint;
   }
 
   private static String selectType(Schema schema) {

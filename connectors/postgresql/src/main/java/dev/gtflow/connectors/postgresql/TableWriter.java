@@ -38,11 +38,17 @@ final class TableWriter {
   private final Database database;
   private final CursorRow cursorRow;
   private final String tableName;
+  private final List<String> keyFields;
   private final Set<AllowedChange> allowedChanges;
   private TableMapping.@Nullable Insert insert;
 
   TableWriter(
-      Database database, CursorRow cursorRow, String tableName, Set<AllowedChange> allowedChanges) {
+      Database database,
+      CursorRow cursorRow,
+      String tableName,
+      List<String> keyFields,
+      Set<AllowedChange> allowedChanges) {
+    this.keyFields = keyFields;
     this.database = database;
     this.cursorRow = cursorRow;
     this.tableName = tableName;
@@ -73,7 +79,11 @@ final class TableWriter {
       try {
         insert =
             TableMapping.prepareInsert(
-                database, tableName, fields, allowedChanges.contains(AllowedChange.ROUND));
+                database,
+                tableName,
+                fields,
+                keyFields,
+                allowedChanges.contains(AllowedChange.ROUND));
       } catch (SQLException e) {
         throw Database.convertFailure(e);
       }

@@ -61,11 +61,12 @@ abstract class PostgresqlTestBase {
         .prepareTransaction(createBatches(codec, values), CURSOR);
   }
 
-  static TableWriter openWriter(Connection connection, String table, Set<AllowedChange> changes)
+  static TableWriter openWriter(
+      Connection connection, String table, Set<AllowedChange> changes, String... keyFields)
       throws SQLException {
     Database database = new Database(connection);
     CursorRow row = CursorRow.claimRow(database, table, UUID.randomUUID(), CursorRow.NEW_INSTANCE);
-    return new TableWriter(database, row, table, changes);
+    return new TableWriter(database, row, table, List.of(keyFields), changes);
   }
 
   static <T> List<SinkBatch> createBatches(Codec<T> codec, List<T> values) {

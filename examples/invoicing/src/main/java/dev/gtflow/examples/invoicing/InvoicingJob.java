@@ -1,0 +1,137 @@
+package dev.gtflow.examples.invoicing;
+
+import dev.gtflow.api.Completeness;
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.Job;
+import dev.gtflow.api.JobParameters;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.format.RecordFormat;
+import dev.gtflow.api.library.EventWindows;
+import dev.gtflow.api.library.Window;
+import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.KeyedContext;
+import dev.gtflow.api.operator.OneInputOperator;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/** Bills each customer monthly for distance, at the tariff of its time, and for fuel. */
+public final class InvoicingJob implements Job {
+  record Position(
+      String gateway,
+      String truck,
+      String customer,
+      String zone,
+      Instant time,
+      BigDecimal odometerKm) {}
+
+  record Purchase(String issuer, UUID id, String customer, Instant time, BigDecimal amount) {}
+
+  record Tariff(String publisher, String zone, Instant validFrom, BigDecimal pricePerKm) {}
+
+  record Leg(String truck, String customer, String zone, BigDecimal km) {}
+
+  record Charge(String customer, BigDecimal amount, BigDecimal unpricedKm) {
+    static final Charge ZERO = new Charge("", BigDecimal.ZERO, BigDecimal.ZERO);
+
+    Charge addCharge(Charge other) {
+      return new Charge(other.customer, amount.add(other.amount), unpricedKm.add(other.unpricedKm));
+    }
+  }
+
+  record Invoice(String customer, LocalDate month, BigDecimal amount, BigDecimal unpricedKm) {}
+
+  private static final ZoneId TIME_ZONE = ZoneId.of("Europe/Berlin");
+  private static final Key<String> TRUCK = Key.ofString("truck");
+  private static final Key<String> CUSTOMER = Key.ofString("customer");
+  private static final Codec<Charge> CHARGES = Codecs.ofRecord(Charge.class);
+
+  @Override
+  public void define(Pipeline pipeline, JobParameters parameters) {
+    List<String> gateways = List.of(parameters.getString("gateways", "north,south").split(","));
+    var completeness =
+        Completeness.of(Position::time, gateways)
+            .withDerivedMarks(Duration.ofDays(2), Position::truck, 3);
+    var positions =
+        pipeline.readEvents(
+            "telemetry", RecordFormat.ofJson(Position.class), "gateway", completeness);
+    var purchases =
+        pipeline.readEvents(
+            "fuel",
+            RecordFormat.ofJson(Purchase.class),
+            "issuer",
+            Completeness.of(Purchase::time, List.of("cards")));
+    var tariffs =
+        pipeline.readEvents(
+            "tariffs",
+            RecordFormat.ofJson(Tariff.class),
+            "publisher",
+            Completeness.of(Tariff::validFrom, List.of("pricing")));
+
+    var tariffsByZone = tariffs.keyBy(Key.ofString("zone"), Tariff::zone);
+    var distanceCharges =
+        positions
+            .keyBy(TRUCK, Position::truck)
+            .process("legs", Codecs.ofRecord(Leg.class), InvoicingJob::measureLegs)
+            .keyBy(TRUCK, Leg::truck)
+            .joinBroadcast("price", tariffsByZone, Leg::zone, CHARGES, InvoicingJob::priceLeg);
+    var fuelCharges =
+        purchases
+            .keyBy(CUSTOMER, Purchase::customer)
+            .deduplicate("unique", Codecs.UUID, Purchase::id, Duration.ofDays(7))
+            .map("fuel-charges", CHARGES, InvoicingJob::pricePurchase);
+    var total =
+        new WindowAggregate<>(
+            CHARGES,
+            Charge.ZERO,
+            Charge::addCharge,
+            Codecs.ofRecord(Invoice.class),
+            InvoicingJob::createInvoice);
+    distanceCharges
+        .merge(fuelCharges)
+        .keyBy(CUSTOMER, Charge::customer)
+        .aggregateWindows("monthly", EventWindows.ofMonths(TIME_ZONE), total)
+        .writeTo("invoices", Guarantee.orderedBy(CUSTOMER).exactlyOnce());
+  }
+
+  /** Gets a truck's positions in time order, whichever gateway uploaded them, and when. */
+  private static OneInputOperator<Position> measureLegs(
+      KeyedContext<String> context, Emitter<Leg> legs) {
+    var odometer = context.getValueState("odometer", Codecs.DECIMAL);
+    return position -> {
+      BigDecimal previousKm = odometer.get();
+      odometer.set(position.odometerKm);
+      // A lower reading comes from a replaced odometer, and only sets a new base.
+      if (previousKm != null && position.odometerKm.compareTo(previousKm) > 0) {
+        BigDecimal km = position.odometerKm.subtract(previousKm);
+        legs.emit(new Leg(position.truck, position.customer, position.zone, km));
+      }
+    };
+  }
+
+  private static Charge priceLeg(Leg leg, Optional<Tariff> tariff) {
+    return tariff.isPresent()
+        ? new Charge(leg.customer, leg.km.multiply(tariff.get().pricePerKm), BigDecimal.ZERO)
+        : new Charge(leg.customer, BigDecimal.ZERO, leg.km);
+  }
+
+  private static Charge pricePurchase(Purchase purchase) {
+    return new Charge(purchase.customer, purchase.amount, BigDecimal.ZERO);
+  }
+
+  private static Invoice createInvoice(String customer, Window month, Charge total) {
+    LocalDate firstDay = LocalDate.ofInstant(month.getStart(), TIME_ZONE);
+    BigDecimal amount = total.amount.setScale(2, RoundingMode.HALF_UP);
+    return new Invoice(customer, firstDay, amount, total.unpricedKm);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.gtflow.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.api.Completeness;
+import dev.gtflow.api.EventFlow;
+import dev.gtflow.api.Flow;
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.Job;
+import dev.gtflow.api.Jobs;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.KeyOrdered;
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.graph.JobRejectedException;
+import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.TypeChecker;
+import dev.gtflow.api.operator.DeadLetter;
+import dev.gtflow.api.operator.IdleTimer;
+import dev.gtflow.api.state.ValueState;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class EventTimeTest {
+  record Reading(String gateway, String device, long seconds, @Nullable Long value) {}
+
+  private static final Key<String> GATEWAY = Key.ofString("gateway");
+  private static final Key<String> DEVICE = Key.ofString("device");
+  private static final Codec<Reading> READINGS = Codecs.ofRecord(Reading.class);
+  private static final Completeness<Reading> COMPLETENESS =
+      Completeness.of(reading -> Instant.ofEpochSecond(reading.seconds), List.of("g"));
+
+  /** Logs each reading with its predecessor's value, and each 10 s without one. */
+  private static final Job LOG_JOB =
+      (pipeline, parameters) ->
+          completeReadings(pipeline.readRecords("in", READINGS, GATEWAY))
+              .keyBy(DEVICE, Reading::device)
+              .process(
+                  "log",
+                  Codecs.STRING,
+                  (context, emitter) -> {
+                    ValueState<Reading> last = context.getValueState("last", READINGS);
+                    IdleTimer timer =
+                        context.getIdleTimer(
+                            "idle",
+                            Duration.ofSeconds(10),
+                            () ->
+                                emitter.emit(
+                                    "idle at "
+                                        + context.getCurrentTimeMillis()
+                                        + " after "
+                                        + last.get().value));
+                    return reading -> {
+                      last.set(reading);
+                      timer.restart();
+                      emitter.emit("ratio " + 100 / reading.value);
+                    };
+                  })
+              .writeTo("out", Guarantee.orderedBy(DEVICE).exactlyOnce());
+
+  @Test
+  void interleavesTimersAndIsolatesAFailedRecord() {
+    JobTester.forEachSeed(
+        LOG_JOB,
+        Map.of(DeadLetter.PARAMETER_PREFIX + "log", "true"),
+        tester -> {
+          sendReadings(
+              tester,
+              new Reading("g", "d", 20, 4L),
+              new Reading("g", "d", 15, 0L),
+              new Reading("g", "d", 10, 2L),
+              new Reading("x", "d", 11, 1L),
+              new Reading("g", "", 29, null),
+              new Reading("g", "d", 28, 1L));
+
+          assertThat(tester.readSink("out", Codecs.STRING))
+              .containsExactly("ratio 50", "idle at 20000 after 2", "ratio 25");
+          assertThat(tester.readSink("log-dead-letters", DeadLetter.class)).hasSize(1);
+          assertThat(tester.readSink("late", READINGS))
+              .extracting(Reading::seconds)
+              .containsExactlyInAnyOrder(11L, 28L);
+        });
+  }
+
+  @Test
+  void keepsNullComponentsInState() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readRecords("in", READINGS, GATEWAY)
+                .keyBy(GATEWAY, Reading::gateway)
+                .reduceCommutative(
+                    "sum",
+                    (sum, next) -> new Reading("g", "d", sum.seconds + next.seconds, sum.value))
+                .writeTo("out", Guarantee.orderedBy(GATEWAY).exactlyOnce());
+    JobTester.forEachSeed(
+        job,
+        tester -> {
+          sendReadings(tester, new Reading("g", "d", 1, null), new Reading("g", "d", 2, null));
+
+          assertThat(tester.readSink("out", READINGS)).endsWith(new Reading("g", "d", 3, null));
+        });
+  }
+
+  @Test
+  void rejectsProgressWithoutTheProducersOrder() {
+    Job job = (pipeline, parameters) -> completeReadings(pipeline.readRecords("in", READINGS));
+
+    assertThatThrownBy(() -> new JobTester(job, Map.of(), 0))
+        .isInstanceOf(JobRejectedException.class)
+        .hasMessageContaining("requires <Report, key-ordered(gateway), exactly-once>");
+  }
+
+  @Test
+  void rejectsAnEventTimeStageWithoutMarks() {
+    JobGraph graph = Jobs.build(LOG_JOB, Map.of()).graph();
+    List<Channel> channels =
+        graph.channels().stream()
+            .map(
+                channel ->
+                    new Channel(
+                        channel.name(),
+                        channel.fromStage(),
+                        channel.outputIndex(),
+                        channel.toStage(),
+                        channel.inputIndex(),
+                        channel.type().withCompleteness(false)))
+            .toList();
+
+    assertThat(graph.channels())
+        .filteredOn(channel -> channel.type().isComplete())
+        .extracting(Channel::toStage)
+        .containsExactly("log");
+    assertThatThrownBy(() -> TypeChecker.checkGraph(new JobGraph(graph.stages(), channels)))
+        .hasMessageContaining("no window would ever close");
+  }
+
+  @Test
+  void reorderSkipsAGapAtItsLookahead() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readRecords("in", READINGS, GATEWAY)
+                .keyBy(GATEWAY, Reading::gateway)
+                .reorderSkippingGaps(
+                    "sort",
+                    Reading::seconds,
+                    1,
+                    2,
+                    dropped -> dropped.writeTo("dropped", Guarantee.unordered().atLeastOnce()))
+                .writeTo("out", Guarantee.orderedBy(GATEWAY).exactlyOnce());
+    JobTester.forEachSeed(
+        job,
+        tester -> {
+          sendReadings(
+              tester,
+              LongStream.of(1, 4, 3, 5, 2, 7, 1L << 60)
+                  .mapToObj(sequence -> new Reading("g", "d", sequence, 1L))
+                  .toArray(Reading[]::new));
+
+          assertThat(tester.readSink("out", READINGS))
+              .extracting(Reading::seconds)
+              .containsExactly(1L, 3L, 4L, 5L, 7L);
+          assertThat(tester.readSink("dropped", READINGS))
+              .extracting(Reading::seconds)
+              .contains(2L);
+        });
+  }
+
+  private static EventFlow<Reading, KeyOrdered> completeReadings(Flow<Reading, ?, ?> readings) {
+    return readings.completeBy(
+        "progress",
+        GATEWAY,
+        Reading::gateway,
+        reading ->
+            reading.value == null
+                ? Optional.of(Instant.ofEpochSecond(reading.seconds))
+                : Optional.empty(),
+        COMPLETENESS,
+        late -> late.writeTo("late", Guarantee.unordered().exactlyOnce()));
+  }
+
+  private static void sendReadings(JobTester tester, Reading... readings) {
+    for (Reading reading : readings) {
+      tester.sendRecord("in", GATEWAY, reading.gateway, READINGS, reading);
+    }
+    tester.flush();
+  }
+}
