@@ -3,6 +3,7 @@ package dev.gtflow.cli;
 import dev.gtflow.cli.local.LocalCluster;
 import dev.gtflow.cli.options.ClientOptions;
 import dev.gtflow.cli.setup.ClusterFiles;
+import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.server.NodeConfig;
 import java.io.IOException;
@@ -82,5 +83,13 @@ final class ClusterCommand {
       throws IOException {
     client.callAdmin(admin -> admin.changeNode(nodeId, ChangeNode.Action.REMOVE, REMOVE_TIMEOUT));
     command.commandLine().getErr().println(nodeId + " is removed.");
+  }
+
+  @Command(
+      name = "finalize",
+      description = "Enables the formats of the release that all nodes run. This cannot be undone.")
+  void finalizeUpgrade(@Mixin ClientOptions client) throws IOException {
+    client.callAdmin(AdminClient::finalizeUpgrade);
+    command.commandLine().getErr().println("The upgrade is finalized.");
   }
 }

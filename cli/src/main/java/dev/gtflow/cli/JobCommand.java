@@ -12,9 +12,12 @@ import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -71,12 +74,23 @@ final class JobCommand {
           boolean isDryRun,
       @Option(
               names = "--allow-data-loss",
-              description = "Allows a shorter retention for a sink that has records.")
+              description =
+                  "Allows a shorter retention, and the removal of state, fields and sinks.")
           boolean allowsDataLoss,
       @Option(
               names = "--allow-mixed-versions",
               description = "Passes the records of channels that cannot drain to the new code.")
           boolean allowsMixedVersions,
+      @Option(
+              names = "--rename",
+              paramLabel = "OLD=NEW",
+              description = "The new name of STAGE, STAGE/STATE, Record.field or Enum.CONSTANT.")
+          @Nullable List<String> renames,
+      @Option(
+              names = "--default",
+              paramLabel = "Record.field=VALUE",
+              description = "The value of an added field in existing state and records.")
+          @Nullable List<String> defaults,
       @Mixin RetentionOptions retention,
       @Mixin ClientOptions client)
       throws IOException {
@@ -87,7 +101,9 @@ final class JobCommand {
             isReset,
             allowsDataLoss,
             allowsMixedVersions,
-            isDryRun);
+            isDryRun,
+            parseRules("--rename", renames),
+            parseRules("--default", defaults));
     if (!jar.hasJar()
         && !isReset
         && options.parameters().isEmpty()
@@ -144,6 +160,12 @@ final class JobCommand {
   void deleteJob(@Parameters(paramLabel = "JOB") String name, @Mixin ClientOptions client)
       throws IOException {
     changeJob(client, name, ChangeJob.Action.DELETE, "deleted");
+  }
+
+  private Map<String, String> parseRules(String optionName, @Nullable List<String> arguments) {
+    return arguments == null
+        ? Map.of()
+        : OptionMap.parseEntries(command, optionName, arguments, (name, value) -> value);
   }
 
   private static void requestUpgrade(

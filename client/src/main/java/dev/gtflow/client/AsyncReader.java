@@ -80,6 +80,7 @@ public final class AsyncReader {
   private ReaderOptions options;
   private ReadHistory history;
   private CompletableFuture<?> cursorLookup = CompletableFuture.completedFuture(null);
+  private @Nullable SinkConversion conversion;
   private int generationIndex;
   private boolean isBulkAllowed;
   private boolean hasReturnedRecords;
@@ -154,14 +155,7 @@ public final class AsyncReader {
               task.groupId() > partition.task.groupId() ? Math.max(0, offset) : offset);
     }
     continuePartition(partition);
-    return Optional.of(
-        new SinkBatch(
-            partition.task.groupId(),
-            partition.task.partition(),
-            chunk.firstOffset(),
-            chunk.recordCount(),
-            chunk.records(),
-            requireNonNull(sink).schema()));
+    return Optional.of(requireNonNull(conversion).createBatch(partition.task, chunk));
   }
 
   /** Returns whether a reader that does not follow has returned its last batch. */
@@ -227,6 +221,7 @@ public final class AsyncReader {
         history.checkPartitions(current);
         // End offsets that were confirmed before a repartitioning are not final.
         sink = current;
+        conversion = new SinkConversion(current.schema(), routes.listSchemaChanges(sinkName));
         if (offsets.isEmpty()) {
           startAtOldestRecords(current);
         }

@@ -8,6 +8,9 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.evolution.SchemaResolver;
+import dev.gtflow.api.internal.evolution.ValueConverter;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import java.io.ByteArrayOutputStream;
@@ -16,25 +19,54 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Consecutive committed records of one sink partition. The triple ({@code groupId}, {@code
  * partition}, offset) identifies a record for good.
  *
  * @param records length-prefixed records, for a {@link RecordCursor}
+ * @param schema the sink's current one, also for records from before a migration
+ * @param formerNames the previous names of renamed fields and constants
  */
 public record SinkBatch(
-    int groupId, int partition, long firstOffset, int recordCount, Bytes records, Schema schema) {
+    int groupId,
+    int partition,
+    long firstOffset,
+    int recordCount,
+    Bytes records,
+    Schema schema,
+    Map<String, String> formerNames) {
   private static final JsonFactory JSON = new JsonFactory();
 
-  /** Decodes the records with a codec that has the sink's schema. */
+  public SinkBatch(
+      int groupId, int partition, long firstOffset, int recordCount, Bytes records, Schema schema) {
+    this(groupId, partition, firstOffset, recordCount, records, schema, Map.of());
+  }
+
+  /**
+   * Decodes the records. The codec may be of an older or newer version of the sink's type: fields
+   * are matched by name, and an enum constant that it lacks fails only the batch that has it.
+   */
   public <T> List<T> decode(Codec<T> codec) {
     if (!codec.getSchema().equals(schema)) {
-      throw new IllegalArgumentException(
-          "the codec reads "
-              + codec.getSchema().describeStructure()
-              + ", but the sink has "
-              + schema.describeStructure());
+      SchemaResolver resolver = new SchemaResolver(new MigrationRules(formerNames, Map.of()));
+      ValueConverter converter =
+          resolver.resolveRecordForm(
+              "the codec reads "
+                  + codec.getSchema().describeStructure()
+                  + ", but the sink has "
+                  + schema.describeStructure(),
+              schema,
+              codec.getSchema());
+      return new SinkBatch(
+              groupId,
+              partition,
+              firstOffset,
+              recordCount,
+              SinkConversion.convertRecords(converter, records),
+              codec.getSchema())
+          .decode(codec);
     }
     Codec<T> recordCodec = Codecs.normalize(codec);
     List<T> values = new ArrayList<>(recordCount);
@@ -91,7 +123,8 @@ public record SinkBatch(
         count++) {
       length = cursor.getOffset() + cursor.getLength() - records.offset();
     }
-    return new SinkBatch(groupId, partition, firstOffset, count, records.slice(0, length), schema);
+    return new SinkBatch(
+        groupId, partition, firstOffset, count, records.slice(0, length), schema, formerNames);
   }
 
   SinkBatch removePrefix(SinkBatch prefix) {
@@ -102,7 +135,8 @@ public record SinkBatch(
         firstOffset + prefix.recordCount,
         recordCount - prefix.recordCount,
         records.slice(length, records.length() - length),
-        schema);
+        schema,
+        formerNames);
   }
 
   private void writeRecords(RecordJsonWriter writer, JsonGenerator generator) throws IOException {

@@ -12,6 +12,7 @@ import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.forward.ForwardingService;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.rpc.Messenger;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.host.TaskHost;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
@@ -134,6 +135,15 @@ public final class Node {
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);
     adminService = new AdminService(adminContext, taskHost);
     cluster.addListener(this::removeMetricsOfDeletedJobs);
+    cluster.addListener(() -> FormatLevel.raiseWriteLevel(cluster.getFeatureLevel()));
+    metrics.gauge(
+        "gtflow_format_level",
+        "The highest format level of this node's release.",
+        () -> FormatLevel.CURRENT);
+    metrics.gauge(
+        "gtflow_feature_level",
+        "The format level that this node writes.",
+        FormatLevel::getWriteLevel);
   }
 
   /** Joins the cluster. Completes once the node is registered and serves clients. */

@@ -45,7 +45,7 @@ class PlanChangeTest {
   }
 
   @Test
-  void refusesToRemoveOneOfTwoParallelChannels() {
+  void movesToNewTasksToRemoveOneOfTwoParallelChannels() {
     DeployedJob job =
         deployJob(
             (pipeline, parameters) -> {
@@ -57,7 +57,10 @@ class PlanChangeTest {
             },
             Map.of());
 
-    assertUpgradeRefused(job, "hasOneChannel", "lacks parallel channel 2 in.output");
+    int oldGroupId = job.getPlan().getChainOf("commit").groupId();
+    simulator.await(job.startUpgrade(Map.of("hasOneChannel", "true")), TIMEOUT);
+    job.flushChannels();
+    assertThat(job.getPlan().getChainOf("commit").groupId()).isGreaterThan(oldGroupId);
   }
 
   @Test

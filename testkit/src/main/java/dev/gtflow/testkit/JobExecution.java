@@ -2,6 +2,8 @@ package dev.gtflow.testkit;
 
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.evolution.SchemaResolver;
 import dev.gtflow.api.internal.graph.Delivery;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.Stage;
@@ -14,6 +16,7 @@ import dev.gtflow.api.internal.plan.Planner;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
+import dev.gtflow.runtime.chain.StateMigration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -60,6 +63,40 @@ final class JobExecution {
                           new TaskEnvironment(partition),
                           random))
               .toList());
+    }
+  }
+
+  /** Takes over the state, sink records and time of {@code previous}, which must be idle. */
+  void migrateFrom(JobExecution previous, MigrationRules rules) {
+    timeMillis = previous.timeMillis;
+    for (ChainPlan chain : plan.chains()) {
+      for (int partition = 0; partition < chain.partitionCount(); partition++) {
+        RestartingTask task = tasksByGroup.get(chain.groupId()).get(partition);
+        for (ChainPlan oldChain : StateMigration.listSources(previous.plan, chain, rules)) {
+          for (RestartingTask oldTask : previous.tasksByGroup.get(oldChain.groupId())) {
+            task.migrateFrom(oldTask, oldChain, chain, partition, rules);
+          }
+        }
+        task.writeSnapshot();
+      }
+      for (Stage sink : chain.getSinks()) {
+        previous
+            .plan
+            .findSink(sink.name())
+            .map(
+                old ->
+                    new SchemaResolver(rules)
+                        .resolveRecordForm(
+                            sink.name(), old.getExternalSchema(), sink.getExternalSchema()))
+            .ifPresent(
+                converter ->
+                    previous
+                        .getSinkRecords(sink.name())
+                        .forEach(
+                            record ->
+                                getSinkRecords(sink.name())
+                                    .add(converter.convertRecord(record, 0, record.length))));
+      }
     }
   }
 

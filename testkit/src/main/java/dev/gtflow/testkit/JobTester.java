@@ -10,13 +10,16 @@ import dev.gtflow.api.format.CsvColumns;
 import dev.gtflow.api.format.LineEncoder;
 import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.graph.JobRejectedException;
+import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.KeyExtractor;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.plan.LoadedJob;
+import dev.gtflow.api.internal.plan.MigrationChecker;
 import dev.gtflow.api.internal.plan.PlanOptions;
+import dev.gtflow.protocol.admin.UpgradeOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class JobTester {
   private static final int SEED_COUNT = 20;
 
-  private final JobGraph graph;
-  private final JobExecution execution;
+  private final long seed;
+  private JobGraph graph;
+  private JobExecution execution;
 
   /** Starts one run. Throws {@link JobRejectedException} if the job is ill-typed. */
   public JobTester(Job job, Map<String, String> parameters, long seed) throws JobRejectedException {
@@ -42,6 +46,7 @@ public final class JobTester {
 
   /** Starts a run whose plan has {@code options}, or random ones if that is null. */
   JobTester(LoadedJob job, @Nullable PlanOptions options, long seed) {
+    this.seed = seed;
     this.graph = job.graph();
     this.execution = new JobExecution(job, options, seed);
   }
@@ -102,6 +107,31 @@ public final class JobTester {
   /** Processes all queued records and due timers. An operator's exception propagates. */
   public void flush() {
     execution.runUntilIdle();
+  }
+
+  /**
+   * Flushes, and continues with {@code job} as {@code job upgrade} would, or throws {@link
+   * JobRejectedException}.
+   */
+  public void upgradeJob(Job job, Map<String, String> parameters) {
+    upgradeJob(job, new UpgradeOptions(parameters, Map.of(), /* isReset= */ true));
+  }
+
+  /** Takes the parameters, renames, defaults and permission to lose data from {@code options}. */
+  public void upgradeJob(Job job, UpgradeOptions options) {
+    flush();
+    LoadedJob loaded = Jobs.build(job, options.parameters());
+    MigrationRules rules = new MigrationRules(options.renames(), options.defaults());
+    List<String> losses = MigrationChecker.checkMigration(graph, loaded.graph(), rules);
+    if (!losses.isEmpty() && !options.allowsDataLoss()) {
+      throw new JobRejectedException(
+          losses.stream().map(loss -> "the upgrade deletes " + loss).toList());
+    }
+    MigrationChecker.checkMigratable(graph);
+    JobExecution upgraded = new JobExecution(loaded, null, seed);
+    upgraded.migrateFrom(execution, rules);
+    graph = loaded.graph();
+    execution = upgraded;
   }
 
   /** Flushes, and then advances the clock, which fires timers. */

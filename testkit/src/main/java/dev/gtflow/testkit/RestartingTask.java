@@ -2,12 +2,16 @@ package dev.gtflow.testkit;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainInput;
 import dev.gtflow.runtime.chain.OperatorChain;
+import dev.gtflow.runtime.chain.StateMigration;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SpillFile;
@@ -66,6 +70,35 @@ final class RestartingTask {
     return Math.min(chain.getNextTimerMillis(), chain.getNextIdleTimerMillis());
   }
 
+  void migrateFrom(
+      RestartingTask oldTask,
+      ChainPlan oldChain,
+      ChainPlan newChain,
+      int partition,
+      MigrationRules rules) {
+    KeyedStore oldStore = createStore();
+    StateMigration migration = new StateMigration(oldChain, oldStore, newChain, store, rules);
+    oldTask.writeCheckpoint();
+    oldTask.sections.forEach(
+        section ->
+            oldStore.importSection(
+                section,
+                hash -> Partitioner.selectPartition(hash, newChain.partitionCount()) == partition));
+    migration.convertState(() -> {});
+  }
+
+  void writeSnapshot() {
+    store.beginSnapshot();
+    while (!store.isSnapshotComplete()) {
+      writeCheckpoint();
+    }
+  }
+
+  private KeyedStore createStore() {
+    return new KeyedStore(
+        new StateMemory(Long.MAX_VALUE), new SpillFile(new FullDisk(), "spill"), random.nextLong());
+  }
+
   private void finishStep() {
     if (random.nextInt(2 + stepCount++ / INTERVAL_GROWTH_DIVISOR) == 0) {
       writeCheckpoint();
@@ -93,11 +126,7 @@ final class RestartingTask {
   }
 
   private void restoreChain() {
-    store =
-        new KeyedStore(
-            new StateMemory(Long.MAX_VALUE),
-            new SpillFile(new FullDisk(), "spill"),
-            random.nextLong());
+    store = createStore();
     chain = chainFactory.apply(store);
     sections.forEach(store::restoreSection);
     store.finishReplay();

@@ -5,6 +5,7 @@ import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DeployJob;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.FinalizeUpgrade;
 import dev.gtflow.protocol.admin.FindJob;
 import dev.gtflow.protocol.admin.FindJob.JobVersion;
 import dev.gtflow.protocol.admin.FlushJob;
@@ -131,6 +132,11 @@ public final class AdminClient {
   public CompletableFuture<Void> changeNode(
       String nodeId, ChangeNode.Action action, Duration timeout) {
     return runOperation(timeout, operationId -> new ChangeNode(operationId, nodeId, action));
+  }
+
+  /** Ends a rolling upgrade of gtflow. No node can return to the previous release afterwards. */
+  public CompletableFuture<Void> finalizeUpgrade() {
+    return runOperation(CHANGE_TIMEOUT, FinalizeUpgrade::new);
   }
 
   private CompletableFuture<JobVersion> findJob(String name) {

@@ -29,7 +29,7 @@ public record BackupManifest(String id, JobCut cut, Map<LogId, List<Chunk>> chun
   /** Returns a checksum, the format level and the manifest. */
   Bytes encode() {
     WireWriter body = new WireWriter();
-    body.writeVarInt(FormatLevel.CURRENT);
+    body.writeVarInt(FormatLevel.BASE);
     WireFormat.of(BackupManifest.class).write(body, this);
     WireWriter file = new WireWriter();
     file.writeFixedInt(body.toBytes().computeChecksum());

@@ -182,6 +182,12 @@ public final class RouteWatcher {
     return getEndpoint(getEndpoints().sinks(), "sink", name, ReadRequest.UNKNOWN_SINK);
   }
 
+  public List<JobEndpoints.SchemaChange> listSchemaChanges(String sinkName) {
+    return getEndpoints().schemaChanges().stream()
+        .filter(change -> change.sinkName().equals(sinkName))
+        .toList();
+  }
+
   /** Returns the jobs from whose backups the resolved job descends, oldest first. */
   public List<JobOrigin> getOrigins() {
     return getEndpoints().origins();

@@ -122,6 +122,13 @@ public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
                             .orElse(true)));
   }
 
+  @Override
+  public CompletableFuture<Void> finalizeUpgrade() {
+    int level =
+        replica.getNodes().stream().mapToInt(node -> node.profile().formatLevel()).max().orElse(0);
+    return client.submitChange(new Change.RaiseFeatureLevel(level)).thenAccept(outcome -> {});
+  }
+
   private boolean hasDrainEnded(String nodeId) {
     Metadata metadata = replica.getMetadata();
     boolean mustYieldLeadership =

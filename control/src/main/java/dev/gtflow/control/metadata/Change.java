@@ -45,6 +45,10 @@ public sealed interface Change {
   record PublishSegments(LogId log, long epoch, long expectedVersion, List<Segment> segments)
       implements Change {}
 
+  /** See {@code NodeCatalog.finalizeUpgrade}. */
+  @Tag(41)
+  record RaiseFeatureLevel(int level) implements Change {}
+
   /** See {@code NodeCatalog}. */
   @Tag(2)
   record DrainNode(String nodeId, boolean isRemoval) implements Change {}

@@ -1,5 +1,7 @@
 package dev.gtflow.control.metadata;
 
+import dev.gtflow.protocol.cluster.NodeCatalog;
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.Since;
@@ -30,7 +32,8 @@ public final class Metadata {
       @Since(FormatLevel.V2) StripeGroups stripeGroups,
       @Since(FormatLevel.V2) VoterSummary voters,
       @Since(FormatLevel.V2) HealthTable.Snapshot health,
-      @Since(FormatLevel.V2) Lineage lineage) {
+      @Since(FormatLevel.V2) Lineage lineage,
+      @Since(FormatLevel.V2) int featureLevel) {
     static final Snapshot EMPTY =
         new Snapshot(
             0,
@@ -49,7 +52,8 @@ public final class Metadata {
             StripeGroups.EMPTY,
             VoterSummary.EMPTY,
             HealthTable.Snapshot.EMPTY,
-            Lineage.EMPTY);
+            Lineage.EMPTY,
+            FormatLevel.BASE);
   }
 
   private final NodeTable nodes;
@@ -64,6 +68,7 @@ public final class Metadata {
   private StripeGroups stripeGroups;
   private VoterSummary voters;
   private Lineage lineage;
+  private int featureLevel;
 
   Metadata(Snapshot snapshot) {
     this(snapshot, new JobTable(snapshot.jobs()));
@@ -72,6 +77,7 @@ public final class Metadata {
   private Metadata(Snapshot snapshot, JobTable jobs) {
     this.jobs = jobs;
     clusterId = snapshot.clusterId();
+    featureLevel = Math.max(FormatLevel.BASE, snapshot.featureLevel());
     index = snapshot.index();
     term = snapshot.term();
     leaderId = snapshot.leaderId();
@@ -111,7 +117,8 @@ public final class Metadata {
         stripeGroups,
         voters,
         health.toSnapshot(),
-        lineage);
+        lineage,
+        featureLevel);
   }
 
   /** Returns a random number that identifies this bootstrap of the cluster, or 0 before it. */
@@ -136,6 +143,11 @@ public final class Metadata {
 
   public Lineage getLineage() {
     return lineage;
+  }
+
+  /** Returns the {@link FormatLevel} that every node reads, and therefore writes. */
+  public int getFeatureLevel() {
+    return featureLevel;
   }
 
   public NodeTable getNodeTable() {
@@ -188,7 +200,9 @@ public final class Metadata {
     } else if (command instanceof Command.BeginHistory) {
       lineage = lineage.withHistoryFrom(index);
     } else if (command instanceof Command.Register register) {
-      nodes.registerNode(register, index);
+      if (Math.max(FormatLevel.BASE, register.node().profile().formatLevel()) >= featureLevel) {
+        nodes.registerNode(register, index);
+      }
     } else if (command instanceof Command.MarkDown markDown) {
       markDown(markDown);
     } else if (command instanceof Command.RecordFailover failover) {
@@ -240,6 +254,23 @@ public final class Metadata {
     }
   }
 
+  private Outcome raiseFeatureLevel(int level) {
+    List<String> oldNodeIds =
+        nodes.getRecords().stream()
+            .map(NodeRecord::info)
+            .filter(node -> node.profile().formatLevel() < level)
+            .map(NodeInfo::id)
+            .toList();
+    if (!oldNodeIds.isEmpty()) {
+      return Outcome.createFailure(
+          NodeCatalog.NODE_CONFLICT,
+          "nodes %s last ran a release below format level %d; upgrade or remove them first"
+              .formatted(oldNodeIds, level));
+    }
+    featureLevel = Math.max(featureLevel, level);
+    return Outcome.SUCCESS;
+  }
+
   private Outcome applyChange(Change change) {
     if (change instanceof Change.PublishSegments publish) {
       return jobs.publishSegments(publish);
@@ -259,6 +290,8 @@ public final class Metadata {
       return jobs.restartTask(restart);
     } else if (change instanceof Change.RaiseEpochs raise) {
       return jobs.raiseEpochs(raise);
+    } else if (change instanceof Change.RaiseFeatureLevel raise) {
+      return raiseFeatureLevel(raise.level());
     } else if (change instanceof Change.RecordTime time) {
       return jobs.recordTime(time);
     }

@@ -43,9 +43,10 @@ public final class MetadataCodec {
   }
 
   static <T> Bytes encodeValue(Class<T> type, T value) {
-    Bytes plain = WireFormat.of(type).encode(value);
+    int level = FormatLevel.getWriteLevel();
+    Bytes plain = WireFormat.of(type).encode(value, level);
     ByteArrayOutputStream encoded = new ByteArrayOutputStream();
-    encoded.write(FormatLevel.CURRENT);
+    encoded.write(level);
     try (OutputStream output = new DeflaterOutputStream(encoded)) {
       output.write(plain.array(), plain.offset(), plain.length());
     } catch (IOException e) {

@@ -196,6 +196,11 @@ public final class Replica implements ClusterView {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return getMetadata().getFeatureLevel();
+  }
+
+  @Override
   public String getLocalNodeId() {
     return localNodeId;
   }

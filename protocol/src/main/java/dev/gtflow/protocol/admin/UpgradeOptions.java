@@ -8,10 +8,12 @@ import java.util.TreeMap;
  * The settings that an upgrade changes.
  *
  * @param isReset whether the job's other parameters and retentions are dropped instead of kept
- * @param allowsDataLoss whether the retention of a sink that has records may become shorter
+ * @param allowsDataLoss whether state, fields, sinks or old sink records may be deleted
  * @param allowsMixedVersions whether the new code may get the records of a channel that cannot
  *     drain
  * @param isDryRun whether the upgrade is only checked
+ * @param renames new names by STAGE, STAGE/STATE, Record.field or Enum.CONSTANT
+ * @param defaults the values of added fields, by Record.field
  */
 public record UpgradeOptions(
     Map<String, String> parameters,
@@ -19,7 +21,9 @@ public record UpgradeOptions(
     boolean isReset,
     boolean allowsDataLoss,
     boolean allowsMixedVersions,
-    boolean isDryRun) {
+    boolean isDryRun,
+    Map<String, String> renames,
+    Map<String, String> defaults) {
   public static final UpgradeOptions DEFAULT = new UpgradeOptions(Map.of(), Map.of(), false);
 
   public UpgradeOptions {
@@ -29,15 +33,35 @@ public record UpgradeOptions(
 
   public UpgradeOptions(
       Map<String, String> parameters, Map<String, Long> retentionMillis, boolean isReset) {
-    this(parameters, retentionMillis, isReset, false, false, false);
+    this(parameters, retentionMillis, isReset, false, false, false, Map.of(), Map.of());
   }
 
   public UpgradeOptions withDataLoss() {
     return new UpgradeOptions(
-        parameters, retentionMillis, isReset, true, allowsMixedVersions, isDryRun);
+        parameters,
+        retentionMillis,
+        isReset,
+        true,
+        allowsMixedVersions,
+        isDryRun,
+        renames,
+        defaults);
   }
 
   public UpgradeOptions withMixedVersions() {
-    return new UpgradeOptions(parameters, retentionMillis, isReset, allowsDataLoss, true, isDryRun);
+    return new UpgradeOptions(
+        parameters, retentionMillis, isReset, allowsDataLoss, true, isDryRun, renames, defaults);
+  }
+
+  public UpgradeOptions withRules(Map<String, String> newRenames, Map<String, String> newDefaults) {
+    return new UpgradeOptions(
+        parameters,
+        retentionMillis,
+        isReset,
+        allowsDataLoss,
+        allowsMixedVersions,
+        isDryRun,
+        newRenames,
+        newDefaults);
   }
 }

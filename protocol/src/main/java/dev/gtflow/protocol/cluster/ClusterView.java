@@ -2,6 +2,7 @@ package dev.gtflow.protocol.cluster;
 
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,13 @@ public interface ClusterView {
    */
   default long getHistoryId() {
     return 0;
+  }
+
+  /**
+   * Returns the {@link FormatLevel} that every node reads. A new feature must wait for its level.
+   */
+  default int getFeatureLevel() {
+    return FormatLevel.BASE;
   }
 
   String getLocalNodeId();

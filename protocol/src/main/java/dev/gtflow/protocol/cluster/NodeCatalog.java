@@ -15,4 +15,7 @@ public interface NodeCatalog {
    * replaced every segment that names it, and it has left the metadata.
    */
   CompletableFuture<Void> removeNode(String nodeId);
+
+  /** Lets all nodes write the newest release's formats, unless a node last ran an older one. */
+  CompletableFuture<Void> finalizeUpgrade();
 }

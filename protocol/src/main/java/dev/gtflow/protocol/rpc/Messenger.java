@@ -13,6 +13,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.MalformedDataException;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
@@ -42,6 +43,10 @@ public final class Messenger {
   private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
   private static final int RESPONSE_TYPE = 0;
   private static final int FAILURE_TYPE = 1;
+
+  /** Precedes the type of a frame whose {@link FormatLevel} is above the base, and that level. */
+  private static final int LEVEL_PREFIX = 99;
+
   private static final long NO_CALL = 0;
 
   private record Failure(String code, String message) {}
@@ -228,7 +233,7 @@ public final class Messenger {
       return;
     }
     MessageType type = getMessageType(message.getClass());
-    List<Bytes> parts = encodeFrame(type.id(), NO_CALL, message);
+    List<Bytes> parts = encodeFrame(peer, type.id(), NO_CALL, message);
     if (!router.tryForwardFrame(peer, parts, isReply)) {
       network.send(peer, parts, type.urgent());
     }
@@ -239,16 +244,22 @@ public final class Messenger {
       loop.execute(() -> deliver(peer, typeId, callId, body));
       return;
     }
-    network.send(peer, encodeFrame(typeId, callId, body), isUrgent);
+    network.send(peer, encodeFrame(peer, typeId, callId, body), isUrgent);
   }
 
-  private static List<Bytes> encodeFrame(int typeId, long callId, Object body) {
+  private static List<Bytes> encodeFrame(Peer peer, int typeId, long callId, Object body) {
+    // A client may be of any release.
+    int level = peer.isClient() ? FormatLevel.BASE : FormatLevel.getWriteLevel();
     List<Bytes> parts =
         WireWriter.collectParts(
             writer -> {
+              if (level != FormatLevel.BASE) {
+                writer.writeVarInt(LEVEL_PREFIX);
+                writer.writeVarInt(level);
+              }
               writer.writeVarInt(typeId);
               writer.writeVarLong(callId);
-              writeBody(writer, body.getClass(), body);
+              writeBody(writer, body.getClass(), body, level);
             });
     long length = Bytes.sumLengths(parts);
     if (length > Network.MAX_FRAME_BYTES) {
@@ -262,8 +273,8 @@ public final class Messenger {
     return parts;
   }
 
-  private static <T> void writeBody(WireWriter writer, Class<T> type, Object body) {
-    WireFormat.of(type).write(writer, type.cast(body));
+  private static <T> void writeBody(WireWriter writer, Class<T> type, Object body, int level) {
+    WireFormat.of(type).write(writer, type.cast(body), level);
   }
 
   private void deliver(Peer sender, int typeId, long callId, Object body) {
@@ -293,6 +304,16 @@ public final class Messenger {
       Object body;
       try {
         typeId = reader.readVarInt();
+        int level = FormatLevel.BASE;
+        if (typeId == LEVEL_PREFIX) {
+          level = reader.readVarInt();
+          if (level < FormatLevel.BASE || level > FormatLevel.CURRENT) {
+            throw new MalformedDataException(
+                "its format level is %d, but this release reads up to %d; was an upgrade finalized?"
+                    .formatted(level, FormatLevel.CURRENT));
+          }
+          typeId = reader.readVarInt();
+        }
         callId = reader.readVarLong();
         Class<?> bodyType =
             typeId <= FAILURE_TYPE
@@ -301,7 +322,7 @@ public final class Messenger {
         if (bodyType == null) {
           return true;
         }
-        body = WireFormat.of(bodyType).decode(reader.readRaw(reader.getRemaining()));
+        body = WireFormat.of(bodyType).decode(reader.readRaw(reader.getRemaining()), level);
       } catch (MalformedDataException e) {
         LOG.warn("malformed frame from {}: {}", sender, e.getMessage());
         return false;

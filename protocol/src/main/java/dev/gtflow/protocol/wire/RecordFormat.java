@@ -51,6 +51,9 @@ final class RecordFormat implements ValueFormat {
     ValueFormat[] componentFormats = getComponentFormats();
     try {
       for (int index = 0; index < fields.length; index++) {
+        if (isAbsent[index]) {
+          continue;
+        }
         Object component = fields[index].get(value);
         if (isNullable[index]) {
           writer.writeBoolean(component != null);

@@ -17,7 +17,7 @@ public final class WireFormat<T> {
 
   private WireFormat(Class<T> type) {
     this.type = type;
-    this.format = ValueFormats.forLevel(FormatLevel.CURRENT).getFormat(type);
+    this.format = ValueFormats.forLevel(FormatLevel.BASE).getFormat(type);
   }
 
   public static <T> WireFormat<T> of(Class<T> type) {
@@ -28,8 +28,14 @@ public final class WireFormat<T> {
     format.write(writer, value);
   }
 
+  /** Omits the components that the {@link FormatLevel} {@code level} lacks. */
+  public void write(WireWriter writer, T value, int level) {
+    (level == FormatLevel.BASE ? format : ValueFormats.forLevel(level).getFormat(type))
+        .write(writer, value);
+  }
+
   public T read(WireReader reader) {
-    return read(reader, FormatLevel.CURRENT);
+    return read(reader, FormatLevel.BASE);
   }
 
   /** Reads a value that was written at the {@link FormatLevel} {@code level}. */
@@ -38,14 +44,18 @@ public final class WireFormat<T> {
   }
 
   public Bytes encode(T value) {
+    return encode(value, FormatLevel.BASE);
+  }
+
+  public Bytes encode(T value, int level) {
     WireWriter writer = new WireWriter();
-    write(writer, value);
+    write(writer, value, level);
     return writer.toBytes();
   }
 
   /** Decodes a value that fills {@code source}. Its {@link Bytes} components are views. */
   public T decode(Bytes source) {
-    return decode(source, FormatLevel.CURRENT);
+    return decode(source, FormatLevel.BASE);
   }
 
   /** Decodes a value that was written at the {@link FormatLevel} {@code level}. */

@@ -1,17 +1,20 @@
 package dev.gtflow.runtime.restore;
 
 import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.Migration;
 import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.OperatorChain;
+import dev.gtflow.runtime.chain.StateMigration;
 import dev.gtflow.runtime.channel.BacklogImport;
 import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.checkpoint.CheckpointReplay;
@@ -28,6 +31,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -44,6 +48,7 @@ public final class StateImport {
   private final StateMemory memory;
   private final Function<TaskId, RestoreSource> checkpointsByTask;
   private final ChainPlan newChain;
+  private final Supplier<KeyedStore> storeFactory;
 
   public StateImport(
       TaskSpec spec,
@@ -51,7 +56,9 @@ public final class StateImport {
       KeyedStore store,
       InputBacklog inputBacklog,
       StateMemory memory,
-      Function<TaskId, RestoreSource> checkpointsByTask) {
+      Function<TaskId, RestoreSource> checkpointsByTask,
+      Supplier<KeyedStore> storeFactory) {
+    this.storeFactory = storeFactory;
     this.spec = spec;
     this.operators = operators;
     this.store = store;
@@ -66,10 +73,16 @@ public final class StateImport {
     // New key selectors may route the backlog of any partition here.
     boolean hasNewCode = definition.reconfiguration().orElseThrow().upgrade().isPresent();
     CompletableFuture<Void> imported = CompletableFuture.completedFuture(null);
-    for (ChainPlan oldChain : listStateSources(definition.plan())) {
+    Optional<MigrationRules> rules =
+        definition.reconfiguration().orElseThrow().findMigration().map(Migration::rules);
+    for (ChainPlan oldChain :
+        rules.isPresent()
+            ? StateMigration.listSources(definition.plan(), newChain, rules.get())
+            : listStateSources(definition.plan())) {
       int oldCount = oldChain.partitionCount();
       boolean isRerouted =
           hasNewCode
+              && rules.isEmpty()
               && oldChain.inboundChannels().stream()
                   .anyMatch(channel -> channel.routing() == Routing.HASH);
       for (int partition :
@@ -77,7 +90,12 @@ public final class StateImport {
               ? listOverlaps(0, 1, oldCount)
               : listOverlaps(spec.id().partition(), newChain.partitionCount(), oldCount)) {
         TaskId source = new TaskId(spec.id().jobId(), oldChain.groupId(), partition);
-        imported = imported.thenCompose(previous -> importPartition(source, oldCount));
+        imported =
+            imported.thenCompose(
+                previous ->
+                    rules.isPresent()
+                        ? migratePartition(source, oldChain, rules.get())
+                        : importPartition(source, oldCount));
       }
     }
     return imported.thenRun(store::finishReplay);
@@ -125,6 +143,31 @@ public final class StateImport {
             name -> SectionNames.isChannelSection(name) || isEndpointSection(name))
         .replaySource(checkpointsByTask.apply(source))
         .thenRun(() -> backlog.finishImport(inputBacklog));
+  }
+
+  /** The channels and the backlog have drained, so only keyed state is left. */
+  private CompletableFuture<Void> migratePartition(
+      TaskId source, ChainPlan oldChain, MigrationRules rules) {
+    KeyedStore oldStore = storeFactory.get();
+    StateMigration migration = new StateMigration(oldChain, oldStore, newChain, store, rules);
+    SectionConsumer keyedState =
+        section -> {
+          oldStore.importSection(
+              section, routingHash -> isOwnKey(routingHash, source, oldChain.partitionCount()));
+          checkMemory();
+        };
+    return new CheckpointReplay(
+            Map.of(SectionNames.KEYED_STATE, keyedState),
+            name ->
+                SectionNames.isChannelSection(name)
+                    || isEndpointSection(name)
+                    || name.equals(InputBacklog.SECTION_NAME))
+        .replaySource(checkpointsByTask.apply(source))
+        .thenRun(
+            () -> {
+              migration.convertState(this::checkMemory);
+              oldStore.close();
+            });
   }
 
   /** These sections stay with the retired task. */

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.restore;
 
+import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
@@ -9,7 +10,9 @@ import dev.gtflow.runtime.checkpoint.Committer;
 import dev.gtflow.runtime.checkpoint.RestoreSource;
 import dev.gtflow.runtime.checkpoint.SectionNames;
 import dev.gtflow.runtime.checkpoint.TaskLog;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.spec.TaskSpec;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -43,7 +46,8 @@ public final class TaskRestorer {
         .restore(replay)
         .thenApply(
             ignored -> {
-              if (spec.isRetired() && replay.hasSkippedSections()) {
+              if ((spec.isRetired() || spec.group().kind() == TaskGroup.Kind.RELAY)
+                  && replay.hasSkippedSections()) {
                 // Its successors have the keyed state, so this frees the old copy.
                 checkpointer.requestSnapshot();
               }
@@ -65,8 +69,17 @@ public final class TaskRestorer {
         log, participants, spec.settings().checkpointLimits(), metrics, "job", spec.job().name());
   }
 
-  /** A task that runs no chain restores only its sources and sinks. */
+  /**
+   * A task that runs no chain restores only the sources and sinks that no migration has removed.
+   */
   private boolean isUnusedSection(String name) {
+    if (spec.isRetired() || spec.group().kind() == TaskGroup.Kind.RELAY) {
+      List<String> parts = List.of(name.split("/", -1));
+      if (parts.size() > 1
+          && JobDefinitions.decodeDefinition(spec.job()).isRemovedEndpoint(parts.get(1), -1)) {
+        return true;
+      }
+    }
     return !participants.containsKey(SectionNames.KEYED_STATE)
         && (name.equals(SectionNames.KEYED_STATE)
             || name.equals(InputBacklog.SECTION_NAME)

@@ -2,6 +2,7 @@ package dev.gtflow.runtime.sink;
 
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.metrics.Counter;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
@@ -11,6 +12,7 @@ import dev.gtflow.runtime.host.TaskPlugin;
 import dev.gtflow.runtime.host.TaskRouter;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.route.RouteService;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.LinkedHashMap;
@@ -116,6 +118,25 @@ public final class SinkPlugin implements TaskPlugin {
       }
     }
     context.addComponent(new Sinks(sinks));
+    JobDefinitions.decodeDefinition(context.getJob()).migrations().stream()
+        .flatMap(migration -> migration.removedEndpoints().stream())
+        .filter(name -> context.isRetired() && !sinks.containsKey(name))
+        .distinct()
+        .forEach(name -> emptyOutputLog(context, name));
+  }
+
+  /** The log of a removed sink stays open, since every log needs an owner that repairs it. */
+  private static void emptyOutputLog(TaskContext context, String sinkName) {
+    Futures.reportFailure(
+        context
+            .hasOutputLog(sinkName)
+            .thenCompose(
+                exists ->
+                    exists
+                        ? context
+                            .openOutputLog(sinkName)
+                            .thenAccept(log -> log.trim(log.getEndIndex()))
+                        : CompletableFuture.<Void>completedFuture(null)));
   }
 
   static String getSectionName(String sinkName) {

@@ -20,8 +20,9 @@ public final class SectionFormat {
     return WireWriter.collectParts(
         writer -> {
           writer.writeByte(0);
-          writer.writeByte(FormatLevel.CURRENT);
-          WireFormat.of(type).write(writer, section);
+          int level = FormatLevel.getWriteLevel();
+          writer.writeByte(level);
+          WireFormat.of(type).write(writer, section, level);
         });
   }
 

@@ -5,9 +5,11 @@ import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +32,18 @@ public final class JobDefinitions {
   private static JobDefinition decodeUncached(JobInfo job) {
     // The first component is the format version, which is also the format level.
     int version = (int) new WireReader(job.definition()).readSignedVarLong();
-    FormatVersions.requireVersion("job " + job.name(), version, 1, JobDefinition.FORMAT_VERSION);
+    FormatVersions.requireVersion("job " + job.name(), version, 1, FormatLevel.CURRENT);
     return FORMAT.decode(job.definition(), version);
   }
 
   public static Bytes encodeDefinition(JobDefinition definition) {
-    return FORMAT.encode(definition);
+    int level = FormatLevel.getWriteLevel();
+    WireReader encoded = new WireReader(FORMAT.encode(definition, level));
+    encoded.readSignedVarLong();
+    WireWriter writer = new WireWriter();
+    writer.writeSignedVarLong(level);
+    writer.writeRaw(encoded.readRaw(encoded.getRemaining()));
+    return writer.toBytes();
   }
 
   /** Returns the task groups that run {@code plan}. */

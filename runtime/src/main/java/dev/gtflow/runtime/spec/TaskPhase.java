@@ -22,7 +22,7 @@ public record TaskPhase(
     if (job.state() == JobState.QUIESCING) {
       JobDefinition definition = JobDefinitions.decodeDefinition(job);
       Reconfiguration change = definition.reconfiguration().orElseThrow();
-      if (definition.isReplacingTasks()) {
+      if (definition.isReplacingTasks() && change.findMigration().isEmpty()) {
         return new TaskPhase(
             job.version(),
             job.state(),

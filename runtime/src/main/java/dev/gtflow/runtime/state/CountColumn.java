@@ -54,7 +54,7 @@ public final class CountColumn extends UpdatedColumn implements MetricCounter {
     setCount(slot, 0);
   }
 
-  private long getCount(int slot) {
+  long getCount(int slot) {
     return countsBySlot.getOrDefault(slot, 0L);
   }
 

@@ -15,9 +15,11 @@ import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -49,6 +51,7 @@ public final class KeyedStore implements CheckpointParticipant {
   private final long hashSeed;
   private final int snapshotSliceBytes;
   private final ColumnSet columns = new ColumnSet();
+  private final Map<String, StateAccessor> accessorsByName = new HashMap<>();
 
   private final ArrayDeque<Runnable> undoActions = new ArrayDeque<>();
   private final ArrayDeque<Integer> transactionStarts = new ArrayDeque<>();
@@ -78,7 +81,13 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   public <F extends Enum<F>> RowState<F> createRowState(String name, Class<F> fields) {
-    return addRowColumn(name, fields.getEnumConstants().length);
+    return createRowState(name, fields.getEnumConstants().length);
+  }
+
+  public <F extends Enum<F>> RowState<F> createRowState(String name, int fieldCount) {
+    RowColumn<F> row = addRowColumn(name, fieldCount);
+    accessorsByName.put(name, StateAccessor.ofRow(row, this));
+    return row;
   }
 
   private <F extends Enum<F>> RowColumn<F> addRowColumn(String name, int fieldCount) {
@@ -86,6 +95,12 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   public <T> ValueState<T> createValueState(String name, Codec<T> codec) {
+    ValueState<T> state = addValueColumns(name, codec);
+    accessorsByName.put(name, StateAccessor.ofValue(state, codec));
+    return state;
+  }
+
+  private <T> ValueState<T> addValueColumns(String name, Codec<T> codec) {
     ValueColumn<T> column = addColumn(name, new ValueColumn<>(this, codec));
     int wordCount = RowLayout.countStateWords(codec.getSchema());
     if (wordCount == 0) {
@@ -98,15 +113,23 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   public <T> ListState<T> createListState(String name, Codec<T> codec) {
-    return addColumn(name, new ListColumn<>(this, codec));
+    ListState<T> state = addColumn(name, new ListColumn<>(this, codec));
+    accessorsByName.put(name, StateAccessor.ofList(state, codec));
+    return state;
   }
 
   public <M, V> MapState<M, V> createMapState(String name, Codec<M> keyCodec, Codec<V> valueCodec) {
-    return addColumn(name, new MapColumn<>(this, keyCodec, valueCodec));
+    MapState<M, V> state = addColumn(name, new MapColumn<>(this, keyCodec, valueCodec));
+    accessorsByName.put(name, StateAccessor.ofMap(state, keyCodec, valueCodec));
+    return state;
   }
 
   public TimerColumn createTimers(String name) {
-    return addColumn(name, new TimerColumn(this));
+    TimerColumn column = addColumn(name, new TimerColumn(this));
+    accessorsByName.put(
+        name,
+        StateAccessor.ofNumber(column::isSet, column::getTimeMillis, column::set, column::cancel));
+    return column;
   }
 
   public IdleTimerColumn createIdleTimers(String name, long timeoutMillis, LongSupplier clock) {
@@ -114,6 +137,9 @@ public final class KeyedStore implements CheckpointParticipant {
         new IdleTimerColumn(
             this, addRowColumn(name, IdleTimerColumn.Field.values().length), timeoutMillis, clock);
     idleTimers.add(column);
+    accessorsByName.put(
+        name,
+        StateAccessor.ofNumber(column::isSet, column::getTimeMillis, column::set, column::cancel));
     return column;
   }
 
@@ -122,7 +148,31 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   public CountColumn createCount(String name) {
-    return addColumn(name, new CountColumn(this));
+    CountColumn column = addColumn(name, new CountColumn(this));
+    accessorsByName.put(
+        name,
+        StateAccessor.ofNumber(
+            () -> !column.isEmpty(currentSlot),
+            () -> column.getCount(currentSlot),
+            column::add,
+            () -> {}));
+    return column;
+  }
+
+  public StateAccessor getAccessor(String name) {
+    return Objects.requireNonNull(accessorsByName.get(name), name);
+  }
+
+  /** Selects the first key from {@code firstSlot} on, only for reading. Returns its slot, or -1. */
+  public int selectNextKey(int firstSlot) {
+    for (int slot = firstSlot; slot < table.getSlotLimit(); slot++) {
+      if (table.isOccupied(slot)) {
+        currentSlot = slot;
+        currentRow = getRowOffset(slot);
+        return slot;
+      }
+    }
+    return -1;
   }
 
   /** Fixes the row layout, after all states have been created. */

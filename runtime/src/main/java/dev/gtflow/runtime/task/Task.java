@@ -27,6 +27,7 @@ import dev.gtflow.runtime.restore.StateImport;
 import dev.gtflow.runtime.restore.TaskRestorer;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
+import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ public final class Task implements TaskContext, ChannelContext {
 
   private @Nullable TaskLog checkpointLog;
   private @Nullable ChainDriver chain;
+  private @Nullable KeyedStore migrationStore;
   private @Nullable CommitScheduler commits;
   private @Nullable TaskDrain drain;
   private TaskPhase phase;
@@ -397,8 +399,19 @@ public final class Task implements TaskContext, ChannelContext {
             driver.getStore(),
             driver.getInputs().getBacklog(),
             stateMemory,
-            source -> index -> loop.callMainLoopNow(() -> host.readImportedPage(source, index)))
+            source -> index -> loop.callMainLoopNow(() -> host.readImportedPage(source, index)),
+            this::createMigrationStore)
         .importState();
+  }
+
+  private KeyedStore createMigrationStore() {
+    long seed = services.environment().createRandom().nextLong();
+    migrationStore =
+        new KeyedStore(
+            stateMemory,
+            new SpillFile(services.environment().getDisk(), spec.getSpillPath(seed)),
+            seed);
+    return migrationStore;
   }
 
   private CompletableFuture<TaskLog> openLog(LogId id) {
@@ -529,6 +542,9 @@ public final class Task implements TaskContext, ChannelContext {
   private void closeComponents() {
     channels.clear();
     components.values().forEach(TaskComponent::close);
+    if (migrationStore != null) {
+      migrationStore.close();
+    }
     components.clear();
   }
 

@@ -279,6 +279,7 @@ public final class CopyJobCluster {
             base.artifact(),
             plans.subList(0, plans.size() - 1),
             Optional.empty(),
+            List.of(),
             List.of());
     List<TaskGroup> groups =
         plans.stream()

@@ -4,6 +4,7 @@ import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.DeployJob;
+import dev.gtflow.protocol.admin.FinalizeUpgrade;
 import dev.gtflow.protocol.admin.FindJob;
 import dev.gtflow.protocol.admin.FindJob.JobVersion;
 import dev.gtflow.protocol.admin.FlushJob;
@@ -88,6 +89,10 @@ public final class AdminService {
                     isActive)
                 .start());
     serveOperation(ChangeJob.class, Permission.ADMIN, new JobLifecycle(context)::changeJob);
+    serveOperation(
+        FinalizeUpgrade.class,
+        Permission.ADMIN,
+        (request, isActive) -> context.control().getNodeCatalog().finalizeUpgrade());
     serveOperation(ChangeNode.class, Permission.ADMIN, this::changeNode);
     serveOperation(FlushJob.class, Permission.ANY, this::flushJob);
     serveOperation(

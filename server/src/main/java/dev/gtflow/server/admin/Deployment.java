@@ -121,6 +121,7 @@ final class Deployment {
                 new JobDefinition.Artifact(group.id(), jar.length()),
                 List.of(),
                 Optional.empty(),
+                List.of(),
                 List.of()));
     return job == null
         ? context

@@ -79,6 +79,12 @@ final class ReconfigurationDriver {
               if (upgrade.isEmpty() || !failure.getCode().equals(JobDrain.NOT_DRAINED)) {
                 throw failure;
               }
+              if (upgrade.get().migration().isPresent()) {
+                throw new RequestException(
+                    AdminErrors.JOB_REJECTED,
+                    failure.getMessage()
+                        + "\nThis upgrade changes schemas or tasks, so it needs empty channels. First upgrade to a fix that keeps them.");
+              }
               if (!upgrade.get().allowsMixedVersions()) {
                 throw new RequestException(
                     AdminErrors.JOB_REJECTED,

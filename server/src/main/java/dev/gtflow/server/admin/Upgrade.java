@@ -2,6 +2,7 @@ package dev.gtflow.server.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
@@ -126,7 +127,14 @@ final class Upgrade {
     return checkJar(jar)
         .thenCompose(
             plan -> {
-              TaskLimit.checkPlanChange(context.getCluster(), oldDefinition.plan(), plan);
+              TaskLimit.checkPlanChange(context.getCluster(), oldDefinition.plan(), plan.plan());
+              if (!plan.losses().isEmpty() && !options.allowsDataLoss()) {
+                throw new RequestException(
+                    AdminErrors.DATA_LOSS,
+                    "the upgrade deletes:\n  "
+                        + String.join("\n  ", plan.losses())
+                        + "\nThis needs --allow-data-loss.");
+              }
               return applyUnlessRefused(
                   () ->
                       context
@@ -136,8 +144,8 @@ final class Upgrade {
   }
 
   /** A long check is recorded in the metadata as an upload is, so that an abort finds it. */
-  private CompletableFuture<ExecutionPlan> checkJar(Bytes jar) {
-    CompletableFuture<ExecutionPlan> check =
+  private CompletableFuture<UpgradePlanner.Result> checkJar(Bytes jar) {
+    CompletableFuture<UpgradePlanner.Result> check =
         context.builder().buildJob(jar, parameters, job -> createPlan(job.graph()));
     CompletableFuture<Boolean> isLong = new CompletableFuture<>();
     check.whenComplete((plan, failure) -> isLong.complete(false));
@@ -150,7 +158,8 @@ final class Upgrade {
     return isLong.thenCompose(mustRecord -> mustRecord ? recordCheck(check) : check);
   }
 
-  private CompletableFuture<ExecutionPlan> recordCheck(CompletableFuture<ExecutionPlan> check) {
+  private CompletableFuture<UpgradePlanner.Result> recordCheck(
+      CompletableFuture<UpgradePlanner.Result> check) {
     JobInfo job = context.getJob(request.job());
     if (hasBegun(job)) {
       return check;
@@ -194,15 +203,27 @@ final class Upgrade {
         : checked.thenCompose(unused -> change.get().thenRun(() -> {}));
   }
 
-  private ExecutionPlan createPlan(JobGraph graph) {
-    ExecutionPlan plan = UpgradePlanner.createPlan(oldDefinition, graph);
-    Deployment.checkRetention(plan, retentionMillis);
-    TaskLimit.checkDefinitionSize(
-        plan, oldDefinition.retiredPlans(), parameters, AdminErrors.INVALID_JOB);
-    return plan;
+  private UpgradePlanner.Result createPlan(JobGraph graph) {
+    UpgradePlanner.Result result =
+        UpgradePlanner.planUpgrade(
+            oldDefinition, graph, new MigrationRules(options.renames(), options.defaults()));
+    Deployment.checkRetention(result.plan(), selectRetention(result));
+    List<ExecutionPlan> retiredPlans = new ArrayList<>(oldDefinition.retiredPlans());
+    result.migration().ifPresent(unused -> retiredPlans.add(oldDefinition.plan()));
+    TaskLimit.checkDefinitionSize(result.plan(), retiredPlans, parameters, AdminErrors.INVALID_JOB);
+    return result;
   }
 
-  private CompletableFuture<JobInfo> storeCode(ExecutionPlan plan, Bytes jar, boolean isOldJar) {
+  private Map<String, Long> selectRetention(UpgradePlanner.Result result) {
+    Map<String, Long> selected = new TreeMap<>(retentionMillis);
+    result
+        .migration()
+        .ifPresent(migration -> migration.removedEndpoints().forEach(selected::remove));
+    return selected;
+  }
+
+  private CompletableFuture<JobInfo> storeCode(
+      UpgradePlanner.Result plan, Bytes jar, boolean isOldJar) {
     JobInfo job = context.getJob(request.job());
     if (hasBegun(job)) {
       return CompletableFuture.completedFuture(job);
@@ -223,16 +244,21 @@ final class Upgrade {
   }
 
   private CompletableFuture<JobInfo> beginChange(
-      JobInfo job, ExecutionPlan plan, JobDefinition.Artifact artifact) {
+      JobInfo job, UpgradePlanner.Result plan, JobDefinition.Artifact artifact) {
     boolean mustDrain =
-        !artifact.equals(oldDefinition.artifact())
+        plan.migration().isPresent()
+            || !artifact.equals(oldDefinition.artifact())
             || !selectJobParameters(parameters)
                 .equals(selectJobParameters(oldDefinition.parameters()));
     var upgrade =
         new Reconfiguration.Upgrade(
-            parameters, retentionMillis, artifact, options.allowsMixedVersions());
+            parameters,
+            selectRetention(plan),
+            artifact,
+            options.allowsMixedVersions(),
+            plan.migration());
     return new ReconfigurationSteps(context)
-        .beginChange(job, request.operationId(), plan, Optional.of(upgrade), mustDrain)
+        .beginChange(job, request.operationId(), plan.plan(), Optional.of(upgrade), mustDrain)
         .exceptionally(
             cause -> {
               throw convertRefusal(job, RequestException.from(cause));

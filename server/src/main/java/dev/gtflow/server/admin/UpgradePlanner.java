@@ -1,13 +1,16 @@
 package dev.gtflow.server.admin;
 
 import dev.gtflow.api.graph.JobRejectedException;
+import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
-import dev.gtflow.api.internal.plan.OrderOrigins;
+import dev.gtflow.api.internal.plan.Migration;
+import dev.gtflow.api.internal.plan.MigrationChecker;
 import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.internal.plan.Planner;
 import dev.gtflow.api.internal.plan.UpgradeChecker;
@@ -15,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,42 +29,56 @@ import java.util.function.UnaryOperator;
 final class UpgradePlanner {
   private UpgradePlanner() {}
 
-  /**
-   * Throws {@link JobRejectedException} if state or undelivered records would be lost or misread.
-   */
-  static ExecutionPlan createPlan(JobDefinition definition, JobGraph graph) {
+  /** A plan, and how the job gets there. {@code losses} describes the data that it deletes. */
+  record Result(ExecutionPlan plan, Optional<Migration> migration, List<String> losses) {}
+
+  /** Keeps the tasks if they can read their checkpoints, and otherwise migrates to new ones. */
+  static Result planUpgrade(JobDefinition definition, JobGraph graph, MigrationRules rules)
+      throws JobRejectedException {
+    ExecutionPlan oldPlan = definition.plan();
+    ExecutionPlan newPlan = createPlan(definition, graph, rules);
+    List<String> losses = MigrationChecker.checkMigration(oldPlan.graph(), graph, rules);
+    ExecutionPlan inPlace = reuseGroupIds(newPlan, oldPlan);
+    if (rules.equals(MigrationRules.NONE)
+        && UpgradeChecker.listViolations(oldPlan, graph).isEmpty()
+        && describeLayout(inPlace, oldPlan.graph()).containsAll(describeLayout(oldPlan, graph))) {
+      return new Result(inPlace, Optional.empty(), losses);
+    }
+    MigrationChecker.checkMigratable(oldPlan.graph());
+    if (!RepartitionPlanner.canRetirePlan(definition)) {
+      throw new JobRejectedException(
+          List.of("the job has reached its limit of repartitionings and migrations"));
+    }
+    List<String> removedEndpoints =
+        oldPlan.retainEndpoints().graph().stages().stream()
+            .map(Stage::name)
+            .filter(name -> graph.findStage(name).isEmpty())
+            .toList();
+    return new Result(
+        newPlan,
+        Optional.of(new Migration(definition.computeNextGroupId(), rules, removedEndpoints)),
+        losses);
+  }
+
+  private static ExecutionPlan createPlan(
+      JobDefinition definition, JobGraph graph, MigrationRules rules) {
     ExecutionPlan oldPlan = definition.plan();
     PlanOptions options = oldPlan.options();
-    Map<String, Integer> stageCounts = new TreeMap<>(options.stagePartitionCounts());
+    Map<String, Integer> stageCounts = new TreeMap<>();
+    options
+        .stagePartitionCounts()
+        .forEach((stage, count) -> stageCounts.put(rules.mapStageName(stage), count));
     stageCounts.keySet().removeIf(stage -> graph.findStage(stage).isEmpty());
     addInsertedStages(oldPlan, graph, stageCounts);
-    ExecutionPlan newPlan =
-        Planner.createPlan(
-            graph,
-            new PlanOptions(
-                options.defaultPartitionCount(),
-                stageCounts,
-                options.fusion(),
-                definition.computeNextGroupId(),
-                options.checksRecords()),
-            oldPlan.graph());
-    UpgradeChecker.checkUpgrade(oldPlan, graph);
-    OrderOrigins.checkUpgrade(oldPlan, newPlan);
-
-    ExecutionPlan plan = reuseGroupIds(newPlan, oldPlan);
-
-    Set<String> newLayout = describeLayout(plan, oldPlan.graph());
-    List<String> violations =
-        describeLayout(oldPlan, graph).stream()
-            .filter(part -> !newLayout.contains(part))
-            .map(
-                part ->
-                    "the new job lacks " + part + "; restore it, or deploy the jar as a new job")
-            .toList();
-    if (!violations.isEmpty()) {
-      throw new JobRejectedException(violations);
-    }
-    return plan;
+    return Planner.createPlan(
+        graph,
+        new PlanOptions(
+            options.defaultPartitionCount(),
+            stageCounts,
+            options.fusion(),
+            definition.computeNextGroupId(),
+            options.checksRecords()),
+        oldPlan.graph());
   }
 
   /** Gives each chain that has a stage of {@code oldPlan} the id of that stage's group. */

@@ -294,14 +294,10 @@ class AdminServiceTest {
   }
 
   @Test
-  void upgradeThatDropsStateOrAChannelLeavesTheJobUntouched() {
+  void upgradeThatDropsStateLeavesTheJobUntouched() {
     deployAndSend("x,1");
 
-    assertFailure(cluster.upgradeJob(Map.of("stage", "renamed")), AdminErrors.JOB_REJECTED, "sum");
-    assertFailure(
-        cluster.upgradeJob(Map.of("parser", "renamed")),
-        AdminErrors.JOB_REJECTED,
-        "lacks a channel parse");
+    assertFailure(cluster.upgradeJob(Map.of("stage", "renamed")), AdminErrors.DATA_LOSS, "sum");
 
     assertThat(cluster.getJob().tasks()).extracting(TaskSummary::epoch).containsOnly(1L);
   }

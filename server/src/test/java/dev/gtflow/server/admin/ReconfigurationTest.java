@@ -171,7 +171,14 @@ class ReconfigurationTest {
         cluster.admin.upgradeJob(
             JOB,
             new UpgradeOptions(
-                Map.of("version", "2"), Map.of(), false, false, false, /* isDryRun= */ true)));
+                Map.of("version", "2"),
+                Map.of(),
+                false,
+                false,
+                false,
+                /* isDryRun= */ true,
+                Map.of(),
+                Map.of())));
 
     assertThat(cluster.getJob().tasks()).extracting(TaskSummary::epoch).containsOnly(1L);
   }

@@ -30,6 +30,10 @@ public record Stage(
     return outputs.stream().map(OutputPort::name).toList().indexOf(outputName);
   }
 
+  public Optional<StateSpec> findState(String stateName) {
+    return states.stream().filter(state -> state.name().equals(stateName)).findAny();
+  }
+
   /** Returns the index of the dead-letter output, or -1 if the stage declares none. */
   public int findDeadLetterIndex() {
     return findOutputIndex(DeadLetter.OUTPUT.name());

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What the cluster's metadata records about a deployed job.
@@ -16,6 +17,7 @@ import java.util.TreeMap;
  * @param retiredPlans the sources and sinks of earlier plans, oldest first, whose tasks still serve
  *     their positions and records
  * @param origins one for each restore that led to this job, oldest first
+ * @param migrations oldest first
  */
 public record JobDefinition(
     int formatVersion,
@@ -26,7 +28,8 @@ public record JobDefinition(
     Artifact artifact,
     List<ExecutionPlan> retiredPlans,
     Optional<Reconfiguration> reconfiguration,
-    @Since(2) List<JobOrigin> origins) {
+    @Since(2) List<JobOrigin> origins,
+    @Since(2) List<Migration> migrations) {
 
   public static final int FORMAT_VERSION = 2;
 
@@ -54,6 +57,7 @@ public record JobDefinition(
         new Artifact(RELAY_GROUP_ID + 1, 0),
         List.of(),
         Optional.empty(),
+        List.of(),
         List.of());
   }
 
@@ -64,6 +68,16 @@ public record JobDefinition(
             .map(change -> Math.max(change.nextGroupId(), change.plan().computeNextGroupId()))
             .orElse(0);
     return Math.max(plan.computeNextGroupId(), pendingId);
+  }
+
+  /**
+   * Returns whether a migration has deleted what group {@code groupId} held of a source or sink.
+   */
+  public boolean isRemovedEndpoint(String name, int groupId) {
+    return migrations.stream()
+        .anyMatch(
+            migration ->
+                groupId < migration.firstGroupId() && migration.removedEndpoints().contains(name));
   }
 
   /** Returns whether the unfinished change moves the state to new tasks. */
@@ -81,7 +95,8 @@ public record JobDefinition(
         artifact,
         retiredPlans,
         reconfiguration,
-        origins);
+        origins,
+        migrations);
   }
 
   /** Returns the definition of a job that is restored from a backup of this one. */
@@ -97,7 +112,8 @@ public record JobDefinition(
         artifact,
         retiredPlans,
         reconfiguration,
-        extended);
+        extended,
+        migrations);
   }
 
   public JobDefinition withReconfiguration(Reconfiguration change) {
@@ -110,7 +126,8 @@ public record JobDefinition(
         artifact,
         retiredPlans,
         Optional.of(change),
-        origins);
+        origins,
+        migrations);
   }
 
   /** Returns the definition after the unfinished change has succeeded. */
@@ -119,7 +136,9 @@ public record JobDefinition(
     Reconfiguration.Upgrade code =
         change
             .upgrade()
-            .orElse(new Reconfiguration.Upgrade(parameters, retentionMillis, artifact, false));
+            .orElse(
+                new Reconfiguration.Upgrade(
+                    parameters, retentionMillis, artifact, false, Optional.empty()));
     List<ExecutionPlan> retired = new ArrayList<>(retiredPlans);
     if (isReplacingTasks()) {
       retired.add(plan);
@@ -133,7 +152,8 @@ public record JobDefinition(
             code.artifact(),
             retired.stream().map(ExecutionPlan::retainEndpoints).toList(),
             reconfiguration,
-            origins)
+            origins,
+            Stream.concat(migrations.stream(), change.findMigration().stream()).toList())
         .finishReconfiguration(change.operationId(), "", Optional.empty());
   }
 

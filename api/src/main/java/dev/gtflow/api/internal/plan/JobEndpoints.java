@@ -8,11 +8,19 @@ import dev.gtflow.api.internal.graph.StageKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * The part of a job that producers and readers see. It omits the parameters, which may be secret.
  */
-public record JobEndpoints(List<Endpoint> sources, List<Endpoint> sinks, List<JobOrigin> origins) {
+public record JobEndpoints(
+    List<Endpoint> sources,
+    List<Endpoint> sinks,
+    List<JobOrigin> origins,
+    List<SchemaChange> schemaChanges) {
+  /** What one migration did to a sink. */
+  public record SchemaChange(String sinkName, Migration migration, Schema from, Schema to) {}
+
   /** The task group that hosted a source or sink between two repartitionings. */
   public record Generation(int groupId, int partitionCount) {}
 
@@ -47,15 +55,25 @@ public record JobEndpoints(List<Endpoint> sources, List<Endpoint> sinks, List<Jo
     ExecutionPlan plan = definition.plan();
     List<ExecutionPlan> history = new ArrayList<>(definition.retiredPlans());
     history.add(plan);
+    List<SchemaChange> schemaChanges = new ArrayList<>();
+    for (Stage sink : plan.graph().stages()) {
+      List<ChainPlan> chains =
+          sink.kind() == StageKind.SINK ? listChains(definition, sink, history) : List.of();
+      for (int index = 1; index < chains.size(); index++) {
+        findSchemaChange(definition, sink.name(), chains.get(index - 1), chains.get(index))
+            .ifPresent(schemaChanges::add);
+      }
+    }
     return new JobEndpoints(
-        listEndpoints(plan, StageKind.SOURCE, history),
-        listEndpoints(plan, StageKind.SINK, history),
-        definition.origins());
+        listEndpoints(definition, StageKind.SOURCE, history),
+        listEndpoints(definition, StageKind.SINK, history),
+        definition.origins(),
+        schemaChanges);
   }
 
   private static List<Endpoint> listEndpoints(
-      ExecutionPlan plan, StageKind kind, List<ExecutionPlan> history) {
-    return plan.graph().stages().stream()
+      JobDefinition definition, StageKind kind, List<ExecutionPlan> history) {
+    return definition.plan().graph().stages().stream()
         .filter(stage -> stage.kind() == kind)
         .map(
             stage ->
@@ -64,18 +82,36 @@ public record JobEndpoints(List<Endpoint> sources, List<Endpoint> sinks, List<Jo
                     stage.getExternalSchema(),
                     stage.key(),
                     stage.keyRule(),
-                    listGenerations(stage, history)))
+                    listChains(definition, stage, history).stream()
+                        .map(chain -> new Generation(chain.groupId(), chain.partitionCount()))
+                        .distinct()
+                        .toList()))
         .toList();
   }
 
-  private static List<Generation> listGenerations(Stage stage, List<ExecutionPlan> history) {
+  private static Optional<SchemaChange> findSchemaChange(
+      JobDefinition definition, String sinkName, ChainPlan before, ChainPlan after) {
+    Function<ChainPlan, Schema> schema =
+        chain -> chain.stages().get(chain.getStageNames().indexOf(sinkName)).getExternalSchema();
+    return definition.migrations().stream()
+        .filter(
+            migration ->
+                before.groupId() < migration.firstGroupId()
+                    && migration.firstGroupId() <= after.groupId())
+        .map(
+            migration ->
+                new SchemaChange(sinkName, migration, schema.apply(before), schema.apply(after)))
+        .findAny();
+  }
+
+  private static List<ChainPlan> listChains(
+      JobDefinition definition, Stage stage, List<ExecutionPlan> history) {
     return history.stream()
         .filter(
             plan ->
                 plan.graph().findStage(stage.name()).map(Stage::kind).orElse(null) == stage.kind())
         .map(plan -> plan.getChainOf(stage.name()))
-        .map(chain -> new Generation(chain.groupId(), chain.partitionCount()))
-        .distinct()
+        .filter(chain -> !definition.isRemovedEndpoint(stage.name(), chain.groupId()))
         .toList();
   }
 }

@@ -33,7 +33,12 @@ public record Reconfiguration(
       Map<String, String> parameters,
       Map<String, Long> retentionMillis,
       JobDefinition.Artifact artifact,
-      boolean allowsMixedVersions) {}
+      boolean allowsMixedVersions,
+      Optional<Migration> migration) {}
+
+  public Optional<Migration> findMigration() {
+    return upgrade.flatMap(Upgrade::migration);
+  }
 
   public Reconfiguration withPlan(ExecutionPlan newPlan) {
     return new Reconfiguration(

@@ -25,14 +25,20 @@ public final class UpgradeChecker {
 
   /** Throws {@link JobRejectedException} with every incompatibility, if there is any. */
   public static void checkUpgrade(ExecutionPlan runningPlan, JobGraph newGraph) {
+    List<String> violations = listViolations(runningPlan, newGraph);
+    if (!violations.isEmpty()) {
+      throw new JobRejectedException(violations);
+    }
+  }
+
+  /** Lists why the running tasks cannot continue with {@code newGraph} without a migration. */
+  public static List<String> listViolations(ExecutionPlan runningPlan, JobGraph newGraph) {
     UpgradeChecker checker = new UpgradeChecker(newGraph);
     runningPlan.graph().stages().forEach(checker::checkStage);
     for (ChainPlan chain : runningPlan.chains()) {
       chain.inboundChannels().forEach(channel -> checker.checkChannel(channel.channel()));
     }
-    if (!checker.violations.isEmpty()) {
-      throw new JobRejectedException(checker.violations);
-    }
+    return checker.violations;
   }
 
   private void checkStage(Stage oldStage) {

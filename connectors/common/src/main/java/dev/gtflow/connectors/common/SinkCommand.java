@@ -1,10 +1,12 @@
 package dev.gtflow.connectors.common;
 
+import dev.gtflow.api.codec.Schema;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.SinkReader;
+import dev.gtflow.protocol.admin.Retries;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +29,8 @@ public abstract class SinkCommand extends ConnectorCommand {
 
   /** The fraction of the maximum size that a transaction may have. */
   private volatile double sizeFactor = 1;
+
+  private volatile @Nullable Schema lastSchema;
 
   @Parameters(index = "1", paramLabel = "SINK", description = "The sink's name.")
   protected String sinkName;
@@ -120,6 +124,13 @@ public abstract class SinkCommand extends ConnectorCommand {
           reader.poll(batches.isEmpty() ? POLL_TIMEOUT : Duration.ZERO, maxBytes - byteCount);
       if (batch.isEmpty()) {
         break;
+      }
+      Schema previousSchema = lastSchema;
+      lastSchema = batch.get().schema();
+      if (previousSchema != null && !previousSchema.equals(lastSchema)) {
+        // Starting again derives the target's mapping from the new schema.
+        throw Retries.createUnavailable(
+            "an upgrade has changed the schema of sink \"" + sinkName + "\"");
       }
       batches.add(batch.get());
       byteCount += batch.get().records().length();

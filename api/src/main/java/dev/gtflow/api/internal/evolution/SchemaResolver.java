@@ -1,0 +1,252 @@
+package dev.gtflow.api.internal.evolution;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Encodings;
+import dev.gtflow.api.codec.Schema;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Derives converters between schemas by the names of fields and enum constants. Class names do not
+ * matter. It collects what cannot be converted; a converter throws if it meets such a value.
+ */
+public final class SchemaResolver {
+  private final MigrationRules rules;
+  private final Set<String> violations = new LinkedHashSet<>();
+  private final Set<String> losses = new LinkedHashSet<>();
+  private final Set<String> usedRuleNames = new HashSet<>();
+  private String subject = "";
+
+  public SchemaResolver(MigrationRules rules) {
+    this.rules = rules;
+  }
+
+  public Set<String> getViolations() {
+    return violations;
+  }
+
+  /** Describes the data that the converters drop. */
+  public Set<String> getLosses() {
+    return losses;
+  }
+
+  public Set<String> getUsedRuleNames() {
+    return usedRuleNames;
+  }
+
+  /** Returns a converter of the record form. {@code newSubject} names the data in messages. */
+  public ValueConverter resolveRecordForm(String newSubject, Schema from, Schema to) {
+    subject = newSubject;
+    if (from.equals(to) && (from.isByteSequence() || rules.renames().isEmpty())) {
+      return (source, target) -> Codecs.TEXT.writeRecord(target, Codecs.TEXT.readRecord(source));
+    }
+    return from.isByteSequence()
+        ? refuseChange("its type", from, to)
+        : resolve("its type", from, to);
+  }
+
+  private ValueConverter resolve(String path, Schema from, Schema to) {
+    if (from.kind() != Schema.Kind.OPTIONAL && to.kind() == Schema.Kind.OPTIONAL) {
+      ValueConverter element = resolve(path, from, to.fields().get(0).schema());
+      return (source, target) -> {
+        target.writeBoolean(true);
+        element.convertValue(source, target);
+      };
+    }
+    if (from.equals(Codecs.INT.getSchema()) && to.equals(Codecs.LONG.getSchema())) {
+      return (source, target) -> target.writeLong(source.readInt());
+    }
+    if (from.equals(Codecs.INT.getSchema()) && to.equals(Codecs.DOUBLE.getSchema())) {
+      return (source, target) -> target.writeDouble(source.readInt());
+    }
+    if (from.kind() != to.kind() || (!from.name().equals(to.name()) && !isClass(from))) {
+      return refuseChange(path, from, to);
+    }
+    return switch (from.kind()) {
+      case BOOLEAN, INT, LONG -> (source, target) -> target.writeUnsigned(source.readUnsigned());
+      case DOUBLE -> (source, target) -> target.writeDouble(source.readDouble());
+      case STRING, BYTES -> (source, target) -> Codecs.TEXT.write(target, Codecs.TEXT.read(source));
+      case FLOAT, DECIMAL, INSTANT, DATE, DURATION, UUID ->
+          copyWith(Encodings.getValueCodec(from.kind()));
+      case ENUM -> resolveEnum(from, to);
+      case UNION -> resolveUnion(path, from, to);
+      case OPTIONAL, LIST, MAP -> resolveContainer(path, from, to);
+      case RECORD -> resolveRecord(from, to);
+    };
+  }
+
+  private static boolean isClass(Schema schema) {
+    return List.of(Schema.Kind.RECORD, Schema.Kind.ENUM, Schema.Kind.UNION).contains(schema.kind());
+  }
+
+  /** An optional's flag has the bytes of a count of 0 or 1. */
+  private ValueConverter resolveContainer(String path, Schema from, Schema to) {
+    List<ValueConverter> parts =
+        IntStream.range(0, from.fields().size())
+            .mapToObj(
+                index ->
+                    resolve(
+                        path, from.fields().get(index).schema(), to.fields().get(index).schema()))
+            .toList();
+    return (source, target) -> {
+      long count = source.readUnsigned();
+      target.writeUnsigned(count);
+      for (long index = 0; index < count; index++) {
+        parts.forEach(part -> part.convertValue(source, target));
+      }
+    };
+  }
+
+  private static <T> ValueConverter copyWith(Codec<T> codec) {
+    return (source, target) -> codec.write(target, codec.read(source));
+  }
+
+  private ValueConverter resolveUnion(String path, Schema from, Schema to) {
+    List<String> newNames = to.fields().stream().map(Schema.Field::name).toList();
+    List<ValueConverter> writers = new ArrayList<>();
+    for (Schema.Field variant : from.fields()) {
+      int ordinal = newNames.indexOf(mapName(from, to, variant.name(), newNames));
+      ValueConverter content =
+          ordinal >= 0
+              ? resolve(path, variant.schema(), to.fields().get(ordinal).schema())
+              : refuse(
+                  "%s lacks the subtype %s; keep it, or upgrade with --rename %s.%2$s=SUBTYPE"
+                      .formatted(to.name(), variant.name(), from.name()));
+      writers.add(
+          (source, target) -> {
+            target.writeUnsigned(ordinal);
+            content.convertValue(source, target);
+          });
+    }
+    return (source, target) ->
+        writers.get((int) source.readUnsigned()).convertValue(source, target);
+  }
+
+  private ValueConverter resolveEnum(Schema from, Schema to) {
+    List<ValueConverter> writers = new ArrayList<>();
+    for (String constant : from.constants()) {
+      int ordinal = to.constants().indexOf(mapName(from, to, constant, to.constants()));
+      writers.add(
+          ordinal >= 0
+              ? (source, target) -> target.writeUnsigned(ordinal)
+              : refuse(
+                  "enum %s lacks the constant %s; keep it, or upgrade with --rename %s.%2$s=CONSTANT"
+                      .formatted(to.name(), constant, from.name())));
+    }
+    return (source, target) ->
+        writers.get((int) source.readUnsigned()).convertValue(source, target);
+  }
+
+  private ValueConverter resolveRecord(Schema from, Schema to) {
+    List<String> newNames = to.fields().stream().map(Schema.Field::name).toList();
+    List<Integer> targetIndexes = new ArrayList<>();
+    List<ValueConverter> fields = new ArrayList<>();
+    for (Schema.Field field : from.fields()) {
+      String path = "field " + from.name() + "." + field.name();
+      int index = newNames.indexOf(mapName(from, to, field.name(), newNames));
+      if (index < 0) {
+        losses.add(path + " of " + subject);
+        fields.add(
+            new SchemaResolver(MigrationRules.NONE).resolve(path, field.schema(), field.schema()));
+      } else if (targetIndexes.contains(index)) {
+        fields.add(refuse("two fields would become " + to.name() + "." + newNames.get(index)));
+      } else {
+        fields.add(resolve(path, field.schema(), to.fields().get(index).schema()));
+      }
+      targetIndexes.add(index);
+    }
+    byte[][] defaults = new byte[newNames.size()][];
+    for (int index = 0; index < defaults.length; index++) {
+      try {
+        defaults[index] =
+            targetIndexes.contains(index)
+                ? new byte[0]
+                : encodeDefault(from, to, to.fields().get(index));
+      } catch (IllegalArgumentException e) {
+        fields.add(
+            refuse(
+                "the added field %s.%s has no valid default: %s"
+                    .formatted(to.name(), newNames.get(index), e.getMessage())));
+      }
+    }
+    return (source, target) -> {
+      byte[][] values = defaults.clone();
+      Encoder value = new Encoder();
+      for (int index = 0; index < fields.size(); index++) {
+        value.reset();
+        fields.get(index).convertValue(source, value);
+        if (targetIndexes.get(index) >= 0) {
+          values[targetIndexes.get(index)] = value.toByteArray();
+        }
+      }
+      for (byte[] bytes : values) {
+        target.writeRaw(bytes, 0, bytes.length);
+      }
+    };
+  }
+
+  private byte[] encodeDefault(Schema from, Schema to, Schema.Field field) {
+    Optional<String> ruleName = findRuleName(rules.defaults(), from, to, field.name());
+    ruleName.ifPresent(usedRuleNames::add);
+    String name = to.name() + "." + field.name();
+    Schema schema = field.schema();
+    Encoder value = new Encoder();
+    if (ruleName.isPresent()) {
+      String text = rules.defaults().getOrDefault(ruleName.get(), "");
+      ScalarText.writeValue(schema, text, value);
+    } else if (schema.kind() == Schema.Kind.RECORD) {
+      schema
+          .fields()
+          .forEach(
+              nested -> Codecs.BYTES.writeRecord(value, encodeDefault(schema, schema, nested)));
+    } else if (!List.of(Schema.Kind.OPTIONAL, Schema.Kind.LIST, Schema.Kind.MAP)
+        .contains(schema.kind())) {
+      throw new IllegalArgumentException(
+          "make it Optional, or upgrade with --default " + name + "=VALUE");
+    } else {
+      value.writeUnsigned(0);
+    }
+    return value.toByteArray();
+  }
+
+  private String mapName(Schema from, Schema to, String oldName, List<String> newNames) {
+    Optional<String> ruleName =
+        findRuleName(rules.renames(), from, to, oldName)
+            .filter(name -> newNames.contains(rules.renames().get(name)));
+    ruleName.ifPresent(usedRuleNames::add);
+    return ruleName.map(rules.renames()::get).orElse(oldName);
+  }
+
+  /** A rule may use the old or the new name of a class. */
+  private static Optional<String> findRuleName(
+      Map<String, String> table, Schema from, Schema to, String member) {
+    return Stream.of(from, to)
+        .map(type -> type.name() + "." + member)
+        .filter(table::containsKey)
+        .findFirst();
+  }
+
+  private ValueConverter refuseChange(String path, Schema from, Schema to) {
+    return refuse(
+        "%s changes from %s to %s, which cannot hold every old value"
+            .formatted(path, from.describeStructure(), to.describeStructure()));
+  }
+
+  private ValueConverter refuse(String reason) {
+    String message = subject + ": " + reason;
+    violations.add(message);
+    return (source, target) -> {
+      throw new IllegalArgumentException(message);
+    };
+  }
+}

@@ -1,0 +1,178 @@
+package dev.gtflow.api.internal.plan;
+
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.graph.JobRejectedException;
+import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.evolution.SchemaResolver;
+import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.graph.StateSpec;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Checks that a job's state and sink records can be converted for a new graph. */
+public final class MigrationChecker {
+  private final JobGraph newGraph;
+  private final MigrationRules rules;
+  private final SchemaResolver resolver;
+  private final Set<String> targetNames = new HashSet<>();
+
+  private MigrationChecker(JobGraph newGraph, MigrationRules rules) {
+    this.newGraph = newGraph;
+    this.rules = rules;
+    resolver = new SchemaResolver(rules);
+  }
+
+  /** Describes the data that would be deleted, or throws with every incompatibility. */
+  public static List<String> checkMigration(
+      JobGraph oldGraph, JobGraph newGraph, MigrationRules rules) throws JobRejectedException {
+    MigrationChecker checker = new MigrationChecker(newGraph, rules);
+    oldGraph.stages().forEach(checker::checkStage);
+    SchemaResolver resolver = checker.resolver;
+    Stream.concat(rules.renames().entrySet().stream(), rules.defaults().entrySet().stream())
+        .filter(rule -> !resolver.getUsedRuleNames().contains(rule.getKey()))
+        .forEach(
+            rule ->
+                resolver
+                    .getViolations()
+                    .add("the rename or default " + rule + " matches no change"));
+    if (!resolver.getViolations().isEmpty()) {
+      throw new JobRejectedException(List.copyOf(resolver.getViolations()));
+    }
+    return List.copyOf(resolver.getLosses());
+  }
+
+  /**
+   * Returns the index in the row {@code to} of each field of {@code from}, or -1 if it has none.
+   */
+  public static List<Integer> mapRowFields(Schema from, Schema to, MigrationRules rules) {
+    return from.constants().stream()
+        .map(
+            field ->
+                to.constants()
+                    .indexOf(rules.renames().getOrDefault(from.name() + "." + field, field)))
+        .toList();
+  }
+
+  /** Throws if tasks of {@code graph} hold marks and broadcast rows, which are not converted. */
+  public static void checkMigratable(JobGraph graph) throws JobRejectedException {
+    if (graph.stages().stream().anyMatch(stage -> stage.kind() == StageKind.PROGRESS)) {
+      throw new JobRejectedException(
+          List.of(
+              "a job with event time cannot change or remove schemas, stages or channels; restore them, or deploy the jar as a new job"));
+    }
+  }
+
+  private void checkStage(Stage oldStage) {
+    boolean isEndpoint = oldStage.kind() == StageKind.SOURCE || oldStage.kind() == StageKind.SINK;
+    String subject =
+        (isEndpoint ? oldStage.kind().name().toLowerCase(Locale.ROOT) : "stage")
+            + " \""
+            + oldStage.name()
+            + "\"";
+    String newName = rules.mapStageName(oldStage.name());
+    Stage newStage = newGraph.findStage(newName).orElse(null);
+    if (newStage == null) {
+      if (isEndpoint || oldStage.key().isPresent()) {
+        resolver
+            .getLosses()
+            .add(
+                "all data of "
+                    + subject
+                    + (isEndpoint ? "" : " (if it has a new name, use --rename)"));
+      }
+      return;
+    }
+    recordTarget(oldStage.name(), newName);
+    if (isEndpoint) {
+      checkUnchanged("the name of " + subject, oldStage.name(), newName);
+    } else if (oldStage.key().isEmpty()) {
+      return;
+    }
+    if (!oldStage.kind().isProcess() || !newStage.kind().isProcess()) {
+      checkUnchanged("the kind of " + subject, oldStage.kind(), newStage.kind());
+    }
+    checkUnchanged("the key of " + subject, describeKey(oldStage), describeKey(newStage));
+    checkUnchanged(
+        "the key rule of " + subject,
+        oldStage.keyRule().describeRouting(),
+        newStage.keyRule().describeRouting());
+    if (oldStage.kind() == StageKind.SOURCE && newStage.kind() == StageKind.SOURCE) {
+      // Producers may repeat records in the old encoding.
+      checkUnchanged(
+          "the schema of " + subject,
+          describeLayout(oldStage.getExternalSchema()),
+          describeLayout(newStage.getExternalSchema()));
+    } else if (oldStage.kind() == StageKind.SINK && newStage.kind() == StageKind.SINK) {
+      resolver.resolveRecordForm(
+          subject, oldStage.getExternalSchema(), newStage.getExternalSchema());
+    }
+    oldStage.states().forEach(state -> checkState(oldStage, state, newStage));
+  }
+
+  private void checkState(Stage oldStage, StateSpec oldState, Stage newStage) {
+    String subject = "state \"%s\" of stage \"%s\"".formatted(oldState.name(), oldStage.name());
+    StateSpec newState =
+        newStage.findState(rules.mapStateName(oldStage.name(), oldState.name())).orElse(null);
+    if (newState == null) {
+      resolver.getLosses().add(subject);
+      return;
+    }
+    recordTarget(oldStage.name() + "/" + oldState.name(), newStage.name() + "/" + newState.name());
+    if (oldState.kind() != newState.kind()) {
+      checkUnchanged("the kind of " + subject, oldState.kind(), newState.kind());
+    } else if (oldState.kind() == StateSpec.Kind.ROW) {
+      checkRow(subject, oldState.schemas().get(0), newState.schemas().get(0));
+    } else {
+      for (int index = 0; index < oldState.schemas().size(); index++) {
+        resolver.resolveRecordForm(
+            subject, oldState.schemas().get(index), newState.schemas().get(index));
+      }
+    }
+  }
+
+  private void checkRow(String subject, Schema from, Schema to) {
+    List<Integer> indexes = mapRowFields(from, to, rules);
+    for (int index = 0; index < indexes.size(); index++) {
+      String field = from.name() + "." + from.constants().get(index);
+      if (indexes.get(index) < 0) {
+        resolver.getLosses().add("field " + field + " of " + subject);
+      } else {
+        recordTarget(field, to.constants().get(indexes.get(index)) + " of " + subject);
+      }
+    }
+  }
+
+  private void recordTarget(String oldName, String newName) {
+    resolver.getUsedRuleNames().add(oldName);
+    if (!targetNames.add(newName)) {
+      resolver.getViolations().add("a rename would merge other data into " + newName);
+    }
+  }
+
+  private void checkUnchanged(String subject, Object oldValue, Object newValue) {
+    if (!oldValue.equals(newValue)) {
+      resolver
+          .getViolations()
+          .add(
+              "%s changes from %s to %s; restore it, or deploy the jar as a new job"
+                  .formatted(subject, oldValue, newValue));
+    }
+  }
+
+  private static String describeKey(Stage stage) {
+    return stage
+        .key()
+        .map(key -> key.name() + ": " + describeLayout(key.schema()))
+        .orElse("nothing");
+  }
+
+  /** Omits the names of classes. */
+  private static String describeLayout(Schema schema) {
+    return schema.describeStructure().replaceAll("\\b\\p{Lu}[\\w$]*(?=[({])", "");
+  }
+}

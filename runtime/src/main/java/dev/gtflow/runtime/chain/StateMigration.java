@@ -1,0 +1,194 @@
+package dev.gtflow.runtime.chain;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.evolution.SchemaResolver;
+import dev.gtflow.api.internal.evolution.ValueConverter;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.graph.StateSpec;
+import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.MigrationChecker;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.StateAccessor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Converts the keyed state of one old task for one new chain. The old checkpoints are replayed into
+ * a store that is built from their schemas, so the old job's classes are not needed.
+ */
+public final class StateMigration {
+  /** Gives the record form of any schema as it is. */
+  private record RawCodec(Schema schema) implements Codec<byte[]> {
+    @Override
+    public Schema getSchema() {
+      return schema;
+    }
+
+    @Override
+    public void write(Encoder encoder, byte[] value) {
+      Codecs.BYTES.writeRecord(encoder, value);
+    }
+
+    @Override
+    public byte[] read(Decoder decoder) {
+      return Codecs.BYTES.readRecord(decoder);
+    }
+  }
+
+  private static final int KEYS_PER_SECTION = 16_384;
+
+  private final KeyedStore source;
+  private final KeyedStore target;
+  private final MigrationRules rules;
+  private final List<Runnable> copiers = new ArrayList<>();
+
+  /** Declares the old states in the new store {@code source}, which can then be restored. */
+  public StateMigration(
+      ChainPlan oldChain,
+      KeyedStore source,
+      ChainPlan newChain,
+      KeyedStore target,
+      MigrationRules rules) {
+    this.source = source;
+    this.target = target;
+    this.rules = rules;
+    for (Stage stage : oldChain.stages()) {
+      if (hasState(stage)) {
+        addStage(
+            stage,
+            newChain.stages().stream()
+                .filter(other -> other.name().equals(rules.mapStageName(stage.name())))
+                .findAny());
+      }
+    }
+    source.open();
+  }
+
+  /** Returns the chains of {@code oldPlan} that have state for {@code newChain}. */
+  public static List<ChainPlan> listSources(
+      ExecutionPlan oldPlan, ChainPlan newChain, MigrationRules rules) {
+    return oldPlan.graph().stages().stream()
+        .filter(
+            stage ->
+                hasState(stage)
+                    && newChain.getStageNames().contains(rules.mapStageName(stage.name())))
+        .map(stage -> oldPlan.getChainOf(stage.name()))
+        .distinct()
+        .toList();
+  }
+
+  /** Copies every key. Only a snapshot of the target, which must follow, holds the copies. */
+  public void convertState(Runnable memoryCheck) {
+    source.finishReplay();
+    int keyCount = 0;
+    for (int slot = source.selectNextKey(0); slot >= 0; slot = source.selectNextKey(slot + 1)) {
+      byte[] key = source.copyCurrentKey();
+      target.selectKey(key, 0, key.length);
+      copiers.forEach(Runnable::run);
+      if (++keyCount % KEYS_PER_SECTION == 0 || target.isCheckpointNeeded()) {
+        target.writeSection().onDurable().run();
+        memoryCheck.run();
+      }
+    }
+  }
+
+  private static boolean hasState(Stage stage) {
+    return stage.key().isPresent()
+        && stage.kind() != StageKind.SOURCE
+        && stage.kind() != StageKind.SINK;
+  }
+
+  private void addStage(Stage oldStage, Optional<Stage> newStage) {
+    for (Function<Stage, String> name :
+        List.<Function<Stage, String>>of(StateNames::ofTimers, StateNames::ofResumptions)) {
+      source.createTimers(name.apply(oldStage));
+      newStage.ifPresent(
+          stage -> addCopier(name.apply(oldStage), name.apply(stage), entry -> entry));
+    }
+    List<StateSpec> states = new ArrayList<>(oldStage.states());
+    // A release may have added states to a built-in operator since the old graph was stored.
+    newStage.stream()
+        .flatMap(stage -> stage.states().stream())
+        .filter(state -> oldStage.findState(state.name()).isEmpty())
+        .forEach(states::add);
+    for (StateSpec state : states) {
+      String oldName = StateNames.ofState(oldStage, state.name());
+      declareState(oldName, state);
+      newStage
+          .flatMap(stage -> stage.findState(rules.mapStateName(oldStage.name(), state.name())))
+          .ifPresent(
+              newState -> {
+                String newName = StateNames.ofState(newStage.orElseThrow(), newState.name());
+                addCopier(oldName, newName, createConverter(state, newState, newName));
+              });
+    }
+  }
+
+  private void declareState(String name, StateSpec state) {
+    List<RawCodec> codecs = state.schemas().stream().map(RawCodec::new).toList();
+    switch (state.kind()) {
+      case VALUE -> source.createValueState(name, codecs.get(0));
+      case LIST -> source.createListState(name, codecs.get(0));
+      case MAP -> source.createMapState(name, codecs.get(0), codecs.get(1));
+      case ROW -> source.createRowState(name, state.schemas().get(0).constants().size());
+      case TIMER -> source.createTimers(name);
+      case IDLE_TIMER -> source.createIdleTimers(name, 0, () -> 0);
+      case RECORD_COUNT -> source.createCount(name);
+    }
+  }
+
+  private void addCopier(String oldName, String newName, UnaryOperator<List<Object>> converter) {
+    StateAccessor from = source.getAccessor(oldName);
+    StateAccessor to = target.getAccessor(newName);
+    copiers.add(() -> from.scanner().accept(entry -> to.adder().accept(converter.apply(entry))));
+  }
+
+  private UnaryOperator<List<Object>> createConverter(
+      StateSpec from, StateSpec to, String newName) {
+    if (from.schemas().isEmpty()) {
+      return entry -> entry;
+    }
+    if (from.kind() == StateSpec.Kind.ROW) {
+      List<Integer> newIndexes =
+          MigrationChecker.mapRowFields(from.schemas().get(0), to.schemas().get(0), rules);
+      List<Integer> oldIndexes =
+          IntStream.range(0, to.schemas().get(0).constants().size())
+              .mapToObj(newIndexes::indexOf)
+              .toList();
+      return entry ->
+          List.of(
+              oldIndexes.stream()
+                  .map(index -> index < 0 ? 0L : ((List<?>) entry.get(0)).get(index))
+                  .toList());
+    }
+    List<Codec<Object>> codecs = target.getAccessor(newName).codecs();
+    List<ValueConverter> converters =
+        IntStream.range(0, codecs.size())
+            .mapToObj(
+                index ->
+                    new SchemaResolver(rules)
+                        .resolveRecordForm(
+                            newName, from.schemas().get(index), to.schemas().get(index)))
+            .toList();
+    return entry -> {
+      List<Object> converted = new ArrayList<>();
+      for (int index = 0; index < entry.size(); index++) {
+        byte[] stored = (byte[]) entry.get(index);
+        byte[] value = converters.get(index).convertRecord(stored, 0, stored.length);
+        converted.add(codecs.get(index).decode(value, 0, value.length));
+      }
+      return converted;
+    };
+  }
+}
