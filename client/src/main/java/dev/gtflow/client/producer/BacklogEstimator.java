@@ -1,4 +1,5 @@
 package dev.gtflow.client.producer;
+import dev.gtflow.protocol.ingest.ScheduleRules;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -9,7 +10,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * checkpoint, none of which larger batches would shorten.
  */
 final class BacklogEstimator {
-  private static final long MIN_BACKLOG_NANOS = MILLISECONDS.toNanos(1500);
   private static final long MIN_DURATION_NANOS = SECONDS.toNanos(4);
 
   /** Exceeds the longest extended checkpoint interval. */
@@ -42,6 +42,6 @@ final class BacklogEstimator {
   }
 
   private boolean hasQueue(long nowNanos) {
-    return ageNanos >= MIN_BACKLOG_NANOS && nowNanos - lastAdvanceNanos < STALL_TIMEOUT_NANOS;
+    return ScheduleRules.extendsIntervals(ageNanos) && nowNanos - lastAdvanceNanos < STALL_TIMEOUT_NANOS;
   }
 }

@@ -1,4 +1,5 @@
 package dev.gtflow.client.producer;
+import dev.gtflow.protocol.ingest.ScheduleRules;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,13 +10,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * appends once per checkpoint, because tasks hold earlier batches until then anyway.
  */
 final class LingerPolicy {
-  private static final int MAX_NARROW_NODE_COUNT = 64;
-  private static final long MAX_FOLLOWED_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
-  private static final int BACKLOG_TO_LINGER_RATIO = 8;
-  private static final long MAX_BACKLOG_LINGER_NANOS = MILLISECONDS.toNanos(1000);
   private static final long MIN_LINGER_NANOS = MILLISECONDS.toNanos(50);
   private static final long MIN_LIMIT_NANOS = MILLISECONDS.toNanos(100);
-  private static final long MAX_LIMIT_NANOS = MILLISECONDS.toNanos(500);
   private static final long LIMIT_NANOS_PER_NODE = 600_000;
   private static final long LIMIT_NANOS_PER_SENDER = 200_000;
 
@@ -28,13 +24,10 @@ final class LingerPolicy {
   private long checkpointIntervalNanos;
 
   static boolean isWideFanOut(int nodeCount) {
-    return nodeCount > MAX_NARROW_NODE_COUNT;
+    return nodeCount > ScheduleRules.MAX_NARROW_FAN_OUT;
   }
 
-  /** Records that will wait for {@code backlogNanos} anyway may as well fill their batches. */
-  static long computeBacklogLingerNanos(long backlogNanos) {
-    return Math.min(backlogNanos / BACKLOG_TO_LINGER_RATIO, MAX_BACKLOG_LINGER_NANOS);
-  }
+  
 
   void recordAppend(long nowNanos, int byteCount) {
     if (lastAppendNanos >= 0) {
@@ -57,17 +50,17 @@ final class LingerPolicy {
   long computeLingerNanos(int nodeCount) {
     long scaledNanos =
         Math.max(nodeCount * LIMIT_NANOS_PER_NODE, senderCount * LIMIT_NANOS_PER_SENDER);
-    long limitNanos = Math.max(MIN_LIMIT_NANOS, Math.min(scaledNanos, MAX_LIMIT_NANOS));
+    long limitNanos = Math.max(MIN_LIMIT_NANOS, Math.min(scaledNanos, ScheduleRules.MAX_NORMAL_INTERVAL_NANOS));
     if (isWideFanOut(nodeCount)
         && checkpointIntervalNanos > 0
-        && checkpointIntervalNanos <= MAX_FOLLOWED_INTERVAL_NANOS) {
+        && checkpointIntervalNanos <= 2 * ScheduleRules.MAX_NORMAL_INTERVAL_NANOS) {
       return Math.max(1, limitNanos / checkpointIntervalNanos) * checkpointIntervalNanos;
     }
     // A divisor of the longest checkpoint interval keeps aligned producers in phase with it.
     limitNanos =
         limitNanos == MIN_LIMIT_NANOS
             ? limitNanos
-            : MAX_LIMIT_NANOS / Long.highestOneBit(MAX_LIMIT_NANOS / limitNanos);
+            : ScheduleRules.MAX_NORMAL_INTERVAL_NANOS / Long.highestOneBit(ScheduleRules.MAX_NORMAL_INTERVAL_NANOS / limitNanos);
     double fillNanos = nodeCount * TARGET_BYTES_PER_NODE / bytesPerNano;
     return Math.max(MIN_LINGER_NANOS, Math.min((long) fillNanos, limitNanos));
   }

@@ -1,4 +1,5 @@
 package dev.gtflow.client.producer;
+import dev.gtflow.protocol.ingest.ScheduleRules;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -102,7 +103,7 @@ public abstract class PartitioningProducer {
             () ->
                 Math.max(
                     session.lingerPolicy.computeLingerNanos(countReceivingNodes()),
-                    LingerPolicy.computeBacklogLingerNanos(
+                    ScheduleRules.computeBacklogLingerNanos(
                         session.backlog.getBacklogNanos(loop.nowNanos()))));
   }
 

@@ -33,8 +33,8 @@ public record ProcessIdentity(
     // A bootstrap voter votes with an empty log, so it must not be mistaken for the server that it
     // replaces.
     if (isForeign
-        || (isFounding() && remote.isEstablished)
-        || (remote.isFounding() && isEstablished)) {
+        || (isBootstrapping() && remote.isEstablished)
+        || (remote.isBootstrapping() && isEstablished)) {
       return Optional.of(
           new Refusal(
               Refusal.Kind.FOREIGN_CLUSTER,
@@ -56,12 +56,12 @@ public record ProcessIdentity(
     return !claim.starts().isEmpty();
   }
 
-  private boolean isFounding() {
+  private boolean isBootstrapping() {
     return clusterId == 0 && claim.incarnations().hasVoter();
   }
 
   private String describeCluster() {
     return (nodeId.isEmpty() ? "the client" : "node " + nodeId + "@" + address)
-        + (clusterId == 0 ? " is founding a new cluster" : " belongs to cluster " + clusterId);
+        + (clusterId == 0 ? " is bootstrapping a new cluster" : " belongs to cluster " + clusterId);
   }
 }

@@ -1,4 +1,5 @@
 package dev.gtflow.runtime.host;
+import dev.gtflow.protocol.ingest.ScheduleRules;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -22,8 +23,6 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
 
   private static final long BURST_NANOS_PER_MEMBER = MILLISECONDS.toNanos(4);
 
-  /** A producer's batches take twice as long to reach more tasks than this. */
-  private static final int MAX_NARROW_TASK_COUNT = 64;
 
   static CheckpointSchedule computeSchedule(
       TaskSettings settings, int taskCount, int serverCount, int stripeWidth) {
@@ -39,6 +38,6 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
             settings.downstreamCheckpointInterval().toNanos());
     long downstreamNanos = baseNanos / Math.max(2, Long.highestOneBit(baseNanos / minNanos));
     return new CheckpointSchedule(
-        sourceNanos, downstreamNanos, (taskCount > MAX_NARROW_TASK_COUNT ? 2 : 1) * baseNanos / 5);
+        sourceNanos, downstreamNanos, (taskCount > ScheduleRules.MAX_NARROW_FAN_OUT ? 2 : 1) * baseNanos / 5);
   }
 }

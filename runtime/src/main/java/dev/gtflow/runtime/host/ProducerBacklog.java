@@ -1,4 +1,5 @@
 package dev.gtflow.runtime.host;
+import dev.gtflow.protocol.ingest.ScheduleRules;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,10 +12,7 @@ import java.util.function.LongSupplier;
  * journal/checkpoint-intervals.md. Main loop only.
  */
 final class ProducerBacklog {
-  private static final long MAX_INTERVAL_NANOS = SECONDS.toNanos(3);
 
-  /** Bounds the latency that the extension adds, relative to what records have already. */
-  private static final int BACKLOG_TO_INTERVAL_RATIO = 3;
 
   private static final long WINDOW_NANOS = SECONDS.toNanos(1);
 
@@ -37,10 +35,10 @@ final class ProducerBacklog {
     if (nowNanos >= windowEndNanos) {
       intervalLimitNanos = isExpired(nowNanos) ? 0 : windowMinNanos;
       windowEndNanos = nowNanos + WINDOW_NANOS;
-      windowMinNanos = MAX_INTERVAL_NANOS;
+      windowMinNanos = ScheduleRules.MAX_EXTENDED_INTERVAL_NANOS;
     }
     windowMinNanos =
-        Math.min(windowMinNanos, Math.max(0, backlogNanos) / BACKLOG_TO_INTERVAL_RATIO);
+        Math.min(windowMinNanos, ScheduleRules.computeIntervalLimitNanos(backlogNanos));
   }
 
   /** Returns the length up to which a task may extend its checkpoint interval. */
@@ -49,6 +47,6 @@ final class ProducerBacklog {
   }
 
   private boolean isExpired(long nowNanos) {
-    return nowNanos >= windowEndNanos + MAX_INTERVAL_NANOS;
+    return nowNanos >= windowEndNanos + ScheduleRules.MAX_EXTENDED_INTERVAL_NANOS;
   }
 }
