@@ -1,4 +1,5 @@
 package dev.gtflow.control.failure;
+import java.util.Optional;
 
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Timeouts;
@@ -42,7 +43,8 @@ public final class Prober {
   @MessageType(id = 121, urgent = true)
   record Pong(long probeId, long startId) implements Message {}
 
-  record ProbeRequest(long requestId, Peer address, long startId, long durationNanos) {}
+  /** With an {@code observer}, the receiver only relays the request to that node. */
+record ProbeRequest(long requestId, Peer address, long startId, long durationNanos, Optional<Peer> observer) {}
 
   record ProbeResult(long requestId, Result result) {}
 
@@ -52,7 +54,7 @@ public final class Prober {
   @MessageType(id = 153, urgent = true)
   record ProbeResults(List<ProbeResult> results) implements Message {}
 
-  private record RemoteProbe(String observerId, CompletableFuture<Result> future) {}
+  private record RemoteProbe(List<Peer> route, CompletableFuture<Result> future) {}
 
   private static final class Probe {
     final ProbeRequest request;
@@ -101,8 +103,7 @@ public final class Prober {
         (peer, batch) -> {
           for (ProbeRequest request : batch.requests()) {
             Futures.reportFailure(
-                startProbe(request)
-                    .thenAccept(
+                request.observer().map(observer -> probeThrough(List.of(observer), request.address(), request.startId(), request.durationNanos())).orElseGet(() -> startProbe(request)).thenAccept(
                         result ->
                             resultBatcher.addItem(
                                 peer, new ProbeResult(request.requestId(), result))));
@@ -117,20 +118,17 @@ public final class Prober {
 
   /** Pings {@code node} for up to {@code durationNanos}, and the time to connect. */
   public CompletableFuture<Result> probeNode(NodeInfo node, long durationNanos) {
-    return startProbe(new ProbeRequest(0, node.address(), node.startId(), durationNanos));
+    return startProbe(new ProbeRequest(0, node.address(), node.startId(), durationNanos, Optional.empty()));
   }
 
-  /** Has {@code observer} probe {@code node}. Requests of one moment share a message. */
-  public CompletableFuture<Result> probeNodeFrom(
-      NodeInfo observer, NodeInfo node, long durationNanos) {
-    long requestId = nextProbeId++;
-    CompletableFuture<Result> future = new CompletableFuture<>();
-    remoteProbes.put(requestId, new RemoteProbe(observer.id(), future));
-    requestBatcher.addItem(
-        observer.address(),
-        new ProbeRequest(requestId, node.address(), node.startId(), durationNanos));
-    loop.schedule(
-        durationNanos + timeouts.getHeartbeatNanos(),
+  /** Has the last of the one or two nodes of {@code route} probe. Requests of one moment share a message. */
+public CompletableFuture<Result> probeThrough(List<Peer> route, Peer address, long startId, long durationNanos) {
+long requestId = nextProbeId++;
+CompletableFuture<Result> future = new CompletableFuture<>();
+remoteProbes.put(requestId, new RemoteProbe(route, future));
+requestBatcher.addItem(route.get(0), new ProbeRequest(requestId, address, startId, durationNanos, route.stream().skip(1).findFirst()));
+// An observer that has to connect probes for longer.
+loop.schedule(durationNanos + timeouts.getHeartbeatNanos() + timeouts.getConnectNanos(view.getServers().size()) / 2,
         () -> finishRemoteProbe(new ProbeResult(requestId, Result.UNKNOWN)));
     return future;
   }
@@ -143,10 +141,10 @@ public final class Prober {
   }
 
   /** Ends the probes that wait for an observer which may have failed itself. */
-  public void cancelProbesFrom(String observerId) {
+  public void cancelProbesThrough(Peer observer) {
     List<Long> requestIds =
         remoteProbes.entrySet().stream()
-            .filter(probe -> probe.getValue().observerId().equals(observerId))
+            .filter(probe -> probe.getValue().route().contains(observer))
             .map(Map.Entry::getKey)
             .toList();
     requestIds.forEach(requestId -> finishRemoteProbe(new ProbeResult(requestId, Result.UNKNOWN)));

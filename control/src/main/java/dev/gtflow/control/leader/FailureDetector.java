@@ -1,4 +1,7 @@
 package dev.gtflow.control.leader;
+import java.util.stream.Stream;
+import java.util.Optional;
+import dev.gtflow.protocol.net.Peer;
 
 import dev.gtflow.control.failure.Prober;
 import dev.gtflow.control.metadata.Command;
@@ -80,7 +83,7 @@ final class FailureDetector {
     if (!node.isRunning() || suspicions.putIfAbsent(node.id(), suspicion) != null) {
       return;
     }
-    prober.cancelProbesFrom(node.id());
+    prober.cancelProbesThrough(node.address());
     List<NodeInfo> otherWorkers =
         context.replica().getNodes().stream()
             .filter(
@@ -126,7 +129,7 @@ final class FailureDetector {
     for (NodeInfo observer : observers) {
       Futures.reportFailure(
           prober
-              .probeNodeFrom(observer, node, durationNanos)
+              .probeThrough(findOpenRoute(observer).orElse(List.of(observer.address())), node.address(), node.startId(), durationNanos)
               .thenAccept(
                   result -> {
                     suspicion.pendingObserverCount--;
@@ -169,12 +172,7 @@ final class FailureDetector {
   /** Prefers recently heard servers, since many may fail together, and then connected ones. */
   private List<NodeInfo> chooseObservers(NodeInfo suspect) {
     List<NodeInfo> candidates = listCandidates(suspect);
-    long oldestNanos = context.getLoop().nowNanos() - context.timeouts().getSuspicionNanos();
-    Predicate<NodeInfo> isUnresponsive =
-        server -> isSilent(server) || raft.getResponseNanos(server.id()) <= oldestNanos;
-    if (!candidates.stream().allMatch(isUnresponsive)) {
-      candidates.removeIf(isUnresponsive);
-    }
+    if (candidates.stream().anyMatch(this::isResponsive)) { candidates.removeIf(server -> !isResponsive(server)); }
     NodeInfo successfulObserver = successfulObservers.remove(suspect.id());
     candidates.sort(
         Comparator.<NodeInfo, Boolean>comparing(server -> !server.equals(successfulObserver))
@@ -182,8 +180,23 @@ final class FailureDetector {
     // Beyond the minimum, only observers that need no new connection are asked.
     long connectedCount =
         candidates.stream().filter(this::isConnected).limit(2L * Tuning.OBSERVER_COUNT).count();
-    return candidates.stream().limit(Math.max(Tuning.OBSERVER_COUNT, connectedCount)).toList();
-  }
+    Stream<NodeInfo> preferred = candidates.stream().filter(server -> server.equals(successfulObserver) || findOpenRoute(server).isPresent());
+return Stream.concat(preferred, candidates.stream()).distinct().limit(Math.max(Tuning.OBSERVER_COUNT, connectedCount)).toList();
+}
+
+/** Dialing a hundred observers would starve the leader just after a mass failure. */
+private Optional<List<Peer>> findOpenRoute(NodeInfo observer) {
+if (isConnected(observer) || !hasFixedObservers(observer)) { return Optional.of(List.of(observer.address())); }
+return streamNeighbors(observer).filter(relay -> isConnected(relay) && isResponsive(relay)).findFirst().map(relay -> List.of(relay.address(), observer.address()));
+}
+
+private Stream<NodeInfo> streamNeighbors(NodeInfo server) {
+return raft.listNeighbors(Voter.of(server)).stream().map(Voter::nodeId).filter(nodeId -> !nodeId.equals(context.replica().getLocalNodeId())).flatMap(nodeId -> context.replica().findNode(nodeId).stream()).filter(NodeInfo::isRunning);
+}
+
+private boolean isResponsive(NodeInfo server) {
+return !isSilent(server) && context.getLoop().nowNanos() - raft.getResponseNanos(server.id()) < context.timeouts().getSuspicionNanos();
+}
 
   /**
    * Neighbors are connected to the suspect already. Their fixed order lets probes share messages.
@@ -191,12 +204,7 @@ final class FailureDetector {
   private List<NodeInfo> listCandidates(NodeInfo suspect) {
     List<NodeInfo> candidates = new ArrayList<>();
     if (hasFixedObservers(suspect)) {
-      raft.listNeighbors(Voter.of(suspect)).stream()
-          .map(Voter::nodeId)
-          .filter(nodeId -> !nodeId.equals(context.replica().getLocalNodeId()))
-          .flatMap(nodeId -> context.replica().findNode(nodeId).stream())
-          .filter(NodeInfo::isRunning)
-          .forEach(candidates::add);
+      streamNeighbors(suspect).forEach(candidates::add);
     }
     if (candidates.isEmpty()) {
       candidates.addAll(context.listOtherRunningServers());

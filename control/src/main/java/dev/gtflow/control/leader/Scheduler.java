@@ -46,7 +46,8 @@ final class Scheduler {
       postponeRebalancing(timeouts.getStepNanos() + timeouts.getRecoveryNanos(nodeCount));
     } else if (context.getLoop().nowNanos() >= rebalanceNanos && !preparer.isPreparing()) {
       rebalanceDeadlineNanos = Long.MAX_VALUE;
-      placement.rebalanceTasks(stepMoveCount);
+      boolean isSparse = context.replica().getServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT;
+placement.rebalanceTasks(isSparse ? Math.min(stepMoveCount, Tuning.MAX_SPARSE_MOVE_COUNT) : stepMoveCount);
     }
     Map<TaskId, String> moves =
         preparer.selectDueMoves(

@@ -109,7 +109,7 @@ final class SlowNodeTracker {
             (replica.getNodes().size() - 1) / 2,
             isSaturated(loads.getMedianCpuPercent()) ? 1 : Integer.MAX_VALUE);
     return replica.getSlowNodes().size() + pendingCauses.size() < maxSlowCount
-        && !loads.isOtherNodeRecovering(nodeId);
+        && !loads.areOtherNodesRecovering(nodeId);
   }
 
   private long estimateRestoreNanos(String nodeId) {

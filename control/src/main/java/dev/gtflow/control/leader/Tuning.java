@@ -55,5 +55,8 @@ final class Tuning {
   /** This many nodes add one to the limits on confirmations and on simultaneous moves. */
   static final int NODES_PER_MOVE = 16;
 
-  private Tuning() {}
+  /** Among many servers each move opens hundreds of connections, which slows running tasks. */
+static final int MAX_SPARSE_MOVE_COUNT = 8;
+
+private Tuning() {}
 }
