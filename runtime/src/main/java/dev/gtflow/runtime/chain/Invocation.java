@@ -19,6 +19,7 @@ final class Invocation {
   private static final int STEPS_PER_YIELD = 256;
 
   final KeyedStore store;
+final KeySampler keySampler = new KeySampler();
 
   /** The keys of the batch that a keyed stage on the call stack is processing, if any. */
   private Object @Nullable [] activeKeys;
@@ -60,7 +61,8 @@ final class Invocation {
 
   /** Makes the first of {@code keys} the active key. */
   void activateKeys(Object[] keys, Codec<Object> keyCodec) {
-    activeKeys = keys;
+    keySampler.recordBatch(keys);
+activeKeys = keys;
     activeKeyIndex = 0;
     activeKeyCodec = keyCodec;
   }

@@ -166,7 +166,10 @@ public final class OperatorChain {
     return invocation.processedRecordCount;
   }
 
-  /** Returns the counts that the stages report. Any thread may call this. */
+  /** Returns the most frequent keys with their shares. Any thread may call this. */
+public List<String> describeHotKeys() { return invocation.keySampler.describeHotKeys(); }
+
+/** Returns the counts that the stages report. Any thread may call this. */
   public List<RecordCount> getRecordCounts() {
     List<RecordCount> counts = new ArrayList<>();
     runnersByStage.forEach(

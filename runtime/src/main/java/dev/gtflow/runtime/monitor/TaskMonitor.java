@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * user code that does not return.
  */
 public final class TaskMonitor {
+private static final int HEAVY_PERMILLE = 800;
+
   /** The time of the oldest uncommitted change if there is none. */
   public static final long NO_CHANGE = -1;
 
@@ -45,6 +47,7 @@ public final class TaskMonitor {
   private final ProducerLags producerLags = new ProducerLags();
   private volatile Supplier<List<RecordCount>> recordCounts = List::of;
   private volatile Supplier<List<EventTimeProgress>> eventTimeProgress = List::of;
+private volatile Supplier<List<String>> hotKeys = List::of;
   private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
 
   public TaskMonitor(TaskSpec spec, SpillFile spillFile, long startNanos) {
@@ -75,7 +78,9 @@ public final class TaskMonitor {
     return producerLags;
   }
 
-  public void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
+  public void setHotKeys(Supplier<List<String>> threadSafeSource) { hotKeys = threadSafeSource; }
+
+public void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
     recordCounts = threadSafeSource;
   }
 
@@ -141,7 +146,8 @@ public final class TaskMonitor {
         commitLagMillis,
         meter.getInputLagMillis(nowNanos),
         meter.getBusyPermille(),
-        producerLags.listProducers(
+meter.getBusyPermille() > HEAVY_PERMILLE ? hotKeys.get() : List.of(),
+producerLags.listProducers(
             nowNanos,
             ProducerLags.explainLag(stallCause, meter.getBusyPermille(), commitLagMillis)));
   }

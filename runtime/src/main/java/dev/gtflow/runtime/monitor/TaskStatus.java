@@ -18,6 +18,7 @@ import java.util.Optional;
  * @param lagMillis age of the oldest change that is not yet durable, or 0
  * @param inputLagMillis how long input has waited at its producers without an acknowledgment
  * @param busyPermille the share of the time that its thread works
+ * @param hotKeys its most frequent keys with their shares, if it is nearly always busy
  */
 public record TaskStatus(
     TaskId task,
@@ -33,4 +34,5 @@ public record TaskStatus(
     long lagMillis,
     long inputLagMillis,
     int busyPermille,
+List<String> hotKeys,
     List<LaggingProducer> laggingProducers) {}

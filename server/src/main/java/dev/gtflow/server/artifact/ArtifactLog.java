@@ -75,8 +75,7 @@ final class ArtifactLog {
         List.of(),
         0,
         0,
-        0,
-        List.of());
+        0, List.of(), List.of());
   }
 
   void close() {
