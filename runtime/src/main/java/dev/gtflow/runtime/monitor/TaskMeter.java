@@ -1,4 +1,5 @@
 package dev.gtflow.runtime.monitor;
+import java.util.concurrent.atomic.AtomicLong;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -18,7 +19,10 @@ public final class TaskMeter {
   private volatile long stateBytes;
   private volatile CommitTiming commitTiming = CommitTiming.NONE;
 
-  private long sampleNanos;
+  /** Since the last sample. On a lossy link most commits are fast, so the last one shows little. */
+private final AtomicLong longestCommitNanos = new AtomicLong();
+
+private long sampleNanos;
   private long sampledBusyNanos;
   private long inputNanos = Network.NEVER;
   private long inputBytes;
@@ -36,7 +40,8 @@ public final class TaskMeter {
     long totalNanos = busyNanos + workNanos;
     busyNanos = totalNanos;
     stateBytes = usedStateBytes;
-    commitTiming = timing;
+    if (timing.lastEndNanos() != commitTiming.lastEndNanos()) { longestCommitNanos.accumulateAndGet(timing.lastDurationNanos(), Math::max); }
+commitTiming = timing;
   }
 
   /**
@@ -95,6 +100,7 @@ public final class TaskMeter {
             timing.pendingStartNanos() == Network.NEVER
                 ? 0
                 : nowNanos - timing.pendingStartNanos());
-    return nanos <= 0 ? 0 : 1 + NANOSECONDS.toMillis(nanos);
+    nanos = Math.max(nanos, longestCommitNanos.getAndSet(0));
+return nanos <= 0 ? 0 : 1 + NANOSECONDS.toMillis(nanos);
   }
 }
