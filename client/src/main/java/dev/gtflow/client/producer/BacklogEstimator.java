@@ -1,8 +1,8 @@
 package dev.gtflow.client.producer;
-import dev.gtflow.protocol.ingest.ScheduleRules;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.gtflow.protocol.ingest.ScheduleRules;
 
 /**
  * Detects a standing queue: the acknowledged prefix keeps advancing, but the first record after it
@@ -42,6 +42,7 @@ final class BacklogEstimator {
   }
 
   private boolean hasQueue(long nowNanos) {
-    return ScheduleRules.extendsIntervals(ageNanos) && nowNanos - lastAdvanceNanos < STALL_TIMEOUT_NANOS;
+    return ScheduleRules.extendsIntervals(ageNanos)
+        && nowNanos - lastAdvanceNanos < STALL_TIMEOUT_NANOS;
   }
 }

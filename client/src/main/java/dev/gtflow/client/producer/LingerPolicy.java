@@ -1,7 +1,8 @@
 package dev.gtflow.client.producer;
-import dev.gtflow.protocol.ingest.ScheduleRules;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.gtflow.protocol.ingest.ScheduleRules;
 
 /**
  * Chooses how long records wait for a batch. Every append costs one message for each node that it
@@ -27,8 +28,6 @@ final class LingerPolicy {
     return nodeCount > ScheduleRules.MAX_NARROW_FAN_OUT;
   }
 
-  
-
   void recordAppend(long nowNanos, int byteCount) {
     if (lastAppendNanos >= 0) {
       bytesPerNano = byteCount / (double) Math.max(1, nowNanos - lastAppendNanos);
@@ -50,7 +49,8 @@ final class LingerPolicy {
   long computeLingerNanos(int nodeCount) {
     long scaledNanos =
         Math.max(nodeCount * LIMIT_NANOS_PER_NODE, senderCount * LIMIT_NANOS_PER_SENDER);
-    long limitNanos = Math.max(MIN_LIMIT_NANOS, Math.min(scaledNanos, ScheduleRules.MAX_NORMAL_INTERVAL_NANOS));
+    long limitNanos =
+        Math.max(MIN_LIMIT_NANOS, Math.min(scaledNanos, ScheduleRules.MAX_NORMAL_INTERVAL_NANOS));
     if (isWideFanOut(nodeCount)
         && checkpointIntervalNanos > 0
         && checkpointIntervalNanos <= 2 * ScheduleRules.MAX_NORMAL_INTERVAL_NANOS) {
@@ -60,7 +60,8 @@ final class LingerPolicy {
     limitNanos =
         limitNanos == MIN_LIMIT_NANOS
             ? limitNanos
-            : ScheduleRules.MAX_NORMAL_INTERVAL_NANOS / Long.highestOneBit(ScheduleRules.MAX_NORMAL_INTERVAL_NANOS / limitNanos);
+            : ScheduleRules.MAX_NORMAL_INTERVAL_NANOS
+                / Long.highestOneBit(ScheduleRules.MAX_NORMAL_INTERVAL_NANOS / limitNanos);
     double fillNanos = nodeCount * TARGET_BYTES_PER_NODE / bytesPerNano;
     return Math.max(MIN_LINGER_NANOS, Math.min((long) fillNanos, limitNanos));
   }

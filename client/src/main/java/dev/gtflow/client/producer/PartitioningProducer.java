@@ -1,5 +1,4 @@
 package dev.gtflow.client.producer;
-import dev.gtflow.protocol.ingest.ScheduleRules;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,6 +11,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.ScheduleRules;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;

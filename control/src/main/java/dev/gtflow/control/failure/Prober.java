@@ -1,5 +1,4 @@
 package dev.gtflow.control.failure;
-import java.util.Optional;
 
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Timeouts;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,7 +44,8 @@ public final class Prober {
   record Pong(long probeId, long startId) implements Message {}
 
   /** With an {@code observer}, the receiver only relays the request to that node. */
-record ProbeRequest(long requestId, Peer address, long startId, long durationNanos, Optional<Peer> observer) {}
+  record ProbeRequest(
+      long requestId, Peer address, long startId, long durationNanos, Optional<Peer> observer) {}
 
   record ProbeResult(long requestId, Result result) {}
 
@@ -103,7 +104,17 @@ record ProbeRequest(long requestId, Peer address, long startId, long durationNan
         (peer, batch) -> {
           for (ProbeRequest request : batch.requests()) {
             Futures.reportFailure(
-                request.observer().map(observer -> probeThrough(List.of(observer), request.address(), request.startId(), request.durationNanos())).orElseGet(() -> startProbe(request)).thenAccept(
+                request
+                    .observer()
+                    .map(
+                        observer ->
+                            probeThrough(
+                                List.of(observer),
+                                request.address(),
+                                request.startId(),
+                                request.durationNanos()))
+                    .orElseGet(() -> startProbe(request))
+                    .thenAccept(
                         result ->
                             resultBatcher.addItem(
                                 peer, new ProbeResult(request.requestId(), result))));
@@ -118,17 +129,28 @@ record ProbeRequest(long requestId, Peer address, long startId, long durationNan
 
   /** Pings {@code node} for up to {@code durationNanos}, and the time to connect. */
   public CompletableFuture<Result> probeNode(NodeInfo node, long durationNanos) {
-    return startProbe(new ProbeRequest(0, node.address(), node.startId(), durationNanos, Optional.empty()));
+    return startProbe(
+        new ProbeRequest(0, node.address(), node.startId(), durationNanos, Optional.empty()));
   }
 
-  /** Has the last of the one or two nodes of {@code route} probe. Requests of one moment share a message. */
-public CompletableFuture<Result> probeThrough(List<Peer> route, Peer address, long startId, long durationNanos) {
-long requestId = nextProbeId++;
-CompletableFuture<Result> future = new CompletableFuture<>();
-remoteProbes.put(requestId, new RemoteProbe(route, future));
-requestBatcher.addItem(route.get(0), new ProbeRequest(requestId, address, startId, durationNanos, route.stream().skip(1).findFirst()));
-// An observer that has to connect probes for longer.
-loop.schedule(durationNanos + timeouts.getHeartbeatNanos() + timeouts.getConnectNanos(view.getServers().size()) / 2,
+  /**
+   * Has the last of the one or two nodes of {@code route} probe. Requests of one moment share a
+   * message.
+   */
+  public CompletableFuture<Result> probeThrough(
+      List<Peer> route, Peer address, long startId, long durationNanos) {
+    long requestId = nextProbeId++;
+    CompletableFuture<Result> future = new CompletableFuture<>();
+    remoteProbes.put(requestId, new RemoteProbe(route, future));
+    requestBatcher.addItem(
+        route.get(0),
+        new ProbeRequest(
+            requestId, address, startId, durationNanos, route.stream().skip(1).findFirst()));
+    // An observer that has to connect probes for longer.
+    loop.schedule(
+        durationNanos
+            + timeouts.getHeartbeatNanos()
+            + timeouts.getConnectNanos(view.getServers().size()) / 2,
         () -> finishRemoteProbe(new ProbeResult(requestId, Result.UNKNOWN)));
     return future;
   }

@@ -1,7 +1,4 @@
 package dev.gtflow.control.leader;
-import java.util.stream.Stream;
-import java.util.Optional;
-import dev.gtflow.protocol.net.Peer;
 
 import dev.gtflow.control.failure.Prober;
 import dev.gtflow.control.metadata.Command;
@@ -13,16 +10,18 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Futures;
+import dev.gtflow.protocol.net.Peer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Confirms suspicions on the leader. A node has failed when neither the leader nor any of a few
@@ -129,7 +128,11 @@ final class FailureDetector {
     for (NodeInfo observer : observers) {
       Futures.reportFailure(
           prober
-              .probeThrough(findOpenRoute(observer).orElse(List.of(observer.address())), node.address(), node.startId(), durationNanos)
+              .probeThrough(
+                  findOpenRoute(observer).orElse(List.of(observer.address())),
+                  node.address(),
+                  node.startId(),
+                  durationNanos)
               .thenAccept(
                   result -> {
                     suspicion.pendingObserverCount--;
@@ -172,7 +175,9 @@ final class FailureDetector {
   /** Prefers recently heard servers, since many may fail together, and then connected ones. */
   private List<NodeInfo> chooseObservers(NodeInfo suspect) {
     List<NodeInfo> candidates = listCandidates(suspect);
-    if (candidates.stream().anyMatch(this::isResponsive)) { candidates.removeIf(server -> !isResponsive(server)); }
+    if (candidates.stream().anyMatch(this::isResponsive)) {
+      candidates.removeIf(server -> !isResponsive(server));
+    }
     NodeInfo successfulObserver = successfulObservers.remove(suspect.id());
     candidates.sort(
         Comparator.<NodeInfo, Boolean>comparing(server -> !server.equals(successfulObserver))
@@ -180,23 +185,40 @@ final class FailureDetector {
     // Beyond the minimum, only observers that need no new connection are asked.
     long connectedCount =
         candidates.stream().filter(this::isConnected).limit(2L * Tuning.OBSERVER_COUNT).count();
-    Stream<NodeInfo> preferred = candidates.stream().filter(server -> server.equals(successfulObserver) || findOpenRoute(server).isPresent());
-return Stream.concat(preferred, candidates.stream()).distinct().limit(Math.max(Tuning.OBSERVER_COUNT, connectedCount)).toList();
-}
+    Stream<NodeInfo> preferred =
+        candidates.stream()
+            .filter(
+                server -> server.equals(successfulObserver) || findOpenRoute(server).isPresent());
+    return Stream.concat(preferred, candidates.stream())
+        .distinct()
+        .limit(Math.max(Tuning.OBSERVER_COUNT, connectedCount))
+        .toList();
+  }
 
-/** Dialing a hundred observers would starve the leader just after a mass failure. */
-private Optional<List<Peer>> findOpenRoute(NodeInfo observer) {
-if (isConnected(observer) || !hasFixedObservers(observer)) { return Optional.of(List.of(observer.address())); }
-return streamNeighbors(observer).filter(relay -> isConnected(relay) && isResponsive(relay)).findFirst().map(relay -> List.of(relay.address(), observer.address()));
-}
+  /** Dialing a hundred observers would starve the leader just after a mass failure. */
+  private Optional<List<Peer>> findOpenRoute(NodeInfo observer) {
+    if (isConnected(observer) || !hasFixedObservers(observer)) {
+      return Optional.of(List.of(observer.address()));
+    }
+    return streamNeighbors(observer)
+        .filter(relay -> isConnected(relay) && isResponsive(relay))
+        .findFirst()
+        .map(relay -> List.of(relay.address(), observer.address()));
+  }
 
-private Stream<NodeInfo> streamNeighbors(NodeInfo server) {
-return raft.listNeighbors(Voter.of(server)).stream().map(Voter::nodeId).filter(nodeId -> !nodeId.equals(context.replica().getLocalNodeId())).flatMap(nodeId -> context.replica().findNode(nodeId).stream()).filter(NodeInfo::isRunning);
-}
+  private Stream<NodeInfo> streamNeighbors(NodeInfo server) {
+    return raft.listNeighbors(Voter.of(server)).stream()
+        .map(Voter::nodeId)
+        .filter(nodeId -> !nodeId.equals(context.replica().getLocalNodeId()))
+        .flatMap(nodeId -> context.replica().findNode(nodeId).stream())
+        .filter(NodeInfo::isRunning);
+  }
 
-private boolean isResponsive(NodeInfo server) {
-return !isSilent(server) && context.getLoop().nowNanos() - raft.getResponseNanos(server.id()) < context.timeouts().getSuspicionNanos();
-}
+  private boolean isResponsive(NodeInfo server) {
+    return !isSilent(server)
+        && context.getLoop().nowNanos() - raft.getResponseNanos(server.id())
+            < context.timeouts().getSuspicionNanos();
+  }
 
   /**
    * Neighbors are connected to the suspect already. Their fixed order lets probes share messages.

@@ -118,10 +118,17 @@ final class LoadTable {
         && nowNanos >= Objects.requireNonNull(tasks.get(load.task())).recoveryEndNanos();
   }
 
-  /** Returns whether more tasks on other nodes than one step moves have been late since they moved. */
-boolean areOtherNodesRecovering(String nodeId) {
-return tasks.values().stream().filter(task -> !task.hasRecovered() && !task.nodeId().equals(nodeId) && isLate(task.load())).count() > nodeLoads.size() / Tuning.NODES_PER_MOVE;
-}
+  /**
+   * Returns whether more tasks on other nodes than one step moves have been late since they moved.
+   */
+  boolean areOtherNodesRecovering(String nodeId) {
+    return tasks.values().stream()
+            .filter(
+                task ->
+                    !task.hasRecovered() && !task.nodeId().equals(nodeId) && isLate(task.load()))
+            .count()
+        > nodeLoads.size() / Tuning.NODES_PER_MOVE;
+  }
 
   boolean hasLateCommits(TaskLoad load) {
     return isOutlier(load.commitMillis(), getGroupLoad(load).commitMillis());

@@ -47,7 +47,8 @@ final class Scheduler {
     } else if (context.getLoop().nowNanos() >= rebalanceNanos && !preparer.isPreparing()) {
       rebalanceDeadlineNanos = Long.MAX_VALUE;
       boolean isSparse = context.replica().getServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT;
-placement.rebalanceTasks(isSparse ? Math.min(stepMoveCount, Tuning.MAX_SPARSE_MOVE_COUNT) : stepMoveCount);
+      placement.rebalanceTasks(
+          isSparse ? Math.min(stepMoveCount, Tuning.MAX_SPARSE_MOVE_COUNT) : stepMoveCount);
     }
     Map<TaskId, String> moves =
         preparer.selectDueMoves(

@@ -56,7 +56,7 @@ final class Tuning {
   static final int NODES_PER_MOVE = 16;
 
   /** Among many servers each move opens hundreds of connections, which slows running tasks. */
-static final int MAX_SPARSE_MOVE_COUNT = 8;
+  static final int MAX_SPARSE_MOVE_COUNT = 8;
 
-private Tuning() {}
+  private Tuning() {}
 }

@@ -4,7 +4,8 @@ package dev.gtflow.protocol.cluster;
  * One sample of a running task, from which the controller judges its node.
  *
  * @param inputLagMillis how long its input waits at producers; 0 while receivers hold it back
- * @param commitMillis the longest time that a recent checkpoint took to become durable; 0 if it wrote none
+ * @param commitMillis the longest time that a recent checkpoint took to become durable; 0 if it
+ *     wrote none
  * @param busyPermille the share of the time that its thread works
  */
 public record TaskLoad(

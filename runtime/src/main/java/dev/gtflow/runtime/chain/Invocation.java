@@ -19,7 +19,7 @@ final class Invocation {
   private static final int STEPS_PER_YIELD = 256;
 
   final KeyedStore store;
-final KeySampler keySampler = new KeySampler();
+  final KeySampler keySampler = new KeySampler();
 
   /** The keys of the batch that a keyed stage on the call stack is processing, if any. */
   private Object @Nullable [] activeKeys;
@@ -62,7 +62,7 @@ final KeySampler keySampler = new KeySampler();
   /** Makes the first of {@code keys} the active key. */
   void activateKeys(Object[] keys, Codec<Object> keyCodec) {
     keySampler.recordBatch(keys);
-activeKeys = keys;
+    activeKeys = keys;
     activeKeyIndex = 0;
     activeKeyCodec = keyCodec;
   }

@@ -167,9 +167,11 @@ public final class OperatorChain {
   }
 
   /** Returns the most frequent keys with their shares. Any thread may call this. */
-public List<String> describeHotKeys() { return invocation.keySampler.describeHotKeys(); }
+  public List<String> describeHotKeys() {
+    return invocation.keySampler.describeHotKeys();
+  }
 
-/** Returns the counts that the stages report. Any thread may call this. */
+  /** Returns the counts that the stages report. Any thread may call this. */
   public List<RecordCount> getRecordCounts() {
     List<RecordCount> counts = new ArrayList<>();
     runnersByStage.forEach(

@@ -1,8 +1,8 @@
 package dev.gtflow.runtime.host;
-import dev.gtflow.protocol.ingest.ScheduleRules;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.gtflow.protocol.ingest.ScheduleRules;
 import dev.gtflow.runtime.spec.TaskSettings;
 
 /**
@@ -23,7 +23,6 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
 
   private static final long BURST_NANOS_PER_MEMBER = MILLISECONDS.toNanos(4);
 
-
   static CheckpointSchedule computeSchedule(
       TaskSettings settings, int taskCount, int serverCount, int stripeWidth) {
     long baseNanos = settings.sourceCheckpointInterval().toNanos();
@@ -38,6 +37,8 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
             settings.downstreamCheckpointInterval().toNanos());
     long downstreamNanos = baseNanos / Math.max(2, Long.highestOneBit(baseNanos / minNanos));
     return new CheckpointSchedule(
-        sourceNanos, downstreamNanos, (taskCount > ScheduleRules.MAX_NARROW_FAN_OUT ? 2 : 1) * baseNanos / 5);
+        sourceNanos,
+        downstreamNanos,
+        (taskCount > ScheduleRules.MAX_NARROW_FAN_OUT ? 2 : 1) * baseNanos / 5);
   }
 }

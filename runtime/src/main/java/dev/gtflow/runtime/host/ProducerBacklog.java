@@ -1,8 +1,8 @@
 package dev.gtflow.runtime.host;
-import dev.gtflow.protocol.ingest.ScheduleRules;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.protocol.ingest.ScheduleRules;
 import java.util.function.LongSupplier;
 
 /**
@@ -12,7 +12,6 @@ import java.util.function.LongSupplier;
  * journal/checkpoint-intervals.md. Main loop only.
  */
 final class ProducerBacklog {
-
 
   private static final long WINDOW_NANOS = SECONDS.toNanos(1);
 

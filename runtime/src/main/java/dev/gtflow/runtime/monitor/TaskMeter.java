@@ -1,5 +1,4 @@
 package dev.gtflow.runtime.monitor;
-import java.util.concurrent.atomic.AtomicLong;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -7,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.Network;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Measures the {@link TaskLoad} of one epoch. The task's loop writes the volatile fields. */
 public final class TaskMeter {
@@ -20,9 +20,9 @@ public final class TaskMeter {
   private volatile CommitTiming commitTiming = CommitTiming.NONE;
 
   /** Since the last sample. On a lossy link most commits are fast, so the last one shows little. */
-private final AtomicLong longestCommitNanos = new AtomicLong();
+  private final AtomicLong longestCommitNanos = new AtomicLong();
 
-private long sampleNanos;
+  private long sampleNanos;
   private long sampledBusyNanos;
   private long inputNanos = Network.NEVER;
   private long inputBytes;
@@ -40,8 +40,10 @@ private long sampleNanos;
     long totalNanos = busyNanos + workNanos;
     busyNanos = totalNanos;
     stateBytes = usedStateBytes;
-    if (timing.lastEndNanos() != commitTiming.lastEndNanos()) { longestCommitNanos.accumulateAndGet(timing.lastDurationNanos(), Math::max); }
-commitTiming = timing;
+    if (timing.lastEndNanos() != commitTiming.lastEndNanos()) {
+      longestCommitNanos.accumulateAndGet(timing.lastDurationNanos(), Math::max);
+    }
+    commitTiming = timing;
   }
 
   /**
@@ -101,6 +103,6 @@ commitTiming = timing;
                 ? 0
                 : nowNanos - timing.pendingStartNanos());
     nanos = Math.max(nanos, longestCommitNanos.getAndSet(0));
-return nanos <= 0 ? 0 : 1 + NANOSECONDS.toMillis(nanos);
+    return nanos <= 0 ? 0 : 1 + NANOSECONDS.toMillis(nanos);
   }
 }

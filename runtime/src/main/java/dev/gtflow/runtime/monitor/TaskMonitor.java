@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * user code that does not return.
  */
 public final class TaskMonitor {
-private static final int HEAVY_PERMILLE = 800;
+  private static final int HEAVY_PERMILLE = 800;
 
   /** The time of the oldest uncommitted change if there is none. */
   public static final long NO_CHANGE = -1;
@@ -47,7 +47,7 @@ private static final int HEAVY_PERMILLE = 800;
   private final ProducerLags producerLags = new ProducerLags();
   private volatile Supplier<List<RecordCount>> recordCounts = List::of;
   private volatile Supplier<List<EventTimeProgress>> eventTimeProgress = List::of;
-private volatile Supplier<List<String>> hotKeys = List::of;
+  private volatile Supplier<List<String>> hotKeys = List::of;
   private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
 
   public TaskMonitor(TaskSpec spec, SpillFile spillFile, long startNanos) {
@@ -78,9 +78,11 @@ private volatile Supplier<List<String>> hotKeys = List::of;
     return producerLags;
   }
 
-  public void setHotKeys(Supplier<List<String>> threadSafeSource) { hotKeys = threadSafeSource; }
+  public void setHotKeys(Supplier<List<String>> threadSafeSource) {
+    hotKeys = threadSafeSource;
+  }
 
-public void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
+  public void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
     recordCounts = threadSafeSource;
   }
 
@@ -146,8 +148,8 @@ public void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
         commitLagMillis,
         meter.getInputLagMillis(nowNanos),
         meter.getBusyPermille(),
-meter.getBusyPermille() > HEAVY_PERMILLE ? hotKeys.get() : List.of(),
-producerLags.listProducers(
+        meter.getBusyPermille() > HEAVY_PERMILLE ? hotKeys.get() : List.of(),
+        producerLags.listProducers(
             nowNanos,
             ProducerLags.explainLag(stallCause, meter.getBusyPermille(), commitLagMillis)));
   }

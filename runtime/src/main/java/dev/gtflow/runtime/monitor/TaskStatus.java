@@ -34,5 +34,5 @@ public record TaskStatus(
     long lagMillis,
     long inputLagMillis,
     int busyPermille,
-List<String> hotKeys,
+    List<String> hotKeys,
     List<LaggingProducer> laggingProducers) {}

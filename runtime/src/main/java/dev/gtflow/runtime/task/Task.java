@@ -364,7 +364,7 @@ public final class Task implements TaskContext, ChannelContext {
           chain = driver;
           monitor.setRecordCounts(driver::getRecordCounts);
           monitor.setEventTimeProgress(driver.getOperators()::getEventTimeProgress);
-monitor.setHotKeys(driver.getOperators()::describeHotKeys);
+          monitor.setHotKeys(driver.getOperators()::describeHotKeys);
           executeOnMainLoop(() -> host.addChainGauges(driver.getStore(), driver::getRecordCounts));
         });
     created.complete(null);

@@ -7,20 +7,23 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class KeySamplerTest {
-private final KeySampler sampler = new KeySampler();
+  private final KeySampler sampler = new KeySampler();
 
-@Test
-void namesHotKeysOnlyWhileTheyAreHot() {
-recordKeys(index -> index % 2 == 0 ? "first\n" : index % 4 == 1 ? "second" : "key" + index);
-assertThat(sampler.describeHotKeys()).satisfiesExactly(key -> assertThat(key).matches("first\\? \\([45]\\d%\\)"), key -> assertThat(key).startsWith("second ("));
+  @Test
+  void namesHotKeysOnlyWhileTheyAreHot() {
+    recordKeys(index -> index % 2 == 0 ? "first\n" : index % 4 == 1 ? "second" : "key" + index);
+    assertThat(sampler.describeHotKeys())
+        .satisfiesExactly(
+            key -> assertThat(key).matches("first\\? \\([45]\\d%\\)"),
+            key -> assertThat(key).startsWith("second ("));
 
-recordKeys(index -> "key" + index % 1000);
-assertThat(sampler.describeHotKeys()).isEmpty();
-}
+    recordKeys(index -> "key" + index % 1000);
+    assertThat(sampler.describeHotKeys()).isEmpty();
+  }
 
-private void recordKeys(IntFunction<String> keyFactory) {
-for (int start = 0; start < 200_000; start += 16) {
-sampler.recordBatch(IntStream.range(start, start + 16).mapToObj(keyFactory).toArray());
-}
-}
+  private void recordKeys(IntFunction<String> keyFactory) {
+    for (int start = 0; start < 200_000; start += 16) {
+      sampler.recordBatch(IntStream.range(start, start + 16).mapToObj(keyFactory).toArray());
+    }
+  }
 }

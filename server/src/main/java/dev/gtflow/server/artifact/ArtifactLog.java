@@ -75,7 +75,9 @@ final class ArtifactLog {
         List.of(),
         0,
         0,
-        0, List.of(), List.of());
+        0,
+        List.of(),
+        List.of());
   }
 
   void close() {

@@ -165,18 +165,25 @@ final class JobSummarizer {
   }
 
   /** Names the keys that overload a task, which more partitions would not relieve. */
-List<String> listHotKeyWarnings(JobSummary summary) {
-List<String> warnings = new ArrayList<>();
-for (TaskSummary task : summary.tasks()) {
-TaskStatus status = statuses.get(new TaskId(job.id(), task.group(), task.partition()));
-if (status != null && !status.hotKeys().isEmpty()) {
-warnings.add("%s: task %s of job %s works %d%% of the time; its hottest keys are %s".formatted(task.node(), task.name(), job.name(), status.busyPermille() / 10, String.join(", ", status.hotKeys())));
-}
-}
-return warnings;
-}
+  List<String> listHotKeyWarnings(JobSummary summary) {
+    List<String> warnings = new ArrayList<>();
+    for (TaskSummary task : summary.tasks()) {
+      TaskStatus status = statuses.get(new TaskId(job.id(), task.group(), task.partition()));
+      if (status != null && !status.hotKeys().isEmpty()) {
+        warnings.add(
+            "%s: task %s of job %s works %d%% of the time; its hottest keys are %s"
+                .formatted(
+                    task.node(),
+                    task.name(),
+                    job.name(),
+                    status.busyPermille() / 10,
+                    String.join(", ", status.hotKeys())));
+      }
+    }
+    return warnings;
+  }
 
-/** Names the task at which input waits longest, unless a stall explains that already. */
+  /** Names the task at which input waits longest, unless a stall explains that already. */
   Optional<String> findLagWarning(JobSummary summary) {
     if (summary.stallCause() != null) {
       return Optional.empty();

@@ -131,7 +131,7 @@ public final class StatusService {
       JobSummary summary = summarizer.summarizeJob();
       jobs.add(summary);
       summarizer.findLagWarning(summary).ifPresent(warnings::add);
-warnings.addAll(summarizer.listHotKeyWarnings(summary));
+      warnings.addAll(summarizer.listHotKeyWarnings(summary));
     }
     boolean hasMajority =
         control
