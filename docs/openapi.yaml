@@ -64,6 +64,34 @@ paths:
                   records: { type: array, items: {} }
                   cursor: { type: string }
         default: { $ref: "#/components/responses/Error" }
+  /v1/jobs/{job}/stages/{stage}/state/{key}:
+    parameters:
+      - { name: job, in: path, required: true, schema: { type: string } }
+      - { name: stage, in: path, required: true, schema: { type: string } }
+      - { name: key, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getState
+      summary: The key's committed state and timers. Needs the administration token.
+      responses: &stateResponses
+        "200":
+          description: The members version, state and timers, after any change.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: replaceState
+      summary: Replaces them. 409 state_changed if the body has an outdated version; 504 if the outcome is unknown.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object }
+      responses: *stateResponses
+    delete:
+      operationId: deleteState
+      summary: Deletes them.
+      responses: *stateResponses
   /v1/status:
     get:
       operationId: getStatus

@@ -38,6 +38,7 @@ import picocli.CommandLine.Option;
       FlushCommand.class,
       ReadCommand.class,
       StatusCommand.class,
+      StateCommand.class,
       TrimCommand.class,
       SalvageCommand.class,
       ProducersCommand.class,

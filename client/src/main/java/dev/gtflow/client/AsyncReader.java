@@ -219,6 +219,14 @@ public final class AsyncReader {
               cursor -> cursor.checkSink(routes.getClusterId(), routes.getJobId(), sinkName));
       if (!current.equals(sink)) {
         history.checkPartitions(current);
+        int partitionCount = current.getCurrentGeneration().partitionCount();
+        if (options.partitions().stream()
+            .anyMatch(partition -> partition < 0 || partition >= partitionCount)) {
+          throw new RequestException(
+              ReadRequest.UNKNOWN_SINK,
+              "sink \"%s\" has the partitions 0 to %d, not %s"
+                  .formatted(sinkName, partitionCount - 1, options.partitions()));
+        }
         // End offsets that were confirmed before a repartitioning are not final.
         sink = current;
         conversion = new SinkConversion(current.schema(), routes.listSchemaChanges(sinkName));
@@ -265,9 +273,16 @@ public final class AsyncReader {
   private void startGeneration() {
     cancelFetches();
     if (!isAtEnd()) {
-      routes
-          .listTasks(getGeneration().groupId())
+      routes.listTasks(getGeneration().groupId()).stream()
+          .filter(
+              task ->
+                  options.partitions().isEmpty() || options.partitions().contains(task.partition()))
           .forEach(task -> unfinishedPartitions.add(new Partition(task)));
+      if (unfinishedPartitions.isEmpty()) {
+        generationIndex++;
+        startGeneration();
+        return;
+      }
       unfinishedPartitions.forEach(this::fetchRecords);
     }
   }

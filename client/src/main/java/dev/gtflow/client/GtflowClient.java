@@ -21,6 +21,7 @@ import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.TlsSettings;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -205,6 +206,11 @@ public final class GtflowClient implements AutoCloseable {
         routes ->
             new ProducerIds(routes, routes.getSource(sourceName))
                 .exchangeBookmark(producerId, Optional.empty()));
+  }
+
+  /** Returns a cursor before every record that was committed at or after {@code time}. */
+  public Cursor findCursor(String jobName, String sinkName, Instant time) {
+    return callWithRoutes(jobName, routes -> TimeCursors.findCursor(routes, sinkName, time));
   }
 
   /** Returns what non-blocking producers and readers need, for use on the main loop. */

@@ -3,6 +3,7 @@ package dev.gtflow.server;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.control.ControlPlane;
 import dev.gtflow.control.time.ClockService;
+import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
@@ -11,6 +12,7 @@ import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.forward.ForwardingService;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.host.TaskHost;
@@ -31,6 +33,7 @@ import dev.gtflow.server.backup.BackupService;
 import dev.gtflow.server.backup.BookmarkPlugin;
 import dev.gtflow.server.backup.CopyableLogs;
 import dev.gtflow.server.identity.IdentityService;
+import dev.gtflow.server.inspect.StateService;
 import dev.gtflow.server.relay.RelayPlugin;
 import dev.gtflow.server.status.SelfCheck;
 import dev.gtflow.server.status.StatusCollector;
@@ -166,6 +169,12 @@ public final class Node {
                       control::isConnected)
                   .start();
               adminService.start();
+              services
+                  .messenger()
+                  .serve(
+                      AccessState.class,
+                      Permission.ADMIN,
+                      (peer, request) -> createStateService().accessState(request));
               BackupService.serveRequests(
                   services, control.getLogCatalog(), logs, adminService::refreshView);
             },
@@ -184,6 +193,10 @@ public final class Node {
 
   public ControlPlane getControl() {
     return control;
+  }
+
+  public StateService createStateService() {
+    return new StateService(services);
   }
 
   public Storage getStorage() {

@@ -19,6 +19,7 @@ import dev.gtflow.server.http.HttpRoute;
 import dev.gtflow.server.http.HttpServer;
 import dev.gtflow.server.http.NodeEndpoints;
 import dev.gtflow.server.http.RecordEndpoints;
+import dev.gtflow.server.http.StateEndpoints;
 import dev.gtflow.storage.StorageSettings;
 import io.netty.handler.ssl.ClientAuth;
 import java.io.IOException;
@@ -162,6 +163,7 @@ public final class NodeProcess {
                     node.getMetrics())
                 .listRoutes());
     routes.addAll(DashboardFiles.listRoutes());
+    routes.addAll(new StateEndpoints(node.createStateService()).listRoutes());
     routes.addAll(new RecordEndpoints(environment, node.getConnection()).listRoutes());
     TlsSettings tls = network.tls();
     return new HttpServer(

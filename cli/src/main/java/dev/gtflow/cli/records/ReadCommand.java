@@ -19,7 +19,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +71,20 @@ public final class ReadCommand implements Callable<Integer> {
       description =
           "Pass the records to this shell command, and move the cursor when it exits with 0.")
   private @Nullable String commandLine;
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description =
+          "Without a saved cursor, start at this commit time, such as 2027-01-31T00:00:00Z.")
+  private @Nullable Instant startTime;
+
+  @Option(
+      names = "--partitions",
+      split = ",",
+      paramLabel = "N",
+      description = "Read only these partitions.")
+  private Set<Integer> partitions = new TreeSet<>();
 
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
   private volatile boolean isStopRequested;
@@ -134,7 +151,16 @@ public final class ReadCommand implements Callable<Integer> {
       throws IOException {
     try (GtflowClient client = GtflowClient.connect(config);
         SinkReader reader =
-            client.openReader(jobName, sinkName, new ReaderOptions(isFollowing, start))) {
+            client.openReader(
+                jobName,
+                sinkName,
+                new ReaderOptions(
+                    isFollowing,
+                    start.or(
+                        () ->
+                            Optional.ofNullable(startTime)
+                                .map(time -> client.findCursor(jobName, sinkName, time))),
+                    partitions))) {
       Runtime.getRuntime().addShutdownHook(new Thread(this::stopAfterBatch));
       loop.readRecords(reader);
     } finally {

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Deletes the records of a sink that a reader has passed. */
-@Command(name = "trim", description = "Deletes a sink's records before a cursor, in whole blocks.")
+@Command(name = "trim", description = "Deletes a sink's records before a cursor.")
 public final class TrimCommand implements Callable<Integer> {
   @Mixin private ClientOptions clientOptions;
 

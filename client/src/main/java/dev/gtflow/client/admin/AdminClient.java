@@ -1,5 +1,6 @@
 package dev.gtflow.client.admin;
 
+import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.ClusterStatus;
@@ -137,6 +138,18 @@ public final class AdminClient {
   /** Ends a rolling upgrade of gtflow. No node can return to the previous release afterwards. */
   public CompletableFuture<Void> finalizeUpgrade() {
     return runOperation(CHANGE_TIMEOUT, FinalizeUpgrade::new);
+  }
+
+  public CompletableFuture<AccessState.Response> accessState(AccessState request) {
+    return caller.callAnyServer(
+        STATUS_TIMEOUT,
+        server ->
+            caller
+                .callServer(server, request, AccessState.Response.class)
+                .exceptionally(
+                    cause -> {
+                      throw request.convertFailure(cause);
+                    }));
   }
 
   private CompletableFuture<JobVersion> findJob(String name) {

@@ -6,7 +6,7 @@ import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.route.TaskResponse;
 import java.util.Optional;
 
-/** Allows a sink partition to delete the records before {@code offset}, in whole blocks. */
+/** Allows a sink partition to delete the records before {@code offset}. */
 @MessageType(id = 421)
 public record TrimRequest(TaskId task, String sinkName, long offset, Optional<Integer> historyId)
     implements Message {

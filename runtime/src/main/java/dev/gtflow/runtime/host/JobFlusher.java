@@ -10,6 +10,7 @@ import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.OwnerCalls;
 import dev.gtflow.runtime.node.TaskErrors;
@@ -53,6 +54,12 @@ final class JobFlusher {
   }
 
   void start() {
+    services
+        .messenger()
+        .serve(
+            KeyImage.Request.class,
+            Permission.NODE,
+            (peer, request) -> tasks.callTask(request.task(), task -> task.accessState(request)));
     services
         .messenger()
         .serve(

@@ -9,6 +9,7 @@ import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -21,11 +22,17 @@ final class SinkHistory {
   private static final WireFormat<Update> FORMAT = WireFormat.of(Update.class);
 
   /** The end of a sink's checkpoint section. Only a snapshot repeats earlier runs. */
-  record Update(long lastWriteMillis, long deletedOffset, List<HistoryRun> runs) {}
+  record Update(
+      long lastWriteMillis,
+      long deletedOffset,
+      List<HistoryRun> runs,
+      Map<Long, Long> offsetsByCommitMillis) {}
 
   private final LongSupplier steadyMillis;
   private final int ownHistoryId;
   private final NavigableMap<Long, HistoryRun> runsByFirstOffset = new TreeMap<>();
+  private final CommitTimes commitTimes = new CommitTimes();
+  private Map<Long, Long> unwrittenCommit = Map.of();
   private long lastWriteMillis;
   private long deletedOffset;
   private @Nullable CompletableFuture<Void> unwrittenChange;
@@ -53,6 +60,10 @@ final class SinkHistory {
     return lastWriteMillis;
   }
 
+  long findOffset(long commitMillis) {
+    return commitTimes.findOffset(commitMillis);
+  }
+
   long getDeletedOffset() {
     return deletedOffset;
   }
@@ -60,6 +71,7 @@ final class SinkHistory {
   /** Hides the records before {@code offset}. That becomes durable with the next section. */
   void hideRecords(long offset) {
     deletedOffset = Math.max(deletedOffset, offset);
+    commitTimes.removeEntriesUpTo(deletedOffset);
     runsByFirstOffset.headMap(getRunBefore(deletedOffset).firstOffset()).clear();
   }
 
@@ -77,8 +89,9 @@ final class SinkHistory {
   }
 
   /** Notes that this epoch checkpoints records from {@code firstOffset} on. */
-  void recordWrite(long firstOffset) {
-    advanceTimestamp();
+  void recordWrite(long firstOffset, long endOffset) {
+    commitTimes.addCommit(advanceTimestamp(), endOffset);
+    unwrittenCommit = Map.of(lastWriteMillis, endOffset);
     if (runsByFirstOffset.lastEntry().getValue().historyId() != ownHistoryId) {
       addRun(new HistoryRun(firstOffset, ownHistoryId));
     }
@@ -113,7 +126,9 @@ final class SinkHistory {
         new Update(
             lastWriteMillis,
             deletedOffset,
-            List.copyOf(runsByFirstOffset.tailMap(startOffset).values())));
+            List.copyOf(runsByFirstOffset.tailMap(startOffset).values()),
+            startOffset == 0 ? commitTimes.getEntries() : unwrittenCommit));
+    unwrittenCommit = Map.of();
     CompletableFuture<Void> written = unwrittenChange;
     unwrittenChange = null;
     return written == null ? () -> {} : () -> written.complete(null);
@@ -124,6 +139,7 @@ final class SinkHistory {
     Update update = FORMAT.read(reader);
     lastWriteMillis = update.lastWriteMillis();
     update.runs().forEach(this::addRun);
+    update.offsetsByCommitMillis().forEach(commitTimes::addCommit);
     hideRecords(update.deletedOffset());
   }
 

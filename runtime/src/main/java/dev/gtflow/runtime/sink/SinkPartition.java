@@ -148,7 +148,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
             writer.listPendingBlocksAfter(startOffset),
             tail.listChunksAfter(Math.max(startOffset, writer.getEndOffset())));
     if (sealedOffset > checkpointedOffset) {
-      history.recordWrite(checkpointedOffset);
+      history.recordWrite(checkpointedOffset, sealedOffset);
     }
     WireWriter trailer = new WireWriter();
     Runnable onHistoryDurable =

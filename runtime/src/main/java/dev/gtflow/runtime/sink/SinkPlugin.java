@@ -5,6 +5,7 @@ import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.read.FindOffset;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.TrimRequest;
 import dev.gtflow.protocol.rpc.Messenger;
@@ -81,9 +82,24 @@ public final class SinkPlugin implements TaskPlugin {
               Sinks.class,
               sinks -> {
                 SinkReadService service = sinks.getSink(request.sinkName()).readService();
-                service.expireRetiredRecords(cutoffMillis);
+                service.hideExpiredRecords(cutoffMillis);
                 return service.handleRequest(request);
               });
+        });
+    messenger.serve(
+        FindOffset.class,
+        Permission.READ,
+        (sender, request) -> {
+          long steadyMillis =
+              request.timeMillis()
+                  + services.clock().getSteadyMillis()
+                  - services.clock().getTimeMillis();
+          return router.call(
+              request.task(),
+              Sinks.class,
+              sinks ->
+                  CompletableFuture.completedFuture(
+                      sinks.getSink(request.sinkName()).readService().findOffset(steadyMillis)));
         });
     messenger.serve(
         TrimRequest.class,

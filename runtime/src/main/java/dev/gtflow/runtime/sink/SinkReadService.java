@@ -1,7 +1,10 @@
 package dev.gtflow.runtime.sink;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.EncodedChunk;
+import dev.gtflow.protocol.read.FindOffset;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.TrimRequest;
 import dev.gtflow.runtime.route.OffsetWaiters;
@@ -14,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 final class SinkReadService {
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
   private static final int MAX_WAIT_MILLIS = 60_000;
+  private static final long TRIM_CHECKPOINT_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   private final TaskContext context;
   private final String sinkName;
@@ -43,26 +47,47 @@ final class SinkReadService {
               checkCursor(request.offset(), request.historyId());
               return context.isRetired() && request.offset() == partition.getCommittedOffset()
                   ? partition.deleteAllRecords()
-                  : partition.trimBlocks(header -> header.endOffset() > request.offset());
+                  : deleteRecordsBefore(request.offset());
             });
   }
 
   /** Deletes the blocks that were written before {@code cutoffMillis}, unless that is under way. */
   void applyRetention(long cutoffMillis) {
-    expireRetiredRecords(cutoffMillis);
+    hideExpiredRecords(cutoffMillis);
     if (retention.isDone()) {
       retention = partition.trimBlocks(header -> header.createdMillis() >= cutoffMillis);
     }
   }
 
   /** A retired partition must be empty before its successors delete their first records. */
-  void expireRetiredRecords(long cutoffMillis) {
+  void hideExpiredRecords(long cutoffMillis) {
     SinkHistory history = partition.getHistory();
     if (context.isRetired()
         && history.getDeletedOffset() < partition.getCommittedOffset()
         && history.getLastWriteMillis() < cutoffMillis) {
       retention = partition.deleteAllRecords();
+    } else {
+      history.hideRecords(findCommittedOffset(cutoffMillis));
     }
+  }
+
+  FindOffset.Response findOffset(long steadyMillis) {
+    long offset = findCommittedOffset(steadyMillis);
+    return new FindOffset.Response(context.getEpoch(), offset == 0 ? ReadRequest.EARLIEST : offset);
+  }
+
+  private long findCommittedOffset(long steadyMillis) {
+    return Math.min(
+        partition.getHistory().findOffset(steadyMillis), partition.getCommittedOffset());
+  }
+
+  /** A trim must also return if the task cannot checkpoint, as on full disks. */
+  private CompletableFuture<Void> deleteRecordsBefore(long offset) {
+    CompletableFuture<Void> hidden = partition.getHistory().deleteRecords(offset).copy();
+    context.requestCheckpoint();
+    context.getLoop().schedule(TRIM_CHECKPOINT_TIMEOUT_NANOS, () -> hidden.complete(null));
+    return CompletableFuture.allOf(
+        hidden, partition.trimBlocks(header -> header.endOffset() > offset));
   }
 
   /** A superseded owner's end is too low, so it must neither report it nor refuse a cursor. */

@@ -10,6 +10,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.channel.ChannelContext;
 import dev.gtflow.runtime.channel.ForwardingCommitter;
@@ -32,6 +33,7 @@ import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -403,6 +405,27 @@ public final class Task implements TaskContext, ChannelContext {
             source -> index -> loop.callMainLoopNow(() -> host.readImportedPage(source, index)),
             this::createMigrationStore)
         .importState();
+  }
+
+  /** Completes when a durable checkpoint covers the state that it returns. */
+  public CompletableFuture<KeyImage.Response> accessState(KeyImage.Request request) {
+    if (commits == null || chain == null || !isProcessing()) {
+      throw createNotProcessingError();
+    }
+    if (!phase.isOpen()) {
+      throw TaskErrors.createUnavailableError(spec.id(), "is being reconfigured");
+    }
+    KeyImage.Response response =
+        KeyImage.accessImage(
+            chain.getStore(), spec.plan().graph().getStage(request.stageName()), request);
+    if (request.replacement().isPresent()) {
+      LOG.warn(
+          "an administrator replaces the state of key 0x{} in stage {} of job {}",
+          HexFormat.of().formatHex(request.key().toArray()),
+          request.stageName(),
+          spec.job().name());
+    }
+    return commits.flush().thenCombine(confirmOwnership(), (committed, confirmed) -> response);
   }
 
   private KeyedStore createMigrationStore() {

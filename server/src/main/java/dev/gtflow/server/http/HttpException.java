@@ -1,6 +1,7 @@
 package dev.gtflow.server.http;
 
 import dev.gtflow.protocol.net.RequestException;
+import java.util.Map;
 
 /** A refused request, with the status and stable code of its error response. */
 public final class HttpException extends RequestException {
@@ -15,5 +16,14 @@ public final class HttpException extends RequestException {
 
   HttpReply toReply() {
     return HttpReply.createError(status, getCode(), getMessage());
+  }
+
+  /** Gives {@code failure} the status of its code, if it has one. */
+  static RequestException convertFailure(
+      RequestException failure, Map<String, Integer> statusByCode) {
+    Integer status = statusByCode.get(failure.getCode());
+    return status == null
+        ? failure
+        : new HttpException(status, failure.getCode(), failure.getMessage());
   }
 }

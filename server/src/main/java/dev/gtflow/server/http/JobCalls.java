@@ -55,10 +55,7 @@ record JobCalls(ClusterConnection connection) {
                     failure.getMessage()
                         + ", and this cluster never had a job; deploy it, or check that the servers' volumes are mounted");
               }
-              Integer status = STATUS_BY_CODE.get(failure.getCode());
-              throw status == null
-                  ? failure
-                  : new HttpException(status, failure.getCode(), failure.getMessage());
+              throw HttpException.convertFailure(failure, STATUS_BY_CODE);
             });
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.client.Cursor;
+import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.runtime.spec.TaskSettings;
@@ -101,6 +102,50 @@ class MigrationTest {
           .endsWith(new SumJob.Sum("all", 3));
       upgradeJob(cluster, new UpgradeOptions(Map.of(), Map.of(), true).withDataLoss());
     }
+  }
+
+  @Test
+  void copiesReplacesAndDeletesAKeysStateDurably() {
+    AdminCluster cluster = deployEvolvingJob();
+    sendRound(cluster);
+    String first = accessState(cluster, Optional.empty());
+    String line = "{\"key\":\"a\",\"number\":1,\"status\":\"OPEN\"}";
+    assertThat(first)
+        .endsWith(
+            "\"state\":{\"row\":{\"COUNT\":1},\"last\":%1$s,\"list\":[%1$s],\"map\":[[1,%1$s]]},\"timers\":{\"(default)\":null,\"due\":4000000000000}}"
+                .formatted(line));
+    sendRound(cluster);
+    String second = accessState(cluster, Optional.empty());
+    String unconditional = first.replaceFirst("\"version\":\"\\w+\",", "");
+    assertThatThrownBy(() -> accessState(cluster, Optional.of(first)))
+        .hasMessageContaining("has changed");
+    assertThatThrownBy(
+            () ->
+                accessState(
+                    cluster, Optional.of(unconditional.replace("[[1,", "[[1," + line + "],[1,"))))
+        .hasMessageContaining("two entries");
+    assertThatThrownBy(
+            () -> accessState(cluster, Optional.of(unconditional.replace("list", "lsit"))))
+        .hasMessageContaining("expected");
+    assertThat(accessState(cluster, Optional.empty())).hasSameSizeAs(second);
+
+    assertThat(accessState(cluster, Optional.of(unconditional))).isEqualTo(first);
+    Stream.of("a", "b", "c").forEach(cluster::restartNode);
+    sendRound(cluster);
+    accessState(cluster, Optional.of("{}"));
+    sendRound(cluster);
+    assertThat(cluster.readSink("out", V1.Line.class))
+        .filteredOn(record -> record.key().equals("a"))
+        .extracting(V1.Line::number)
+        .containsExactly(1, 2, 2, 1);
+  }
+
+  private static String accessState(AdminCluster cluster, Optional<String> replacement) {
+    return cluster
+        .awaitResult(
+            cluster.admin.accessState(
+                new AccessState(AdminCluster.JOB, "number", "a", replacement)))
+        .json();
   }
 
   private static AdminCluster deployEvolvingJob() {

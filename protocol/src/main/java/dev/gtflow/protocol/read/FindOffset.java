@@ -1,0 +1,16 @@
+package dev.gtflow.protocol.read;
+
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.MessageType;
+import dev.gtflow.protocol.route.TaskResponse;
+
+/**
+ * Asks a sink partition for an offset that precedes every record committed at or after a cluster
+ * time.
+ */
+@MessageType(id = 614)
+public record FindOffset(TaskId task, String sinkName, long timeMillis) implements Message {
+  /** The offset is {@link ReadRequest#EARLIEST} if no stored record is known to be older. */
+  public record Response(long taskEpoch, long offset) implements TaskResponse {}
+}

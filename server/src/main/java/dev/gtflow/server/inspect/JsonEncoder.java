@@ -1,0 +1,80 @@
+package dev.gtflow.server.inspect;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.internal.evolution.ScalarText;
+import java.util.List;
+import java.util.Map;
+
+/** Encodes JSON of the form that {@code read} prints. An omitted optional, list or map is empty. */
+final class JsonEncoder {
+  private JsonEncoder() {}
+
+  /** Writes the field form, or throws {@link IllegalArgumentException}. */
+  static void writeValue(Schema schema, JsonNode value, Encoder target) {
+    List<Schema> parts = schema.fields().stream().map(Schema.Field::schema).toList();
+    List<String> names = schema.fields().stream().map(Schema.Field::name).toList();
+    switch (schema.kind()) {
+      case OPTIONAL -> {
+        boolean isPresent = !value.isNull() && !value.isMissingNode();
+        target.writeBoolean(isPresent);
+        if (isPresent) {
+          writeValue(
+              parts.get(0),
+              parts.get(0).kind() == Schema.Kind.OPTIONAL ? value.required(0) : value,
+              target);
+        }
+      }
+      case LIST -> {
+        requireForm(value.isArray() || value.isMissingNode(), schema, value);
+        target.writeUnsigned(value.size());
+        value.forEach(element -> writeValue(parts.get(0), element, target));
+      }
+      case MAP -> {
+        requireForm(value.isArray() || value.isObject() || value.isMissingNode(), schema, value);
+        target.writeUnsigned(value.size());
+        for (Map.Entry<String, JsonNode> entry : value.properties()) {
+          ScalarText.writeValue(parts.get(0), entry.getKey(), target);
+          writeValue(parts.get(1), entry.getValue(), target);
+        }
+        for (JsonNode pair : value.isArray() ? value : MissingNode.getInstance()) {
+          writeValue(parts.get(0), pair.required(0), target);
+          writeValue(parts.get(1), pair.required(1), target);
+        }
+      }
+      case RECORD -> {
+        requireForm(
+            (value.isObject() || value.isMissingNode())
+                && value.properties().stream().allMatch(member -> names.contains(member.getKey())),
+            schema,
+            value);
+        schema
+            .fields()
+            .forEach(field -> writeValue(field.schema(), value.path(field.name()), target));
+      }
+      case UNION -> {
+        int ordinal =
+            value.isObject() && value.size() == 1 ? names.indexOf(value.fieldNames().next()) : -1;
+        requireForm(ordinal >= 0, schema, value);
+        target.writeUnsigned(ordinal);
+        writeValue(parts.get(ordinal), value.path(names.get(ordinal)), target);
+      }
+      default -> {
+        requireForm(value.isValueNode() && !value.isNull(), schema, value);
+        ScalarText.writeValue(schema, value.asText(), target);
+      }
+    }
+  }
+
+  private static void requireForm(boolean isValid, Schema schema, JsonNode value) {
+    if (!isValid) {
+      throw new IllegalArgumentException(
+          "expected "
+              + schema.describeStructure()
+              + ", got "
+              + (value.isMissingNode() ? "no value" : value));
+    }
+  }
+}
