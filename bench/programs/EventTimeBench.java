@@ -35,6 +35,7 @@ public final class EventTimeBench implements Job {
   record Count(String device, long count) {}
 
   private static final int GATEWAY_COUNT = 300;
+  private static final int HOP_COUNT = 4;
   private static final Duration WINDOW = Duration.ofSeconds(10);
   private static final Key<String> DEVICE = Key.ofString("device");
   private static final RecordFormat<Line> FORMAT = RecordFormat.ofJson(Line.class);
@@ -69,12 +70,15 @@ public final class EventTimeBench implements Job {
                         "join", table, Line::device, FORMAT.getCodec(), (line, version) -> line);
             yield joined.keyBy(DEVICE, Line::device);
           }
-          case "tumbling", "days", "sessions" -> lines;
+          case "tumbling", "hopping", "days", "sessions" -> lines;
           default -> throw new IllegalArgumentException("unknown operator " + operator);
         };
     var counts =
         switch (operator) {
           case "sessions" -> input.aggregateSessions("count", WINDOW, count);
+          case "hopping" ->
+              input.aggregateWindows(
+                  "count", EventWindows.ofHopping(WINDOW.multipliedBy(HOP_COUNT), WINDOW), count);
           case "days" ->
               input.aggregateWindows(
                   "count", EventWindows.ofDays(ZoneId.of("Europe/Berlin")), count);
@@ -101,7 +105,7 @@ public final class EventTimeBench implements Job {
             });
   }
 
-  /** Sends periods of 5 s, each followed by marks, and measures all but the first two. */
+  /** Sends periods of 5 s, each followed by marks, and measures those after a warm-up. */
   public static final class Load {
     private static final int PERIOD_SECONDS = 5;
     private static final int WARMUP_COUNT = Integer.getInteger("warmup", 2);
@@ -179,6 +183,7 @@ public final class EventTimeBench implements Job {
     private static List<Long> readCloseTimes(GtflowClient client, String job) {
       List<Long> closeNanos = new ArrayList<>();
       long total = 0;
+      long periodTotal = PERIOD_RECORD_COUNT * (job.equals("hopping") ? HOP_COUNT : 1);
       try (SinkReader reader = client.openReader(job, "out", ReaderOptions.FOLLOW)) {
         while (closeNanos.size() < PERIOD_COUNT) {
           total +=
@@ -186,12 +191,12 @@ public final class EventTimeBench implements Job {
                   .flatMap(batch -> batch.decode(COUNTS).stream())
                   .mapToLong(Count::count)
                   .sum();
-          while (total >= (closeNanos.size() + 1) * PERIOD_RECORD_COUNT) {
+          while (total >= (closeNanos.size() + 1) * periodTotal) {
             closeNanos.add(System.nanoTime());
           }
         }
       }
-      if (total != PERIOD_COUNT * PERIOD_RECORD_COUNT) {
+      if (total != PERIOD_COUNT * periodTotal) {
         throw new IllegalStateException(
             "the results count " + total + " records, which is more than were sent");
       }

@@ -33,7 +33,8 @@ public final class SinkReader implements AutoCloseable {
    * Returns the next batch, or empty after {@code timeout} or at the end. Node failures only delay
    * it.
    *
-   * @throws RequestException if the job was deleted or the cursor is invalid
+   * @throws dev.gtflow.protocol.net.RequestException if the job was deleted or the cursor is
+   *     invalid
    */
   public Optional<SinkBatch> poll(Duration timeout) {
     if (transferredBatches.isEmpty() || isClosed) {

@@ -18,10 +18,15 @@ public final class EventWindows {
   private final LongUnaryOperator startFunction;
 
   private final LongUnaryOperator endFunction;
+  private final LongUnaryOperator nextStartFunction;
 
-  private EventWindows(LongUnaryOperator startFunction, LongUnaryOperator endFunction) {
+  private EventWindows(
+      LongUnaryOperator startFunction,
+      LongUnaryOperator endFunction,
+      LongUnaryOperator nextStartFunction) {
     this.startFunction = startFunction;
     this.endFunction = endFunction;
+    this.nextStartFunction = nextStartFunction;
   }
 
   /** Returns consecutive windows of {@code size}, aligned to the Unix epoch. */
@@ -38,7 +43,9 @@ public final class EventWindows {
           "size %s must be from 1 to %d times hop %s".formatted(size, MAX_WINDOWS_PER_RECORD, hop));
     }
     return new EventWindows(
-        time -> time - Math.floorMod(time, hopMillis), start -> Math.addExact(start, sizeMillis));
+        time -> time - Math.floorMod(time, hopMillis),
+        start -> Math.addExact(start, sizeMillis),
+        start -> start + hopMillis);
   }
 
   /** Returns the calendar days of {@code zone}, whose length changes with daylight saving time. */
@@ -61,6 +68,11 @@ public final class EventWindows {
     return endFunction.applyAsLong(startMillis);
   }
 
+  /** Returns the start of the window after the one that starts at {@code startMillis}. */
+  public long getNextStartMillis(long startMillis) {
+    return nextStartFunction.applyAsLong(startMillis);
+  }
+
   private static EventWindows ofCalendar(
       ZoneId zone, ChronoUnit unit, UnaryOperator<LocalDate> toFirstDay) {
     LongFunction<LocalDate> toDate =
@@ -73,6 +85,7 @@ public final class EventWindows {
           long end = toEnd.applyAsLong(time);
           return end <= time ? end : toMillis.applyAsLong(toDate.apply(time));
         },
+        toEnd,
         toEnd);
   }
 }

@@ -25,10 +25,11 @@ public final class EventWindowOperator<K, T, A, R> implements OneInputOperator<E
   /** The start of each open window, at the time of its end. */
   private final EventQueue<Long> openWindows;
 
-  /** The windows of the previous event's time, which events often share. */
+  /** The windows of every time in the cached range, which consecutive events usually share. */
   private final List<Window> cachedWindows = new ArrayList<>();
 
-  private long cachedTimeMillis = Long.MIN_VALUE;
+  private long cacheStartMillis;
+  private long cacheEndMillis;
 
   public EventWindowOperator(
       KeyedContext<K> stage,
@@ -91,14 +92,16 @@ public final class EventWindowOperator<K, T, A, R> implements OneInputOperator<E
   }
 
   private List<Window> listWindows(long timeMillis) {
-    if (timeMillis != cachedTimeMillis) {
+    if (timeMillis < cacheStartMillis || timeMillis >= cacheEndMillis) {
       cachedWindows.clear();
-      for (long start = windows.getStartMillis(timeMillis);
-          windows.getEndMillis(start) > timeMillis;
-          start = windows.getStartMillis(start - 1)) {
+      long lastStart = windows.getStartMillis(timeMillis);
+      long start = lastStart;
+      cacheEndMillis = windows.getNextStartMillis(lastStart);
+      for (; windows.getEndMillis(start) > timeMillis; start = windows.getStartMillis(start - 1)) {
         cachedWindows.add(new Window(start, windows.getEndMillis(start), Window.Trigger.COMPLETE));
+        cacheEndMillis = Math.min(cacheEndMillis, windows.getEndMillis(start));
       }
-      cachedTimeMillis = timeMillis;
+      cacheStartMillis = Math.max(lastStart, windows.getEndMillis(start));
     }
     return cachedWindows;
   }

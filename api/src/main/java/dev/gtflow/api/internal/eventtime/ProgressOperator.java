@@ -67,7 +67,9 @@ public final class ProgressOperator<T> implements OneInputOperator<Report<T>> {
 
   /** The runtime calls this after a restore, with each of the task's producers as the key. */
   public void loadProducer() {
-    indexMark(context.getKey(), getMarkMillis(context.getKey()));
+    indexMark(
+        context.getKey(),
+        getMarkMillis(requireNonNull(rule.startMillisByProducer().get(context.getKey()))));
   }
 
   /** Returns the task's producer with the least mark, and that mark. */
@@ -77,13 +79,13 @@ public final class ProgressOperator<T> implements OneInputOperator<Report<T>> {
 
   @Override
   public void process(Report<T> report) {
-    String producer = report.producer();
-    if (!rule.startMillisByProducer().containsKey(producer)) {
+    Long startMillis = rule.startMillisByProducer().get(report.producer());
+    if (startMillis == null) {
       undeclaredCount.add(1);
       report.record().ifPresent(lateRecords::emit);
       return;
     }
-    long markMillis = getMarkMillis(producer);
+    long markMillis = getMarkMillis(startMillis);
     long newMarkMillis =
         report.record().isPresent()
             ? processRecord(report.record().get(), markMillis)
@@ -143,8 +145,7 @@ public final class ProgressOperator<T> implements OneInputOperator<Report<T>> {
         : millis - rule.graceMillis();
   }
 
-  private long getMarkMillis(String producer) {
-    long startMillis = requireNonNull(rule.startMillisByProducer().get(producer));
+  private long getMarkMillis(long startMillis) {
     Long stored = mark.get();
     return stored == null ? startMillis : Math.max(stored, startMillis);
   }
