@@ -91,6 +91,28 @@ class LoadTest {
   }
 
   @Test
+  void stallsMoveNothingWhileMostNodesAreStarved() {
+    TestNode stalled = cluster.listFollowers().get(0);
+    for (int cycle = 0; cycle < 100; cycle++) {
+      cluster.nodes.forEach(node -> node.getProcess().pause());
+      cluster.simulator.runFor(Duration.ofMillis(400));
+      cluster.nodes.forEach(node -> node.getProcess().resume());
+      stalled
+          .getView()
+          .getLocalAssignments()
+          .forEach(
+              owner ->
+                  stalled
+                      .getControl()
+                      .getFailureReporter()
+                      .reportCommitStall(owner.task(), owner.epoch()));
+      cluster.simulator.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(cluster.listEpochs(job)).containsOnly(1L);
+  }
+
+  @Test
   void pausesDuringALongRestoreDoNotRestartIt() {
     reportLoads(cluster, owner -> createLoad(owner, 300, 100, 2000 * MEBIBYTE));
     cluster.simulator.runFor(Duration.ofSeconds(20));

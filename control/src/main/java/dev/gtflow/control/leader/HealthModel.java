@@ -51,6 +51,7 @@ final class HealthModel {
   private final EventLoop loop;
   private final Replica replica;
   private final Timeouts timeouts;
+  private final LoadTable loads;
   private final Map<String, NodeHealth> nodes = new HashMap<>();
 
   /** When the token bucket, which limits confirmations, is full again. */
@@ -59,7 +60,8 @@ final class HealthModel {
   private boolean isQuarantineCommon;
   private boolean isFalseFailoverCommon;
 
-  HealthModel(ControlContext context) {
+  HealthModel(ControlContext context, LoadTable loads) {
+    this.loads = loads;
     loop = context.getLoop();
     replica = context.replica();
     timeouts = context.timeouts();
@@ -88,6 +90,7 @@ final class HealthModel {
     if (observation.isConfirmed
         || observation.lastNanos - observation.firstNanos < delayNanos
         || isCommon(symptom)
+        || (symptom != Symptom.FAULT && areMostNodesStarved())
         || !tryTakeToken()) {
       return false;
     }
@@ -261,6 +264,12 @@ final class HealthModel {
             .toList();
     return affected.size() > Math.max(1, owners.size() / 2)
         && countMachines(affected) > countMachines(owners) / 2;
+  }
+
+  /** Starved nodes show every symptom in turn, and a move would only add to their work. */
+  private boolean areMostNodesStarved() {
+    return 2 * loads.countStarvedNodes()
+        > replica.getNodes().stream().filter(NodeInfo::isRunning).count();
   }
 
   private static long countMachines(List<NodeInfo> nodes) {

@@ -40,7 +40,7 @@ final class HealthMonitor {
     this.reachability = reachability;
     this.proposer = proposer;
     replica = context.replica();
-    model = new HealthModel(context);
+    model = new HealthModel(context, loads);
     slowNodes = new SlowNodeTracker(context, model, loads);
     detector = new FailureDetector(context, raft, prober, model, loads, proposer);
   }
@@ -85,7 +85,13 @@ final class HealthMonitor {
 
   /** Returns whether the stall of {@code owner}'s task has made moves due. */
   boolean addCommitStall(TaskAssignment owner) {
-    return model.reportSymptom(owner.nodeId(), Symptom.COMMIT_STALL);
+    long now = context.getLoop().nowNanos();
+    model.recordSymptom(owner.nodeId(), Symptom.COMMIT_STALL, now, now);
+    // While all disks are overloaded, stalls end by themselves.
+    return model.tryConfirm(
+        owner.nodeId(),
+        Symptom.COMMIT_STALL,
+        loads.areMostCommitsSlowExcept(owner.nodeId()) ? Tuning.RECOVERY_NANOS : 0);
   }
 
   /** Returns whether {@code report} has made moves due. */

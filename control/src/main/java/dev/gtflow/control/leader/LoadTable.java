@@ -27,8 +27,11 @@ final class LoadTable {
   /** The medians over the active tasks of one group. */
   private record GroupLoad(long inputLagMillis, long inputBytesPerSecond, long commitMillis) {
     static GroupLoad of(List<TaskLoad> loads) {
+      // A stalled task reports no lag, which does not mean that it is current.
       return new GroupLoad(
-          computeMedian(loads, TaskLoad::inputLagMillis),
+          computeMedian(
+              loads.stream().filter(load -> load.inputLagMillis() > 0).toList(),
+              TaskLoad::inputLagMillis),
           computeMedian(loads, TaskLoad::inputBytesPerSecond),
           computeMedian(loads, TaskLoad::commitMillis));
     }
@@ -100,6 +103,17 @@ final class LoadTable {
     return (double) report.tasks().size()
         * (double) Math.max(1, medianCpuPercent)
         / (double) (medianTaskCount * report.cpuPercent());
+  }
+
+  long countStarvedNodes() {
+    return nodeLoads.keySet().stream().filter(this::isStarved).count();
+  }
+
+  boolean areMostCommitsSlowExcept(String nodeId) {
+    return computeMedian(
+            tasks.values().stream().filter(task -> !task.nodeId().equals(nodeId)).toList(),
+            task -> task.load().commitMillis())
+        > LoadReporter.NOTICEABLE_DELAY_MILLIS;
   }
 
   boolean isLongPause(long pauseMillis) {
