@@ -39,6 +39,12 @@
     </dependency>
     <dependency>
       <groupId>dev.gtflow</groupId>
+      <artifactId>gtflow-example-invoicing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.gtflow</groupId>
       <artifactId>gtflow-example-word-count</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

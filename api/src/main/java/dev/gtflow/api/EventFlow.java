@@ -55,6 +55,11 @@ public sealed class EventFlow<T, O extends Unordered> permits KeyedEventFlow {
         resultCodec);
   }
 
+  /** Gives up ordering. */
+  public EventFlow<T, Unordered> unordered() {
+    return new EventFlow<>(events.unordered(), codec);
+  }
+
   /** Interleaves two flows. The result is complete as far as both are. */
   public EventFlow<T, Unordered> merge(EventFlow<T, ?> other) {
     return new EventFlow<>(events.merge(other.events), codec);

@@ -118,7 +118,7 @@ public final class Pipeline {
             key,
             format.getCodec(),
             late -> late.writeTo(prefix + "-late", Guarantee.unordered().exactlyOnce()));
-    return new EventFlow<>(events.events.unordered(), events.codec);
+    return events.unordered();
   }
 
   /** Adds a source of encoded records without a key. */

@@ -51,7 +51,8 @@ final class EventTimeJob implements Job {
 
   private record Node(EventFlow<Item, ?> flow, Model model, Key<String> key) {
     KeyedEventFlow<String, Item, ?> keyFlow(Key<String> stageKey) {
-      return flow.keyBy(stageKey, Item::key);
+      // After a map has changed the items' key, their order by the former key is no longer usable.
+      return (stageKey.equals(key) ? flow : flow.unordered()).keyBy(stageKey, Item::key);
     }
   }
 

@@ -94,9 +94,9 @@ class EventTimeJobTest {
     Map<String, AsyncProducer> producers = new TreeMap<>();
     BiConsumer<String, List<String>> sender =
         (source, lines) -> {
-          producers
-              .computeIfAbsent(source, deployment::openProducer)
-              .append(lines.stream().map(Bytes::encodeUtf8).toList());
+          AsyncProducer producer = producers.computeIfAbsent(source, deployment::openProducer);
+          assertThat(simulator.runUntil(producer::hasCapacity, TIMEOUT)).isTrue();
+          producer.append(lines.stream().map(Bytes::encodeUtf8).toList());
           simulator.runFor(Duration.ofMillis(random.nextInt(400)));
         };
     for (int round = 0; round < ROUND_COUNT; round++) {

@@ -22,9 +22,11 @@ import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.state.ValueState;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -87,6 +89,36 @@ class EventTimeTest {
           assertThat(tester.readSink("late", READINGS))
               .extracting(Reading::seconds)
               .containsExactlyInAnyOrder(11L, 28L);
+        });
+  }
+
+  @Test
+  void sortsAFewDelayedRecordsIntoALongBacklog() {
+    Job job =
+        (pipeline, parameters) ->
+            completeReadings(pipeline.readRecords("in", READINGS, GATEWAY))
+                .keyBy(DEVICE, Reading::device)
+                .sortByTime("sort")
+                .writeTo("out", Guarantee.orderedBy(DEVICE).exactlyOnce());
+    SplittableRandom random = new SplittableRandom(1);
+    JobTester.forEachSeed(
+        job,
+        tester -> {
+          List<Long> times = new ArrayList<>(LongStream.range(0, 500).boxed().toList());
+          sendReadings(
+              tester,
+              times.stream().map(time -> new Reading("g", "d", time, 1L)).toArray(Reading[]::new));
+          for (long mark = 0; mark < 500; mark += 50) {
+            for (int count = random.nextInt(16); count > 0; count--) {
+              times.add(random.nextLong(mark, 500));
+              sendReadings(tester, new Reading("g", "d", times.get(times.size() - 1), 1L));
+            }
+            sendReadings(tester, new Reading("g", "", mark + 50, null));
+          }
+
+          assertThat(tester.readSink("out", READINGS))
+              .extracting(Reading::seconds)
+              .isEqualTo(times.stream().sorted().toList());
         });
   }
 
