@@ -19,6 +19,7 @@ import dev.gtflow.protocol.net.RequestException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,12 @@ public final class Producer implements AutoCloseable {
   private static final long HANDOVER_GRID_NANOS = MILLISECONDS.toNanos(50);
   private static final long HANDOVER_LEAD_MILLIS = 20;
 
+  /** From this linger on, there are so many producers that reading their batches takes a while. */
+  private static final long MIN_SPREAD_LINGER_NANOS = MILLISECONDS.toNanos(250);
+
+  private static final int SPREAD_SLOT_COUNT = 3;
+  private static final long SPREAD_SLOT_MILLIS = 35;
+
   private final LoopBridge bridge;
   private final EventLoop loop;
   private final AsyncProducer producer;
@@ -41,6 +48,8 @@ public final class Producer implements AutoCloseable {
   private final SourceTypeChecker typeChecker;
   private final KeyExtractor keyExtractor;
   private final @Nullable ThreadLocal<LineEncoder> lineEncoders;
+  private final long spreadMillis =
+      ThreadLocalRandom.current().nextInt(SPREAD_SLOT_COUNT) * SPREAD_SLOT_MILLIS;
   private final boolean isWide;
   private final int handoverBytes;
   private final long previouslyStoredCount;
@@ -267,8 +276,11 @@ public final class Producer implements AutoCloseable {
    * the nodes' wake-ups. The grid leads the tasks' checkpoints, which fall on round times.
    */
   private long computeHandoverDelayNanos() {
-    long gridNanos = Math.max(1, isWide ? lingerNanos : Math.min(lingerNanos, HANDOVER_GRID_NANOS));
-    long nowNanos = MILLISECONDS.toNanos(System.currentTimeMillis() + HANDOVER_LEAD_MILLIS);
+    boolean isSpread = !isWide && lingerNanos >= MIN_SPREAD_LINGER_NANOS;
+    long gridNanos =
+        Math.max(1, isWide || isSpread ? lingerNanos : Math.min(lingerNanos, HANDOVER_GRID_NANOS));
+    long leadMillis = HANDOVER_LEAD_MILLIS + (isSpread ? spreadMillis : 0);
+    long nowNanos = MILLISECONDS.toNanos(System.currentTimeMillis() + leadMillis);
     return lingerNanos - (nowNanos + lingerNanos) % gridNanos;
   }
 

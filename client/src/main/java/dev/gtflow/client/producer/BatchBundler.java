@@ -1,8 +1,12 @@
 package dev.gtflow.client.producer;
 
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.ingest.BatchBundle;
+import dev.gtflow.protocol.ingest.IngestItems;
 import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +18,24 @@ final class BatchBundler {
   /** With fewer producers, their frames cost less than forwarding would. */
   static final int MIN_SENDER_COUNT = 256;
 
-  private final ProducerSession session;
-  private List<ProduceBatch> batches = new ArrayList<>();
+  private static final int ITEM_HEADER_BYTES = 64;
 
-  private int byteCount;
+  private static final class Builder {
+    final Peer proxy;
+    final TaskId firstTask;
+    final List<Bytes> parts = new ArrayList<>();
+    int byteCount;
+    boolean isUrgent;
+    long lagNanos;
+
+    Builder(Peer proxy, TaskId firstTask) {
+      this.proxy = proxy;
+      this.firstTask = firstTask;
+    }
+  }
+
+  private final ProducerSession session;
+  private @Nullable Builder builder;
   private int peakSenderCount;
   private boolean isSmall;
 
@@ -43,21 +61,41 @@ final class BatchBundler {
 
   /** Adds a batch to the bundle that is sent after the loop's present action. */
   void addBatch(Peer proxy, ProduceBatch batch) {
-    if (batches.isEmpty()) {
-      session.connection.getLoop().execute(() -> sendBundle(proxy));
+    TaskId task = batch.partition().task();
+    if (builder == null
+        || builder.byteCount >= BatchBundle.MAX_RECORD_BYTES
+        || !builder.proxy.equals(proxy)
+        || builder.firstTask.groupId() != task.groupId()) {
+      Builder next = new Builder(proxy, task);
+      builder = next;
+      session.connection.getLoop().execute(() -> sendBundle(next));
     }
-    batches.add(batch);
-    byteCount += batch.batch().records().length();
-    if (byteCount >= BatchBundle.MAX_RECORD_BYTES) {
-      sendBundle(proxy);
-    }
+    WireWriter item = new WireWriter(batch.batch().records().length() + ITEM_HEADER_BYTES);
+    IngestItems.writeBatch(item, batch);
+    WireWriter prefix = new WireWriter(2 * Long.BYTES);
+    prefix.writeVarInt(task.partition());
+    prefix.writeVarInt(item.getSize());
+    builder.parts.add(prefix.toBytes());
+    builder.parts.add(item.toBytes());
+    builder.byteCount += prefix.getSize() + item.getSize();
+    builder.isUrgent |= batch.isUrgent();
+    builder.lagNanos = Math.max(builder.lagNanos, batch.lagNanos());
   }
 
-  private void sendBundle(Peer proxy) {
-    if (!batches.isEmpty()) {
-      session.connection.getMessenger().send(proxy, new BatchBundle(batches));
-      batches = new ArrayList<>();
-      byteCount = 0;
-    }
+  private void sendBundle(Builder bundle) {
+    builder = null;
+    session
+        .connection
+        .getMessenger()
+        .send(
+            bundle.proxy,
+            new BatchBundle(
+                new BatchBundle.SourceGeneration(
+                    bundle.firstTask.jobId(), bundle.firstTask.groupId(), session.sourceName),
+                session.instanceId,
+                bundle.isUrgent,
+                bundle.lagNanos,
+                session.backlog.getBacklogNanos(session.connection.getLoop().nowNanos()),
+                Bytes.concatenate(bundle.parts)));
   }
 }

@@ -11,7 +11,10 @@ final class FanInLimits {
   private static final int SMALL_BATCHES_PER_TASK = 16_384;
 
   /** The second batch reveals the loss of the first. */
-  private static final int MIN_SMALL_BATCH_COUNT = 2;
+  private static final int INITIAL_SMALL_BATCH_COUNT = 2;
+
+  /** A busy proxy returns statuses only with every third batch, and they lag by one or two. */
+  private static final int MIN_SMALL_BATCH_COUNT = 6;
 
   private static final long RETRY_NANOS_PER_SENDER = 50_000;
   private static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
@@ -34,7 +37,7 @@ final class FanInLimits {
   /** Returns the number of unprocessed batches from which a small one is held back. */
   int getMaxSmallBatchCount() {
     return senderCount == 0
-        ? MIN_SMALL_BATCH_COUNT
+        ? INITIAL_SMALL_BATCH_COUNT
         : Math.max(MIN_SMALL_BATCH_COUNT, SMALL_BATCHES_PER_TASK / senderCount);
   }
 

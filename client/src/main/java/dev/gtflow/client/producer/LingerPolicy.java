@@ -15,6 +15,7 @@ final class LingerPolicy {
   private static final long MIN_LIMIT_NANOS = MILLISECONDS.toNanos(100);
   private static final long LIMIT_NANOS_PER_NODE = 600_000;
   private static final long LIMIT_NANOS_PER_SENDER = 200_000;
+  private static final int MAX_SENDERS_PER_TICK = 16_384;
 
   /** At this size a message costs less than processing its records. */
   private static final double TARGET_BYTES_PER_NODE = 64 << 10;
@@ -46,11 +47,22 @@ final class LingerPolicy {
     }
   }
 
+  /**
+   * The limit reaches a tick at 1,250 senders, and exceeds it only where frames would fill a core.
+   */
+  private long computeFanInLimitNanos() {
+    return senderCount > MAX_SENDERS_PER_TICK
+        ? ScheduleRules.MAX_NORMAL_INTERVAL_NANOS
+        : Math.min(senderCount * LIMIT_NANOS_PER_SENDER, ScheduleRules.MAX_NORMAL_INTERVAL_NANOS / 2);
+  }
+
   long computeLingerNanos(int nodeCount) {
+
     long scaledNanos =
-        Math.max(nodeCount * LIMIT_NANOS_PER_NODE, senderCount * LIMIT_NANOS_PER_SENDER);
+        Math.max(nodeCount * LIMIT_NANOS_PER_NODE, computeFanInLimitNanos());
     long limitNanos =
         Math.max(MIN_LIMIT_NANOS, Math.min(scaledNanos, ScheduleRules.MAX_NORMAL_INTERVAL_NANOS));
+
     if (isWideFanOut(nodeCount)
         && checkpointIntervalNanos > 0
         && checkpointIntervalNanos <= 2 * ScheduleRules.MAX_NORMAL_INTERVAL_NANOS) {

@@ -80,6 +80,8 @@ final class ProducerSession {
   CompletableFuture<Map<TaskId, ProducerRequest.Response>> claimPartitions(
       JobEndpoints.Endpoint source) {
     cancelHandshake();
+    // Among many producers, the handshake already goes through a proxy.
+    bundler.recordAppend(0);
     return callAll(new ProducerIds(routes, source).listAllTasks(), Action.PROBE)
         .thenCompose(
             probes -> {

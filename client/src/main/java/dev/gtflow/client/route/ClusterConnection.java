@@ -5,12 +5,14 @@ import dev.gtflow.client.cluster.ServerDirectory;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.ingest.IngestItems;
 import dev.gtflow.protocol.ingest.ProduceStatus;
 import dev.gtflow.protocol.ingest.StatusBundle;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.route.MoveAnnouncement;
 import dev.gtflow.protocol.rpc.Messenger;
+import dev.gtflow.protocol.wire.WireReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +51,11 @@ public final class ClusterConnection {
     messenger.subscribe(
         StatusBundle.class,
         Permission.NODE,
-        (sender, bundle) -> bundle.statuses().forEach(this::deliverStatus));
+        (sender, bundle) -> {
+          for (WireReader items = new WireReader(bundle.items()); items.hasRemaining(); ) {
+            deliverStatus(IngestItems.readStatus(new WireReader(items.readBytes())));
+          }
+        });
     // Any message opens the connection.
     if (messenger.getLocalPeer().isClient()) {
       messenger.subscribe(

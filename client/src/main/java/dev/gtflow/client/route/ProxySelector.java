@@ -6,6 +6,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.rpc.Messenger;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -18,13 +19,15 @@ import java.util.Set;
  * time. The producer later returns to its first server, which keeps the servers' loads even.
  */
 final class ProxySelector {
-  /** Within this time a search is asking a majority of the servers. */
-  private static final long SEARCH_NANOS = SECONDS.toNanos(8);
+  /** Within this time a search is asking a majority. It is longer than a restart, which more handshakes would delay. */
+private static final long SEARCH_NANOS = SECONDS.toNanos(16);
 
   private static final int MAX_CANDIDATE_COUNT = 24;
 
   /** Returns are spread over this time, so that their handshakes do not stall a cold server. */
   private static final long RETURN_NANOS = SECONDS.toNanos(60);
+
+  private static final long IDLE_NANOS = SECONDS.toNanos(2);
 
   private final RouteWatcher routes;
   private final ClusterConnection connection;
@@ -46,6 +49,7 @@ final class ProxySelector {
     connection = routes.getConnection();
     loop = connection.getLoop();
     proxy = homeServer;
+    scheduleClosing();
   }
 
   Peer getProxy() {
@@ -125,7 +129,26 @@ final class ProxySelector {
     selectionCount++;
     candidates = Set.of();
     scheduleReturn();
+    scheduleClosing();
     selectionListener.run();
+  }
+
+  /** The first contact, or a search, has left connections to other servers. */
+  private void scheduleClosing() {
+    loop.schedule(IDLE_NANOS + IDLE_NANOS / 2, this::closeOtherConnections);
+    // By then a route request that was waiting at one of them has ended.
+    loop.schedule(RETURN_NANOS / 4, this::closeOtherConnections);
+  }
+
+  private void closeOtherConnections() {
+    Messenger messenger = connection.getMessenger();
+    for (Peer server : connection.getDirectory().getServers()) {
+      if (messenger.getLocalPeer().isClient()
+          && !server.equals(proxy)
+          && !candidates.contains(server)) {
+        messenger.closeIdleConnection(server, IDLE_NANOS);
+      }
+    }
   }
 
   private void scheduleReturn() {

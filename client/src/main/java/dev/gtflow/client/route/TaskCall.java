@@ -7,8 +7,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
+import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Message;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.route.TaskResponse;
@@ -39,6 +41,7 @@ public final class TaskCall<R extends Record & TaskResponse> {
   private final Retries<R> retries;
   private JobRoutes.@Nullable Owner owner;
 
+  private int attemptCount;
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
   private TaskCall(
@@ -115,8 +118,13 @@ public final class TaskCall<R extends Record & TaskResponse> {
   }
 
   private CompletableFuture<R> sendRequest() {
-    JobRoutes.Owner target = requireNonNull(owner);
+    JobRoutes.Owner current = requireNonNull(owner);
     long waitEndNanos = connection.getLoop().nowNanos() + waitNanos;
+    // The proxy may not reach the owner, so every third attempt is direct.
+    Peer proxy =
+        request instanceof ProducerRequest && ++attemptCount % 3 != 0 ? routes.findProxy() : null;
+    // The owner is not suspected for a failure at another address.
+    JobRoutes.Owner target = proxy == null ? current : new JobRoutes.Owner(proxy, current.epoch());
     CompletableFuture<R> outcome = new CompletableFuture<>();
     Futures.onCompletion(
         connection

@@ -11,7 +11,7 @@ class FanInLimitsTest {
   private final FanInLimits limits = new FanInLimits();
 
   @ParameterizedTest
-  @CsvSource({"0, 2, 0", "20, 819, 1", "10000, 2, 500", "100000, 2, 1000"})
+  @CsvSource({"0, 2, 0", "20, 819, 1", "10000, 6, 500", "100000, 6, 1000"})
   void moreSendersGetFewerBatchesAndRetries(int senderCount, int batchCount, long retryMillis) {
     limits.recordSenderCount(senderCount);
 

@@ -71,4 +71,7 @@ public interface Network {
   long getSentByteCount();
 
   long getReceivedByteCount();
+
+  /** Frees the socket to {@code peer}, if there is one. The next frame opens a new one. */
+  default void closeConnection(Peer peer) {}
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 /**
  * Carries records to a source task. An empty batch asks for a {@link ProduceStatus}.
  *
+ * @param producerId names a producer that has no grant yet; may be empty otherwise
  * @param attempt rises whenever the producer rewinds, so that it rewinds once for each loss
  * @param isFlush whether the producer is waiting, so that the task should checkpoint now
  * @param isWindowFull whether further batches wait for a status, so that the task should wake now
@@ -38,6 +39,13 @@ public record ProduceBatch(
   public static final Duration BLOCK_REPORT_INTERVAL = Duration.ofSeconds(2);
 
   public ProduceBatch {
-    ProducerRequest.checkProducerId(producerId);
+    if (!producerId.isEmpty()) {
+      ProducerRequest.checkProducerId(producerId);
+    }
+  }
+
+  /** Returns whether the producer waits for a status, so that the task should wake now. */
+  public boolean isUrgent() {
+    return isFlush || isWindowFull || batch.records().isEmpty();
   }
 }

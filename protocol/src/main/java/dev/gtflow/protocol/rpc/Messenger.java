@@ -87,6 +87,19 @@ public final class Messenger {
     return network.getQueuedBytes(peer);
   }
 
+  /**
+   * Closes the connection to {@code peer} if no call waits and nothing arrived for {@code
+   * idleNanos}.
+   */
+  public void closeIdleConnection(Peer peer, long idleNanos) {
+    long lastReceiveNanos = getLastReceiveNanos(peer);
+    if (lastReceiveNanos != Network.NEVER
+        && lastReceiveNanos <= loop.nowNanos() - idleNanos
+        && !calls.hasCallTo(peer)) {
+      network.closeConnection(peer);
+    }
+  }
+
   /** See {@link Network#expectInput}. */
   public Cancellable expectInput() {
     return network.expectInput();

@@ -63,6 +63,10 @@ final class PendingCalls {
     return call != null && call.peer().equals(peer) ? call.responseType() : null;
   }
 
+  boolean hasCallTo(Peer peer) {
+    return calls.values().stream().anyMatch(call -> call.peer().equals(peer));
+  }
+
   void complete(long callId, Object response) {
     remove(callId).ifPresent(call -> call.complete(response));
   }

@@ -140,6 +140,14 @@ public final class SocketNetwork implements Network {
   }
 
   @Override
+  public void closeConnection(Peer peer) {
+    PeerSession session = sessions.get(peer);
+    if (session != null) {
+      closeSession(session, DisconnectCause.CLOSED, "the connection is no longer needed");
+    }
+  }
+
+  @Override
   public Cancellable expectInput() {
     return CoalescingIoHandler.expectInput();
   }

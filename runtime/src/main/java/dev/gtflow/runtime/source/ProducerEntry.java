@@ -31,6 +31,7 @@ final class ProducerEntry {
   }
 
   final String id;
+  final boolean isRelay;
   Registration registration;
   StreamPosition received;
   StreamPosition processed;
@@ -44,6 +45,9 @@ final class ProducerEntry {
 
   /** Whether the next checkpoint must contain this entry. */
   boolean isChanged;
+
+  /** Whether more than its position has changed. */
+  boolean isRowChanged;
 
   /** Checkpoints that contain this entry and are not durable yet. */
   int pendingWriteCount;
@@ -72,6 +76,7 @@ final class ProducerEntry {
 
   ProducerEntry(String id, Registration registration, StreamPosition position) {
     this.id = id;
+    isRelay = id.startsWith(ProducerRequest.RELAY_ID_PREFIX);
     this.registration = registration;
     received = position;
     processed = position;

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.source;
 
+import dev.gtflow.protocol.ingest.IngestItems;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamPosition;
@@ -7,6 +8,8 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.Since;
+import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.source.ProducerEntry.Kind;
@@ -24,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,10 +57,16 @@ final class ProducerTable implements CheckpointParticipant {
       @Since(FormatLevel.V2) long contactMinute,
       @Since(FormatLevel.V2) boolean isArchived) {}
 
+  /**
+   * The changes, and a part of a snapshot.
+   *
+   * @param positions the grant id and position of each entry of which nothing else has changed
+   */
   record Section(
       List<Row> rows,
       @Since(FormatLevel.V2) long uptimeMinutes,
-      @Since(FormatLevel.V2) Map<Integer, Bytes> archiveBuckets) {}
+      @Since(FormatLevel.V2) Map<Integer, Bytes> archiveBuckets,
+      @Since(FormatLevel.V2) Bytes positions) {}
 
   private final int maxEntryCount;
   private final Consumer<ProducerEntry> durabilityListener;
@@ -65,6 +75,8 @@ final class ProducerTable implements CheckpointParticipant {
   // Entries with and without a grant, each in the order of their last contact.
   private final Map<String, ProducerEntry> openEntries = new LinkedHashMap<>();
   private final Map<String, ProducerEntry> closedEntries = new LinkedHashMap<>();
+
+  private final Long2ObjectHashMap<ProducerEntry> entriesByGrantId = new Long2ObjectHashMap<>();
 
   private final List<ProducerEntry> changedEntries = new ArrayList<>();
   private final Deque<String> snapshotIds = new ArrayDeque<>();
@@ -81,6 +93,10 @@ final class ProducerTable implements CheckpointParticipant {
   @Nullable ProducerEntry findEntry(String producerId) {
     ProducerEntry entry = openEntries.get(producerId);
     return entry == null ? closedEntries.get(producerId) : entry;
+  }
+
+  @Nullable ProducerEntry findGrantHolder(long grantId) {
+    return entriesByGrantId.get(grantId);
   }
 
   /** Also finds an archived id, as an entry that is not in the table. */
@@ -117,6 +133,7 @@ final class ProducerTable implements CheckpointParticipant {
               .orElse(StreamPosition.START);
       entry = new ProducerEntry(producerId, registration, position);
     }
+    entriesByGrantId.remove(entry.registration.grantId());
     entry.registration = registration;
     entry.contactMinute = uptimeMinutes;
     storeEntry(entry);
@@ -156,6 +173,12 @@ final class ProducerTable implements CheckpointParticipant {
   }
 
   void markChanged(ProducerEntry entry) {
+    entry.isRowChanged = true;
+    markAdvanced(entry);
+  }
+
+  /** Like {@link #markChanged}, for the position of an entry that has a grant. */
+  void markAdvanced(ProducerEntry entry) {
     if (!entry.isChanged) {
       entry.isChanged = true;
       changedEntries.add(entry);
@@ -177,10 +200,19 @@ final class ProducerTable implements CheckpointParticipant {
     List<ProducerEntry> written = List.copyOf(changedEntries);
     changedEntries.clear();
     List<Row> rows = new ArrayList<>();
+    List<StreamPosition> writtenPositions = new ArrayList<>(written.size());
+    WireWriter positions = new WireWriter();
     for (ProducerEntry entry : written) {
+      if (entry.isRowChanged || !entry.registration.hasGrant()) {
+        rows.add(createRow(entry));
+      } else {
+        positions.writeVarLong(entry.registration.grantId());
+        IngestItems.writePosition(positions, entry.processed);
+      }
       entry.isChanged = false;
+      entry.isRowChanged = false;
       entry.pendingWriteCount++;
-      rows.add(createRow(entry));
+      writtenPositions.add(entry.processed);
     }
     for (int count = 0; count < SNAPSHOT_ROWS_PER_SECTION && !snapshotIds.isEmpty(); count++) {
       ProducerEntry entry = findEntry(snapshotIds.remove());
@@ -196,8 +228,9 @@ final class ProducerTable implements CheckpointParticipant {
       byteCount += archive.getBucket(index).length();
     }
     return new CheckpointSection(
-        SectionFormat.encode(Section.class, new Section(rows, uptimeMinutes, buckets)),
-        () -> markDurable(written, rows));
+        SectionFormat.encode(
+            Section.class, new Section(rows, uptimeMinutes, buckets, positions.toBytes())),
+        () -> markDurable(written, writtenPositions));
   }
 
   @Override
@@ -205,6 +238,9 @@ final class ProducerTable implements CheckpointParticipant {
     Section section = SectionFormat.decode(Section.class, data);
     uptimeMinutes = section.uptimeMinutes();
     section.rows().forEach(this::restoreRow);
+    for (WireReader positions = new WireReader(section.positions()); positions.hasRemaining(); ) {
+      restorePosition(positions.readVarLong(), IngestItems.readPosition(positions));
+    }
     section.archiveBuckets().forEach((index, rows) -> archive.setBucket(index, rows.toArray()));
   }
 
@@ -228,16 +264,27 @@ final class ProducerTable implements CheckpointParticipant {
     return snapshotIds.isEmpty() && snapshotBucketIndexes.isEmpty();
   }
 
+  /** An unknown grant's row was trimmed, and follows later in the snapshot. */
+  private void restorePosition(long grantId, StreamPosition position) {
+    ProducerEntry entry = findGrantHolder(grantId);
+    if (entry != null) {
+      entry.received = position;
+      entry.processed = position;
+      entry.durable = position;
+      entry.contactMinute = uptimeMinutes;
+    }
+  }
+
   private static Row createRow(ProducerEntry entry) {
     return new Row(
         entry.id, entry.registration, entry.processed, entry.contactMinute, entry.isArchived);
   }
 
-  private void markDurable(List<ProducerEntry> written, List<Row> rows) {
+  private void markDurable(List<ProducerEntry> written, List<StreamPosition> positions) {
     for (int index = 0; index < written.size(); index++) {
       ProducerEntry entry = written.get(index);
       entry.pendingWriteCount--;
-      entry.durable = rows.get(index).position();
+      entry.durable = positions.get(index);
       durabilityListener.accept(entry);
       CompletableFuture<Void> durableFuture = entry.durableFuture;
       if (durableFuture != null && isDurable(entry)) {
@@ -248,7 +295,13 @@ final class ProducerTable implements CheckpointParticipant {
   }
 
   private void storeEntry(ProducerEntry entry) {
-    openEntries.remove(entry.id);
+    ProducerEntry previous = openEntries.remove(entry.id);
+    if (previous != null) {
+      entriesByGrantId.remove(previous.registration.grantId());
+    }
+    if (entry.registration.hasGrant()) {
+      entriesByGrantId.put(entry.registration.grantId(), entry);
+    }
     closedEntries.remove(entry.id);
     Kind kind = entry.registration.kind();
     if (entry.isArchived) {
@@ -267,6 +320,7 @@ final class ProducerTable implements CheckpointParticipant {
       return false;
     }
     entry.isArchived = !entry.isAnonymous();
+    entriesByGrantId.remove(entry.registration.grantId());
     entry.registration =
         entry.registration.revokeGrant(
             entry.isArchived ? entry.registration.kind() : Kind.RELEASED);

@@ -2,7 +2,6 @@ package dev.gtflow.runtime.source;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.function.LongConsumer;
 
@@ -25,8 +24,8 @@ final class RelayCheckpoints {
   }
 
   /** Called when a batch reaches the task, which is normally at a tick. */
-  void recordBatch(String producerId, long nowNanos) {
-    if (!producerId.startsWith(ProducerRequest.RELAY_ID_PREFIX)) {
+  void recordBatch(boolean isFromRelay, long nowNanos) {
+    if (!isFromRelay) {
       nextNanos = nowNanos + DIRECT_INPUT_LIFETIME_NANOS;
     } else if (nowNanos >= nextNanos) {
       long intervalNanos = context.getCheckpointIntervalNanos();

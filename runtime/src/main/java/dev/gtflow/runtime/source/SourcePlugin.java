@@ -1,8 +1,10 @@
 package dev.gtflow.runtime.source;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.api.internal.plan.JobEndpoints;
+import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
@@ -15,6 +17,7 @@ import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.RetireProducerRequest;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
@@ -33,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects producers to the sources of this node's tasks. */
 public final class SourcePlugin implements TaskPlugin {
+  private static final long FORWARDED_CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
+
   private record Sources(TaskContext context, Map<String, SourceReceiver> receivers)
       implements TaskComponent {
     @Override
@@ -42,6 +47,7 @@ public final class SourcePlugin implements TaskPlugin {
   }
 
   private final Messenger messenger;
+  private final ClusterView cluster;
   private final Metrics metrics;
   private final SourceSettings settings;
   private final MemoryBudget memory;
@@ -51,6 +57,7 @@ public final class SourcePlugin implements TaskPlugin {
 
   public SourcePlugin(NodeServices services, SourceSettings settings) {
     messenger = services.messenger();
+    cluster = services.cluster();
     metrics = services.metrics();
     memory = services.environment().getMemoryBudget().createShare();
     proxy = new BatchProxy(services);
@@ -61,13 +68,28 @@ public final class SourcePlugin implements TaskPlugin {
   @Override
   public void start(TaskRouter router) {
     this.router = router;
-    proxy.start((sender, message) -> routeBatch(router, sender, message));
+    proxy.start();
+    messenger.subscribe(
+        ProduceBatch.class,
+        Permission.PRODUCE,
+        (sender, message) -> routeBatch(router, sender, message));
+    messenger.subscribe(
+        ForwardedBatches.class,
+        Permission.NODE,
+        (sender, message) -> message.groups().forEach(group -> routeGroup(router, sender, group)));
     messenger.serve(
         ProducerRequest.class,
         Permission.PRODUCE,
         (sender, request) -> {
           if (sender.isClient() || request.isForHttp()) {
             checkNotRelayId(request.producerId());
+          }
+          Peer owner =
+              cluster.findOwnerAddress(request.partition().task()).orElse(messenger.getLocalPeer());
+          if (sender.isClient() && !owner.equals(messenger.getLocalPeer())) {
+            // A small producer among many opens through its proxy too.
+            return messenger.call(
+                owner, request, ProducerRequest.Response.class, FORWARDED_CALL_TIMEOUT_NANOS);
           }
           return callRegistrar(
               router, request.partition(), registrar -> registrar.handleRequest(request));
@@ -109,7 +131,6 @@ public final class SourcePlugin implements TaskPlugin {
                 settings,
                 metrics,
                 memory.createShare(),
-                proxy,
                 new RelayCheckpoints(
                     context, delayNanos -> scheduleCheckpoint(context, delayNanos))));
       }
@@ -129,15 +150,8 @@ public final class SourcePlugin implements TaskPlugin {
                 .execute(task, Sources.class, sources -> sources.context().requestCheckpoint()));
   }
 
-  private void routeBatch(TaskRouter router, ReplyRoute sender, ProduceBatch message) {
+  private void routeBatch(TaskRouter router, Peer sender, ProduceBatch message) {
     TaskId task = message.partition().task();
-    Consumer<Sources> action =
-        sources -> {
-          SourceReceiver receiver = sources.receivers().get(message.partition().sourceName());
-          if (receiver != null) {
-            receiver.handleBatch(sender, message);
-          }
-        };
     int byteCount =
         Math.max(message.batch().records().length(), message.batch().uncompressedBytes());
     router.recordInput(task, byteCount, message.lagNanos());
@@ -145,14 +159,56 @@ public final class SourcePlugin implements TaskPlugin {
     if (message.isWindowFull()) {
       messenger.expectReply();
     }
-    boolean isAccepted =
-        (byteCount == 0 || message.isFlush() || message.isWindowFull())
-            ? router.execute(task, Sources.class, action)
-            : router.executeBatched(task, Sources.class, byteCount, action);
-    if (!isAccepted) {
-      proxy.sendStatus(
-          sender, ProduceStatus.createRefusal(message, 0, ProduceStatus.Code.UNAVAILABLE));
+    if (!tryDeliver(
+        router,
+        message.partition(),
+        byteCount,
+        message.isUrgent(),
+        receiver -> receiver.handleDirectBatch(sender, message))) {
+      messenger.send(sender, createRefusal(message));
     }
+  }
+
+  private void routeGroup(TaskRouter router, Peer sender, ForwardedBatches.Group group) {
+    TaskId task = group.partition().task();
+    int byteCount = group.items().length();
+    router.recordInput(task, byteCount, group.lagNanos());
+    router.recordProducerBacklog(task.jobId(), byteCount, group.backlogNanos());
+    if (!tryDeliver(
+        router,
+        group.partition(),
+        byteCount,
+        group.isUrgent(),
+        receiver -> receiver.handleForwardedBatches(sender, group))) {
+      ReplyRoute route =
+          new ReplyRoute.Proxied(mainLoop, message -> messenger.send(sender, message));
+      group.forEachBatch(batch -> route.sendStatus(createRefusal(batch)));
+    }
+  }
+
+  private static boolean tryDeliver(
+      TaskRouter router,
+      SourcePartition partition,
+      int byteCount,
+      boolean isUrgent,
+      Consumer<SourceReceiver> handler) {
+    Consumer<Sources> action =
+        sources -> {
+          SourceReceiver receiver = sources.receivers().get(partition.sourceName());
+          if (receiver != null) {
+            handler.accept(receiver);
+          }
+        };
+    // Only a batched action counts towards the mailbox's bound, so a second one wakes the task.
+    boolean isAccepted = router.executeBatched(partition.task(), Sources.class, byteCount, action);
+    if (isAccepted && isUrgent) {
+      router.execute(partition.task(), Sources.class, sources -> {});
+    }
+    return isAccepted;
+  }
+
+  private static ProduceStatus createRefusal(ProduceBatch batch) {
+    return ProduceStatus.createRefusal(batch, 0, ProduceStatus.Code.UNAVAILABLE);
   }
 
   private static void checkNotRelayId(String producerId) {

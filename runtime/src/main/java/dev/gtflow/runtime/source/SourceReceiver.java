@@ -12,11 +12,14 @@ import dev.gtflow.protocol.ingest.StreamBatch;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.MalformedDataException;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.runtime.task.InputQueue;
 import dev.gtflow.runtime.task.TaskContext;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +34,7 @@ final class SourceReceiver {
   private final InputQueue queue;
   private final MemoryBudget memory;
   private final SourceWindows windows;
-  private final BatchProxy proxy;
+  private final Map<Peer, ReplyRoute> routesByProxy = new HashMap<>();
   private final RelayCheckpoints relayCheckpoints;
   private final ProducerTable table;
   private final ProducerRegistrar registrar;
@@ -46,13 +49,12 @@ final class SourceReceiver {
       SourceSettings settings,
       Metrics metrics,
       MemoryBudget memory,
-      BatchProxy proxy,
       RelayCheckpoints relayCheckpoints) {
     this.relayCheckpoints = relayCheckpoints;
     this.context = context;
     this.sourceName = sourceName;
     this.memory = memory;
-    this.proxy = proxy;
+
     windows = new SourceWindows(settings, memory);
     queue = context.getSourceQueue(sourceName);
     String[] labels = {"job", context.getJob().name(), "source", sourceName};
@@ -79,8 +81,22 @@ final class SourceReceiver {
     memory.close();
   }
 
-  void handleBatch(ReplyRoute sender, ProduceBatch message) {
-    ProducerEntry entry = table.findEntry(message.producerId());
+  void handleDirectBatch(Peer producer, ProduceBatch message) {
+    handleBatch(new ReplyRoute.Direct(context, producer), message, context.getLoop().nowNanos());
+  }
+
+  void handleForwardedBatches(Peer proxy, ForwardedBatches.Group group) {
+    ReplyRoute route =
+        routesByProxy.computeIfAbsent(
+            proxy,
+            unused ->
+                new ReplyRoute.Proxied(context.getLoop(), message -> context.send(proxy, message)));
+    long nowNanos = context.getLoop().nowNanos();
+    group.forEachBatch(batch -> handleBatch(route, batch, nowNanos));
+  }
+
+  private void handleBatch(ReplyRoute sender, ProduceBatch message, long nowNanos) {
+    ProducerEntry entry = table.findGrantHolder(message.grantId());
     reportLag(entry, message);
     if (message.grantId() == ProducerRequest.NO_GRANT) {
       // A probe that only reports the lag of a producer whose claim is pending.
@@ -92,9 +108,7 @@ final class SourceReceiver {
       refuseBatch(sender, message, Code.UNAVAILABLE);
       return;
     }
-    if (entry == null
-        || !entry.registration.hasGrant()
-        || entry.registration.grantId() != message.grantId()) {
+    if (entry == null || entry.registration.instanceId() != message.instanceId()) {
       staleEpochCounter.increment();
       refuseBatch(sender, message, Code.FENCED);
       return;
@@ -106,8 +120,8 @@ final class SourceReceiver {
     }
     queue.reportBacklog(message.backlogNanos());
     table.recordContact(entry);
-    windows.recordDemand(entry, message.demandBytes(), context.getLoop().nowNanos());
-    relayCheckpoints.recordBatch(entry.id, context.getLoop().nowNanos());
+    windows.recordDemand(entry, message.demandBytes(), nowNanos);
+    relayCheckpoints.recordBatch(entry.isRelay, nowNanos);
     if (message.isFlush()) {
       context.requestCheckpoint();
     }
@@ -118,11 +132,11 @@ final class SourceReceiver {
   private void reportLag(@Nullable ProducerEntry entry, ProduceBatch message) {
     long lagMillis = NANOSECONDS.toMillis(message.lagNanos());
     boolean isLagging = lagMillis >= LaggingProducer.MIN_LAG_MILLIS;
-    if (isLagging || (entry != null && entry.isLagging)) {
-      context.reportProducerLag(sourceName, message.producerId(), lagMillis, message.demandBytes());
-    }
-    if (entry != null) {
+    if (entry != null && (isLagging || entry.isLagging)) {
+      context.reportProducerLag(sourceName, entry.id, lagMillis, message.demandBytes());
       entry.isLagging = isLagging;
+    } else if (isLagging && !message.producerId().isEmpty()) {
+      context.reportProducerLag(sourceName, message.producerId(), lagMillis, message.demandBytes());
     }
   }
 
@@ -168,7 +182,7 @@ final class SourceReceiver {
 
   private void recordProgress(
       ProducerEntry entry, int byteCount, int recordCount, boolean isBatchComplete) {
-    table.markChanged(entry);
+    table.markAdvanced(entry);
     recordCounter.add(recordCount);
     memory.releaseBytes(byteCount);
     entry.unreportedBytes += byteCount;
@@ -183,8 +197,7 @@ final class SourceReceiver {
     entry.unreportedBytes = 0;
     entry.windowBytes = windows.computeWindowBytes(entry);
     if (entry.address != null) {
-      sendStatus(
-          entry.address,
+      entry.address.sendStatus(
           new ProduceStatus(
               context.getTaskId(),
               context.getEpoch(),
@@ -201,10 +214,6 @@ final class SourceReceiver {
   }
 
   private void refuseBatch(ReplyRoute sender, ProduceBatch message, Code code) {
-    sendStatus(sender, ProduceStatus.createRefusal(message, context.getEpoch(), code));
-  }
-
-  private void sendStatus(ReplyRoute route, ProduceStatus status) {
-    context.executeOnMainLoop(() -> proxy.sendStatus(route, status));
+    sender.sendStatus(ProduceStatus.createRefusal(message, context.getEpoch(), code));
   }
 }

@@ -50,7 +50,7 @@ class LargeOffsetTest {
                 Bytes.concatenate(
                     SectionFormat.encode(
                         ProducerTable.Section.class,
-                        new ProducerTable.Section(List.of(row), 0, Map.of()))),
+                        new ProducerTable.Section(List.of(row), 0, Map.of(), Bytes.EMPTY))),
             "sink/keyed-out",
                 WireFormat.of(SinkSection.class)
                     .encode(new SinkSection(List.of(), startCount, List.of(), List.of())));
