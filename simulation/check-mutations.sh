@@ -35,20 +35,19 @@ check_mutation snapshot_omits_positions InboundChannel \
 check_mutation trim_before_snapshot_is_durable Checkpointer \
   'durabilityActions.add(() -> log.trim(trimIndex));' 'log.trim(trimIndex);'
 check_mutation source_acknowledges_before_durable ProducerTable \
-  'return new CheckpointSection(' 'markDurable(written, rows); if (true) return new CheckpointSection(SectionFormat.encode(Section.class, new Section(rows, uptimeMinutes, buckets)), () -> {}); return new CheckpointSection('
+  'return new CheckpointSection(' 'markDurable(written, writtenPositions); if (true) return new CheckpointSection(SectionFormat.encode(Section.class, new Section(rows, uptimeMinutes, buckets, positions.toBytes())), () -> {}); return new CheckpointSection('
 check_mutation source_checkpoints_queued_input ProducerTable \
   'entry.registration, entry.processed,' 'entry.registration, entry.received,'
 check_mutation source_does_not_deduplicate SourceReceiver \
   'return Optional.of(Code.PROGRESS);' 'if (!batch.records().isEmpty()) queue.submit(batch.records(), (slice, count, isLast) -> {}); return Optional.of(Code.PROGRESS);'
-check_mutation producer_epoch_is_ignored SourceReceiver \
-  'entry.registration.grantId() != message.grantId()' 'false'
+check_mutation producer_epoch_is_ignored ProducerRegistrar \
+  'request.instanceId() != entry.registration.instanceId()' 'false'
 check_mutation snapshot_omits_producers ProducerTable \
   'streamEntries().forEach(entry -> snapshotIds.add(entry.id));' ''
 check_mutation relay_forwards_before_durable RelayOutbox \
-  'Map<Integer, PartitionQueue.Part> parts = new' 'forwardBatches(Map.copyOf(added), false); added.clear(); Map<Integer, PartitionQueue.Part> parts = new'
+  'added.values().removeIf(List::isEmpty);' 'added.values().removeIf(List::isEmpty); forwardBatches(Map.copyOf(added), false); added.clear();'
 check_mutation relay_answers_before_durable RelayBuffer \
-  'CompletableFuture<Void> acknowledged =' \
-  'respond(call, body.sequence() + body.recordCount()); CompletableFuture<Void> acknowledged ='
+  'Cancellable wait =' 'action.run(); Cancellable wait ='
 check_mutation sink_exposes_before_durable SinkPartition \
   'return new CheckpointSection(' 'commitRecords(endOffset, rolledOffset); if (true) return new CheckpointSection(FORMAT.encode(section)); return new CheckpointSection('
 check_mutation sink_trusts_unwritten_block SinkPartition \

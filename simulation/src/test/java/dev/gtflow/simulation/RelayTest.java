@@ -1,6 +1,7 @@
 package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Key;
@@ -25,6 +26,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** HTTP producers and others beside a suspended partition. */
 class RelayTest {
@@ -47,14 +50,14 @@ class RelayTest {
   @Test
   void suspendedPartitionDelaysOnlyItsOwnRecords() {
     List<CompletableFuture<Long>> stalled =
-        IntStream.range(0, 3).mapToObj(relay -> postLine("stalled" + relay, 0, "bad,1")).toList();
+        IntStream.range(0, 3).mapToObj(relay -> postLines("stalled" + relay, 0, "bad,1")).toList();
     simulator.runFor(TIMEOUT);
 
     // More than a relay can hold.
     for (int sequence = 0; sequence < 40; sequence++) {
       assertThat(
               simulator.await(
-                  postLine("other", sequence, "healthy,1" + " ".repeat(900_000)), TIMEOUT))
+                  postLines("other", sequence, "healthy,1" + " ".repeat(900_000)), TIMEOUT))
           .isEqualTo(sequence + 1);
     }
     AsyncProducer producer = job.openProducer("in");
@@ -79,16 +82,61 @@ class RelayTest {
         .isEqualTo(Map.of("bad,1", 3L, "bad,2", 1L, "healthy,1", 40L, "healthy,2", 1L));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatSuppliesExactlyTheRecordsThatARestartLost(boolean isSplit) {
+    assertThat(simulator.await(postLines("gateway", 0, "bad,0\nhealthy,0"), TIMEOUT)).isEqualTo(2);
+    CompletableFuture<Long> interrupted =
+        postLines("gateway", 2, "healthy,1\nbad,1\nhealthy,2\nbad,2");
+    simulator.runFor(Duration.ofSeconds(1));
+    CompletableFuture<Long> successor = postLines("gateway", 6, "healthy,3");
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(List.of(interrupted, successor)).noneMatch(CompletableFuture::isDone);
+    isCodeFixed.set(true);
+    restartNodes();
+    // These take the positions that the lost records had, if they share the relay.
+    for (int relay = 0; relay < 3; relay++) {
+      simulator.await(postLines("other" + relay, 0, "bad,x\nbad,x"), DeployedJob.TIMEOUT);
+    }
+    restartNodes();
+
+    assertThat(simulator.await(postLines("gateway", 7, "bad,3"), DeployedJob.TIMEOUT)).isEqualTo(2);
+    assertThatThrownBy(() -> simulator.await(postLines("gateway", 2, "healthy,1\nbad,9"), TIMEOUT))
+        .hasMessageContaining("repeat the unanswered records from sequence 2");
+    if (isSplit) {
+      assertThat(simulator.await(postLines("gateway", 2, "healthy,1\nbad,1"), TIMEOUT))
+          .isEqualTo(4);
+    }
+    assertThat(
+            simulator.await(
+                postLines("gateway", 2, "healthy,1\nbad,1\nhealthy,2\nbad,2\nhealthy,3\nbad,3"),
+                TIMEOUT))
+        .isEqualTo(8);
+
+    List<String> lines = job.readSink("out", Codecs.STRING);
+    for (String key : List.of("bad,", "healthy,")) {
+      assertThat(lines)
+          .filteredOn(line -> line.matches(key + "[0-9]"))
+          .containsExactly(key + 0, key + 1, key + 2, key + 3);
+    }
+  }
+
+  private void restartNodes() {
+    job.getCluster().getNodes().forEach(node -> node.getProcess().kill());
+    job.getCluster().getNodes().forEach(SimulatedNode::restartProcess);
+    simulator.runFor(Duration.ofSeconds(15));
+  }
+
   private String parseLine(Text line) {
-    if (line.toString().startsWith("bad") && !isCodeFixed.get()) {
+    if (line.toString().equals("bad,1") && !isCodeFixed.get()) {
       throw new IllegalArgumentException("invalid line");
     }
     return line.toString().strip();
   }
 
-  private CompletableFuture<Long> postLine(String producerId, long sequence, String line) {
+  private CompletableFuture<Long> postLines(String producerId, long sequence, String text) {
     WireWriter body = new WireWriter();
-    body.writeString(line);
+    text.lines().forEach(body::writeString);
     return job.getCluster()
         .getNodes()
         .get(0)
@@ -102,7 +150,7 @@ class RelayTest {
                     routes,
                     routes.getSource("in"),
                     producerId,
-                    new NumberedRecords(sequence, 1, body.toBytes()),
+                    new NumberedRecords(sequence, (int) text.lines().count(), body.toBytes()),
                     /* isReplay= */ false));
   }
 }

@@ -1,5 +1,7 @@
 package dev.gtflow.client.producer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
@@ -8,21 +10,24 @@ import dev.gtflow.protocol.ingest.StreamBatch;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * A producer for a task that has partitioned and checkpointed its batches itself. Each partition is
- * claimed, sent to and acknowledged independently of the others. Main loop only.
+ * A producer for a task that has partitioned its batches itself. Each partition is claimed, sent to
+ * and acknowledged independently of the others. Main loop only.
  */
 public final class BatchForwarder {
   /** Receives the outcomes, on the main loop. */
   public interface Listener {
+    /** Reports what a partition has stored from earlier instances. */
+    void onPosition(TaskId task, StreamPosition stored);
+
     void onAcknowledged(TaskId task, long recordCount);
 
     /** Reports a permanent failure, which has ended the forwarder. */
@@ -34,7 +39,7 @@ public final class BatchForwarder {
   private final SenderGroup group;
   private final Cancellable subscription;
   private final Map<TaskId, PartitionSender> senders = new HashMap<>();
-  private CompletableFuture<?> routeUpdate = CompletableFuture.completedFuture(null);
+  private final List<CompletableFuture<?>> calls = new ArrayList<>();
   private boolean isClosed;
 
   /** Creates a forwarder whose {@code epoch} is higher than that of every earlier instance. */
@@ -50,9 +55,7 @@ public final class BatchForwarder {
     subscription = routes.addListener(() -> runGuarded(group::followRoutes));
   }
 
-  /**
-   * Sends batches. A task's first ones must include all that any earlier instance may have sent.
-   */
+  /** Sends batches to partitions that are claimed. */
   public void forwardBatches(Map<TaskId, List<StreamBatch>> batchesByTask, boolean isFlush) {
     runGuarded(
         () -> {
@@ -61,50 +64,58 @@ public final class BatchForwarder {
         });
   }
 
-  /** Asks tasks that group {@code successorId} has replaced how many records they have stored. */
-  public void fetchFinalCounts(
-      List<TaskId> tasks, int successorId, Consumer<Map<TaskId, Long>> consumer) {
-    // Older routes could lead to a superseded owner, whose count is not final.
-    routeUpdate = session.routes.whenSatisfied(() -> session.routes.countTasks(successorId) > 0);
-    Futures.onCompletion(
-        routeUpdate.thenCompose(unused -> session.callAll(tasks, ProducerRequest.Action.PROBE)),
-        (responses, cause) ->
-            runGuarded(
-                () -> {
-                  if (cause != null) {
-                    throw RequestException.from(cause);
-                  }
-                  Map<TaskId, Long> counts = new TreeMap<>();
-                  responses.forEach(
-                      (task, response) -> counts.put(task, response.position().recordCount()));
-                  consumer.accept(counts);
-                }));
+  /** Fences earlier instances at a partition, and reports its position. */
+  public void claimPartition(TaskId task) {
+    awaitCall(
+        session.claimPartition(task),
+        grant -> {
+          PartitionSender sender =
+              new PartitionSender(session, task, grant.grantId(), grant.position());
+          senders.put(task, sender);
+          group.addSender(sender);
+          listener.onPosition(task, grant.position());
+        });
+  }
+
+  /** Reports the position at a task that group {@code successorId} has replaced. */
+  public void fetchFinalPosition(TaskId task, int successorId) {
+    // Older routes could lead to a superseded owner, whose position is not final.
+    awaitCall(
+        session.routes.whenSatisfied(() -> session.routes.countTasks(successorId) > 0),
+        routes ->
+            awaitCall(
+                session.callAll(List.of(task), ProducerRequest.Action.PROBE),
+                responses ->
+                    listener.onPosition(task, requireNonNull(responses.get(task)).position())));
   }
 
   public void close() {
     isClosed = true;
-    routeUpdate.cancel(false);
+    calls.forEach(call -> call.cancel(false));
     subscription.cancel();
     group.stopSenders();
-    session.cancelHandshake();
   }
 
   private void addBatches(TaskId task, List<StreamBatch> batches, boolean isFlush) {
-    PartitionSender sender = getSender(task, batches.get(0).start());
+    PartitionSender sender = requireNonNull(senders.get(task));
     batches.forEach(sender::addBatch);
     if (isFlush) {
       sender.requestFlush(batches.get(batches.size() - 1).end().recordCount());
     }
   }
 
-  private PartitionSender getSender(TaskId task, StreamPosition start) {
-    PartitionSender sender = senders.get(task);
-    if (sender == null) {
-      sender = new PartitionSender(session, task, ProducerRequest.NO_GRANT, start);
-      senders.put(task, sender);
-      group.addSender(sender);
-    }
-    return sender;
+  private <T> void awaitCall(CompletableFuture<T> call, Consumer<T> consumer) {
+    calls.add(call);
+    Futures.onCompletion(
+        call,
+        (result, cause) ->
+            runGuarded(
+                () -> {
+                  if (cause != null) {
+                    throw RequestException.from(cause);
+                  }
+                  consumer.accept(result);
+                }));
   }
 
   private void runGuarded(Runnable step) {

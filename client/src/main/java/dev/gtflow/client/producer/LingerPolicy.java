@@ -53,13 +53,13 @@ final class LingerPolicy {
   private long computeFanInLimitNanos() {
     return senderCount > MAX_SENDERS_PER_TICK
         ? ScheduleRules.MAX_NORMAL_INTERVAL_NANOS
-        : Math.min(senderCount * LIMIT_NANOS_PER_SENDER, ScheduleRules.MAX_NORMAL_INTERVAL_NANOS / 2);
+        : Math.min(
+            senderCount * LIMIT_NANOS_PER_SENDER, ScheduleRules.MAX_NORMAL_INTERVAL_NANOS / 2);
   }
 
   long computeLingerNanos(int nodeCount) {
 
-    long scaledNanos =
-        Math.max(nodeCount * LIMIT_NANOS_PER_NODE, computeFanInLimitNanos());
+    long scaledNanos = Math.max(nodeCount * LIMIT_NANOS_PER_NODE, computeFanInLimitNanos());
     long limitNanos =
         Math.max(MIN_LIMIT_NANOS, Math.min(scaledNanos, ScheduleRules.MAX_NORMAL_INTERVAL_NANOS));
 

@@ -77,6 +77,11 @@ public final class RecordBuffer {
     byteCount = 0;
   }
 
+  /** Returns a view of one record with its length prefix. */
+  public Bytes getRecord(int index) {
+    return new Bytes(array, getStart(index), getEnd(index) - getStart(index));
+  }
+
   /** Copies a record of another buffer. */
   public void copyRecord(RecordBuffer source, int index) {
     int length = source.getEnd(index) - source.getStart(index);

@@ -19,8 +19,11 @@ import java.util.Set;
  * time. The producer later returns to its first server, which keeps the servers' loads even.
  */
 final class ProxySelector {
-  /** Within this time a search is asking a majority. It is longer than a restart, which more handshakes would delay. */
-private static final long SEARCH_NANOS = SECONDS.toNanos(16);
+  /**
+   * Within this time a search is asking a majority. It is longer than a restart, which more
+   * handshakes would delay.
+   */
+  private static final long SEARCH_NANOS = SECONDS.toNanos(16);
 
   private static final int MAX_CANDIDATE_COUNT = 24;
 

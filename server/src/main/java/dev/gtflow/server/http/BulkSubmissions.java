@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class BulkSubmissions {
   private static final int SLICE_BYTES = 1 << 20;
-  private static final int MAX_ACTIVE_COUNT = 3;
+  private static final int MAX_ACTIVE_COUNT = 8;
 
   /** A body that takes longer may be waiting for a stalled partition, and gives up its turn. */
   private static final long MAX_TURN_NANOS = SECONDS.toNanos(4);

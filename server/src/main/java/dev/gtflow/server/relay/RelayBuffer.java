@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One source's part of a relay task. It checks the numbers of HTTP requests, passes their new
- * records to the outbox, and answers when the partitions of those records have acknowledged them.
+ * records to the outbox, and answers when those and all the producer's earlier ones are stored.
  */
 final class RelayBuffer {
   /** A client that sends this much at a time has a backlog. */
@@ -49,6 +49,7 @@ final class RelayBuffer {
   private final TaskContext context;
   private final HttpProducerTable producers;
   private final RequestHistory history;
+  private final TransferTable transfers;
   private final RelayOutbox outbox;
   private final MemoryBudget waitingMemory;
   private final BlockedProducers blockedProducers = new BlockedProducers();
@@ -62,8 +63,10 @@ final class RelayBuffer {
       TaskContext context,
       HttpProducerTable producers,
       RequestHistory history,
+      TransferTable transfers,
       RelayOutbox outbox,
       MemoryBudget waitingMemory) {
+    this.transfers = transfers;
     this.context = context;
     this.producers = producers;
     this.history = history;
@@ -80,6 +83,7 @@ final class RelayBuffer {
     if (hasCapacity(call)) {
       serveCall(call, records);
     } else {
+      outbox.claimPartitions(call.partitions());
       enqueueCall(call);
     }
     long startNanos = context.getLoop().nowNanos();
@@ -167,6 +171,7 @@ final class RelayBuffer {
 
   private boolean hasCapacity(Call call) {
     return outbox.isOpen()
+        && !transfers.hasInheritedTransfer(call.request().producerId())
         && outbox.hasCapacity(
             call.partitions(), call.isBulk() ? BULK_QUEUE_BYTES : MAX_QUEUE_BYTES);
   }
@@ -183,13 +188,23 @@ final class RelayBuffer {
                           RelayRequest.NOT_RESERVED, "the producer id is not reserved"));
       RequestHistory.Comparison comparison =
           history.compareRepeat(request.producerId(), request.body(), stored);
-      if (request.body().sequence() > stored.recordCount() || request.body().recordCount() == 0) {
-        confirmPosition(call, stored, () -> respond(call, stored.recordCount()));
+      long nextSequence =
+          transfers
+              .findMissingRecords(request.producerId())
+              .map(MissingRecords::firstSequence)
+              .orElse(stored.recordCount());
+      if (request.body().sequence() > nextSequence || request.body().recordCount() == 0) {
+        confirmPosition(
+            call,
+            stored,
+            () -> awaitRecords(call, nextSequence, () -> respond(call, nextSequence)));
       } else if (comparison == RequestHistory.Comparison.DIFFERENT) {
         confirmPosition(
             call,
             stored,
-            () -> call.response().completeExceptionally(createMismatchError(request, stored)));
+            () ->
+                call.response()
+                    .completeExceptionally(createMismatchError(request, stored, nextSequence)));
       } else if (comparison == RequestHistory.Comparison.UNKNOWN && !request.isReplay()) {
         confirmPosition(
             call,
@@ -228,16 +243,26 @@ final class RelayBuffer {
                   (int) (body.recordCount() - overlapCount),
                   added,
                   body.isContinuation())));
-      outbox.addRecords(records, (int) overlapCount);
-      if (call.isBulk()) {
-        // Such a client sends one request at a time, so latency limits its rate.
-        outbox.flushRecords();
-      }
     }
-    CompletableFuture<Void> acknowledged = outbox.whenAcknowledged(call.partitions());
-    Futures.reportFailure(
-        acknowledged.thenRun(() -> respond(call, producers.getDurableCount(producerId))));
-    Futures.onCompletion(call.response(), (unused, cause) -> acknowledged.cancel(false));
+    outbox.addRecords(producerId, body.sequence(), records, stored.recordCount());
+    if (call.isBulk()) {
+      // Such a client sends one request at a time, so latency limits its rate.
+      outbox.flushRecords();
+    }
+    awaitRecords(
+        call,
+        body.sequence() + body.recordCount(),
+        () ->
+            respond(
+                call,
+                Math.min(
+                    producers.getDurableCount(producerId), transfers.getStoredLimit(producerId))));
+  }
+
+  /** A client may discard all records below a count that it is told, so they must be stored. */
+  private void awaitRecords(Call call, long recordCount, Runnable action) {
+    Cancellable wait = transfers.awaitRecords(call.request().producerId(), recordCount, action);
+    Futures.onCompletion(call.response(), (unused, cause) -> wait.cancel());
   }
 
   private void respond(Call call, long recordCount) {
@@ -249,11 +274,18 @@ final class RelayBuffer {
         request.producerId(), request.body().sequence(), request.body().records());
   }
 
-  private static RequestException createMismatchError(RelayRequest request, StreamPosition stored) {
+  private static RequestException createMismatchError(
+      RelayRequest request, StreamPosition stored, long nextSequence) {
+    String remedy =
+        nextSequence == stored.recordCount()
+            ? "new records start at sequence " + nextSequence
+            : "repeat the unanswered records from sequence "
+                + nextSequence
+                + ", or use a new producer id";
     return new RequestException(
         ProducerErrors.INPUT_MISMATCH,
-        "the body differs from what producer \"%s\" already sent from sequence %s; new records start at sequence %s"
-            .formatted(request.producerId(), request.body().sequence(), stored.recordCount()));
+        "the body differs from what producer \"%s\" already sent from sequence %s; %s"
+            .formatted(request.producerId(), request.body().sequence(), remedy));
   }
 
   private static RequestException createUnverifiableError(RelayRequest request) {

@@ -1,98 +1,86 @@
 package dev.gtflow.server.relay;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.producer.BatchForwarder;
-import dev.gtflow.client.producer.BatchSplitter;
 import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.cluster.TaskId;
-import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamBatch;
+import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.source.SectionFormat;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records that a relay has accepted for one source. It partitions them, checkpoints them, and
- * then forwards them. Each partition has a queue of its own, so a stalled one delays no other.
+ * The records that a relay has accepted for one source. It partitions them, checkpoints where each
+ * one goes, and then forwards them. The records themselves are not logged, since their clients keep
+ * them. Each partition has a queue of its own, so a stalled one delays no other.
  */
 final class RelayOutbox implements CheckpointParticipant {
-  /** A snapshot waits this long for earlier batches to be acknowledged, before it copies them. */
-  private static final long SNAPSHOT_COPY_DELAY_NANOS = SECONDS.toNanos(1);
 
   /** The source's tasks have a tick of their own, so records wait only for this part of one. */
   private static final int CHECKPOINTS_PER_TICK = 6;
-
-  /**
-   * The changes, or in a snapshot all queues.
-   *
-   * @param groupId the generation of the source that the queues belong to; earlier queues are gone
-   */
-  record Section(int groupId, Map<Integer, PartitionQueue.Part> parts) {}
 
   private final TaskContext context;
   private final JobEndpoints.Endpoint source;
   private final ClusterConnection connection;
   private final LegacyRelayState legacyState;
   private final MemoryBudget memory;
-  private final Map<Integer, PartitionQueue> queues = new TreeMap<>();
-  private final BatchSplitter splitter;
+  private final TransferTable transfers;
+
+  /** By partition; null until it is claimed. */
+  private final @Nullable PartitionQueue[] queues;
+
+  private final BitSet requestedPartitions = new BitSet();
+  private final Map<TaskId, List<Transfer.Part>> inheritedParts = new TreeMap<>();
 
   /** Completed and used on the main loop. */
   private final CompletableFuture<BatchForwarder> forwarder = new CompletableFuture<>();
 
   private CompletableFuture<Void> legacySend = CompletableFuture.completedFuture(null);
   private Runnable capacityListener = () -> {};
-  private RecordBuffer staged = new RecordBuffer();
-  private int groupId;
+  private boolean isOpen;
+  private boolean isCheckpointScheduled;
   private boolean isChanged;
   private boolean isFlushDue;
   private boolean isSnapshotDue;
-  private long snapshotCopyNanos;
-
-  /** The queues by partition; empty until the records of an earlier generation have been moved. */
-  private List<PartitionQueue> openQueues = List.of();
 
   RelayOutbox(
       TaskContext context,
       JobEndpoints.Endpoint source,
       ClusterConnection connection,
       LegacyRelayState legacyState,
+      TransferTable transfers,
       MemoryBudget memory) {
     this.context = context;
     this.source = source;
     this.connection = connection;
     this.legacyState = legacyState;
     this.memory = memory;
-    groupId = source.getCurrentGeneration().groupId();
-    splitter =
-        new BatchSplitter(
-            source.getCurrentGeneration().partitionCount(),
-            (partition, records, recordCount) ->
-                openQueues.get(partition).addStagedBatch(records, recordCount));
+    this.transfers = transfers;
+    queues = new PartitionQueue[source.getCurrentGeneration().partitionCount()];
   }
 
-  /** Forwards the restored records. {@code listener} runs when queues have opened or shrunk. */
+  /** Resolves the restored transfers. {@code listener} runs when queues have opened or shrunk. */
   void startForwarding(Runnable listener) {
     capacityListener = listener;
     EventLoop taskLoop = context.getLoop();
@@ -108,30 +96,23 @@ final class RelayOutbox implements CheckpointParticipant {
                     producerId,
                     epoch,
                     new ForwarderListener(taskLoop))));
-    accountMemory();
+    for (Transfer.Part part : transfers.finishRestore()) {
+      TaskId task =
+          new TaskId(context.getTaskId().jobId(), part.transfer().groupId(), part.getPartition());
+      inheritedParts.computeIfAbsent(task, unused -> new ArrayList<>()).add(part);
+    }
+    inheritedParts.keySet().forEach(this::fetchPosition);
+    isOpen = !legacyState.hasRecords();
     if (legacyState.hasRecords()) {
       legacySend = legacyState.sendRecords(context, connection);
       Futures.onCompletion(
           legacySend, (unused, cause) -> taskLoop.execute(() -> finishLegacySend(cause)));
-    } else if (groupId == source.getCurrentGeneration().groupId()) {
-      forwardBatches(collectBatches(PartitionQueue::getBatches), /* isFlush= */ false);
-      openQueues();
-    } else {
-      List<TaskId> tasks = List.copyOf(collectBatches(PartitionQueue::getBatches).keySet());
-      context.executeOnMainLoop(
-          () ->
-              forwarder
-                  .join()
-                  .fetchFinalCounts(
-                      tasks,
-                      source.getCurrentGeneration().groupId(),
-                      counts -> taskLoop.execute(() -> repartitionRecords(counts))));
     }
   }
 
   /** Returns whether records can be added and awaited. */
   boolean isOpen() {
-    return !openQueues.isEmpty();
+    return isOpen;
   }
 
   /** Gives records their routing hashes, which for unkeyed ones follow from their numbers. */
@@ -158,64 +139,72 @@ final class RelayOutbox implements CheckpointParticipant {
    * empty queue has capacity even without memory, so that stalled ones cannot block it.
    */
   boolean hasCapacity(BitSet partitions, long limitBytes) {
-    long shareBytes =
-        (Math.min(limitBytes, memory.getAvailableBytes()) - staged.getByteCount())
-            / openQueues.size();
+    long shareBytes = Math.min(limitBytes, memory.getAvailableBytes()) / queues.length;
     for (int partition = partitions.nextSetBit(0);
         partition >= 0;
         partition = partitions.nextSetBit(partition + 1)) {
-      if (openQueues.get(partition).getByteCount() > shareBytes) {
+      PartitionQueue queue = queues[partition];
+      if (queue == null || queue.getByteCount() > shareBytes) {
         return false;
       }
     }
     return true;
   }
 
-  /** Accepts the records from index {@code firstIndex} on. */
-  void addRecords(RecordBuffer records, int firstIndex) {
-    int previousBytes = staged.getByteCount();
-    if (previousBytes == 0) {
-      context
-          .getLoop()
-          .schedule(
-              context.getCheckpointIntervalNanos() / CHECKPOINTS_PER_TICK,
-              context::requestCheckpoint);
-    }
-    for (int index = firstIndex; index < records.getRecordCount(); index++) {
-      staged.copyRecord(records, index);
-      openQueues.get(records.selectPartition(index, openQueues.size())).countStagedRecord();
-    }
-    memory.acquireBytes(staged.getByteCount() - previousBytes);
-    isChanged = true;
+  /** Claims partitions on their first use, so that a job without HTTP input pays nothing. */
+  void claimPartitions(BitSet partitions) {
+    partitions.stream().forEach(partition -> fetchPosition(getTask(partition)));
   }
 
   /**
-   * Returns a future that completes when {@code partitions} have acknowledged everything that was
-   * accepted for them so far. The caller may complete it earlier, to stop waiting.
+   * Accepts those of {@code records} that are missing or new.
+   *
+   * @param sequence the number of the first record; no missing record precedes it
+   * @param acceptedCount the number of the first new record
    */
-  CompletableFuture<Void> whenAcknowledged(BitSet partitions) {
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    AtomicInteger remainingCount = new AtomicInteger(partitions.cardinality());
-    Runnable action =
-        () -> {
-          if (remainingCount.decrementAndGet() == 0) {
-            result.complete(null);
-          }
-        };
-    List<Cancellable> waits = new ArrayList<>(partitions.cardinality());
-    for (int partition = partitions.nextSetBit(0);
-        partition >= 0;
-        partition = partitions.nextSetBit(partition + 1)) {
-      waits.add(openQueues.get(partition).awaitAcknowledgment(action));
+  void addRecords(String producerId, long sequence, RecordBuffer records, long acceptedCount) {
+    MissingRecords missing =
+        transfers
+            .findMissingRecords(producerId)
+            .orElse(new MissingRecords(acceptedCount, Bytes.EMPTY));
+    long endSequence = sequence + records.getRecordCount();
+    if (endSequence <= missing.firstSequence()) {
+      return;
     }
-    Futures.onCompletion(
-        result,
-        (unused, cause) -> {
-          if (cause != null) {
-            waits.forEach(Cancellable::cancel);
-          }
-        });
-    return result;
+    int firstIndex = (int) (missing.firstSequence() - sequence);
+    BitSet missingIndexes = missing.getIndexes();
+    BitSet usedPartitions = new BitSet(queues.length);
+    WireWriter targets = new WireWriter(records.getRecordCount() - firstIndex + 2 * Long.BYTES);
+    long byteCount = 0;
+    for (int index = firstIndex; index < records.getRecordCount(); index++) {
+      if (sequence + index < acceptedCount && !missingIndexes.get(index - firstIndex)) {
+        targets.writeVarInt(0);
+        continue;
+      }
+      int partition = records.selectPartition(index, queues.length);
+      Bytes record = records.getRecord(index);
+      getQueue(partition).addRecord(record);
+      byteCount += record.length();
+      usedPartitions.set(partition);
+      targets.writeVarInt(partition + 1);
+    }
+    memory.acquireBytes(byteCount);
+    int[] partitions = usedPartitions.stream().toArray();
+    long[] endCounts = new long[partitions.length];
+    Arrays.setAll(endCounts, index -> getQueue(partitions[index]).getRecordCount());
+    Transfer transfer =
+        new Transfer(
+            transfers.takeNumber(),
+            producerId,
+            missing.firstSequence(),
+            source.getCurrentGeneration().groupId(),
+            targets.toBytes(),
+            partitions,
+            endCounts);
+    transfers
+        .addTransfer(transfer, endSequence)
+        .forEach(part -> getQueue(part.getPartition()).addPart(part));
+    scheduleCheckpoint();
   }
 
   /** Has this task and then the source's tasks checkpoint the accepted records at once. */
@@ -239,39 +228,28 @@ final class RelayOutbox implements CheckpointParticipant {
 
   @Override
   public boolean hasChanges() {
-    return isChanged;
+    return isChanged || transfers.hasChanges();
   }
 
   @Override
   public CheckpointSection writeSection() {
-    boolean endsSnapshot =
-        isSnapshotDue
-            && (context.getLoop().nowNanos() >= snapshotCopyNanos
-                || queues.values().stream().noneMatch(PartitionQueue::hasBatchBeforeSnapshot));
-    isSnapshotDue &= !endsSnapshot;
+    boolean isSnapshot = isSnapshotDue;
+    isSnapshotDue = false;
     isChanged = false;
     boolean isFlush = isFlushDue;
     isFlushDue = false;
     if (legacyState.hasRecords()) {
       return new CheckpointSection(legacyState.encodeRecords(), () -> {});
     }
-    splitter.splitRecords(staged);
-    staged = new RecordBuffer();
-    Map<TaskId, List<StreamBatch>> added = collectBatches(PartitionQueue::takeNewBatches);
-    Map<Integer, PartitionQueue.Part> parts = new TreeMap<>();
-    queues.forEach(
-        (partition, queue) -> {
-          boolean isComplete = endsSnapshot && queue.hasBatchBeforeSnapshot();
-          List<StreamBatch> batches =
-              isComplete ? queue.getBatches() : added.getOrDefault(getTask(partition), List.of());
-          if (endsSnapshot || !batches.isEmpty()) {
-            parts.put(
-                partition,
-                new PartitionQueue.Part(queue.getAcknowledgedPosition(), isComplete, batches));
-          }
-        });
+    Map<TaskId, List<StreamBatch>> added = new TreeMap<>();
+    for (int partition = 0; partition < queues.length; partition++) {
+      if (queues[partition] != null) {
+        added.put(getTask(partition), getQueue(partition).takeNewBatches());
+      }
+    }
+    added.values().removeIf(List::isEmpty);
     return new CheckpointSection(
-        SectionFormat.encode(Section.class, new Section(groupId, parts)),
+        SectionFormat.encode(TransferTable.Section.class, transfers.takeSection(isSnapshot)),
         () -> {
           forwardBatches(added, isFlush);
           capacityListener.run();
@@ -285,19 +263,12 @@ final class RelayOutbox implements CheckpointParticipant {
       return;
     }
     legacyState.discardRecords();
-    Section section = SectionFormat.decode(Section.class, data);
-    if (section.groupId() != groupId) {
-      groupId = section.groupId();
-      queues.clear();
-    }
-    section.parts().forEach((partition, part) -> getQueue(partition).restorePart(part));
+    transfers.restoreSection(SectionFormat.decode(TransferTable.Section.class, data));
   }
 
   @Override
   public void beginSnapshot() {
     isSnapshotDue = true;
-    snapshotCopyNanos = context.getLoop().nowNanos() + SNAPSHOT_COPY_DELAY_NANOS;
-    queues.values().forEach(PartitionQueue::beginSnapshot);
   }
 
   @Override
@@ -312,47 +283,51 @@ final class RelayOutbox implements CheckpointParticipant {
     }
     legacyState.discardRecords();
     isChanged = true;
-    openQueues();
+    isOpen = true;
     capacityListener.run();
   }
 
-  /** Moves what retired tasks did not store to the new queues. Each key was in one old queue. */
-  private void repartitionRecords(Map<TaskId, Long> storedCounts) {
-    List<Bytes> unstored = new ArrayList<>();
-    storedCounts.forEach(
-        (task, count) -> unstored.add(getQueue(task.partition()).getUnstoredRecords(count)));
-    queues.clear();
-    groupId = source.getCurrentGeneration().groupId();
-    openQueues();
-    addRecords(routeRecords("", 0, Bytes.concatenate(unstored)), 0);
-    accountMemory();
+  private void scheduleCheckpoint() {
+    if (!isCheckpointScheduled) {
+      isCheckpointScheduled = true;
+      context
+          .getLoop()
+          .schedule(
+              context.getCheckpointIntervalNanos() / CHECKPOINTS_PER_TICK,
+              () -> {
+                isCheckpointScheduled = false;
+                context.requestCheckpoint();
+              });
+    }
+  }
+
+  /**
+   * A claim fences earlier relays, and a retired task stores nothing more, so the position is
+   * final.
+   */
+  private void fetchPosition(TaskId task) {
+    int groupId = source.getCurrentGeneration().groupId();
+    if (task.groupId() != groupId) {
+      context.executeOnMainLoop(() -> forwarder.join().fetchFinalPosition(task, groupId));
+    } else if (!requestedPartitions.get(task.partition())) {
+      requestedPartitions.set(task.partition());
+      context.executeOnMainLoop(() -> forwarder.join().claimPartition(task));
+    }
+  }
+
+  private void handlePosition(TaskId task, StreamPosition stored) {
+    inheritedParts
+        .getOrDefault(task, List.of())
+        .forEach(part -> transfers.resolvePart(part, stored.recordCount()));
+    inheritedParts.remove(task);
+    if (task.groupId() == source.getCurrentGeneration().groupId()) {
+      queues[task.partition()] = new PartitionQueue(stored);
+    }
     capacityListener.run();
-  }
-
-  private void openQueues() {
-    openQueues =
-        IntStream.range(0, source.getCurrentGeneration().partitionCount())
-            .mapToObj(this::getQueue)
-            .toList();
-  }
-
-  private Map<TaskId, List<StreamBatch>> collectBatches(
-      Function<PartitionQueue, List<StreamBatch>> selector) {
-    Map<TaskId, List<StreamBatch>> batches = new TreeMap<>();
-    queues.forEach((partition, queue) -> batches.put(getTask(partition), selector.apply(queue)));
-    batches.values().removeIf(List::isEmpty);
-    return batches;
   }
 
   private void forwardBatches(Map<TaskId, List<StreamBatch>> batches, boolean isFlush) {
     context.executeOnMainLoop(() -> forwarder.join().forwardBatches(batches, isFlush));
-  }
-
-  private void accountMemory() {
-    long byteCount =
-        staged.getByteCount()
-            + queues.values().stream().mapToLong(PartitionQueue::getByteCount).sum();
-    memory.acquireBytes(byteCount - memory.getUsedBytes());
   }
 
   /** A superseded relay's producer is fenced by its successor's, which is not an error. */
@@ -365,11 +340,12 @@ final class RelayOutbox implements CheckpointParticipant {
   }
 
   private PartitionQueue getQueue(int partition) {
-    return queues.computeIfAbsent(partition, unused -> new PartitionQueue());
+    return requireNonNull(queues[partition]);
   }
 
   private TaskId getTask(int partition) {
-    return new TaskId(context.getTaskId().jobId(), groupId, partition);
+    return new TaskId(
+        context.getTaskId().jobId(), source.getCurrentGeneration().groupId(), partition);
   }
 
   private final class ForwarderListener implements BatchForwarder.Listener {
@@ -380,12 +356,17 @@ final class RelayOutbox implements CheckpointParticipant {
     }
 
     @Override
+    public void onPosition(TaskId task, StreamPosition stored) {
+      taskLoop.execute(() -> handlePosition(task, stored));
+    }
+
+    @Override
     public void onAcknowledged(TaskId task, long recordCount) {
       taskLoop.execute(
           () -> {
             PartitionQueue queue = getQueue(task.partition());
             long previousBytes = queue.getByteCount();
-            queue.acknowledgeRecords(recordCount);
+            queue.acknowledgeRecords(recordCount, transfers::finishPart);
             if (queue.getByteCount() < previousBytes) {
               memory.releaseBytes(previousBytes - queue.getByteCount());
               capacityListener.run();

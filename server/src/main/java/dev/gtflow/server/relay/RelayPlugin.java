@@ -87,19 +87,21 @@ public final class RelayPlugin implements TaskPlugin {
       RequestHistory history = new RequestHistory();
       HttpProducerTable producers =
           new HttpProducerTable(context, source.name(), settings, metrics, history::removeProducer);
+      TransferTable transfers = new TransferTable();
       RelayOutbox outbox =
           new RelayOutbox(
               context,
               source,
               connection,
               new LegacyRelayState(producers, history),
+              transfers,
               memory.createShare());
       context.addParticipant("relay-history/" + source.name(), history);
       context.addParticipant("relay/" + source.name(), outbox);
       tables.put(source.name(), producers);
       buffers.put(
           source.name(),
-          new RelayBuffer(context, producers, history, outbox, memory.createShare()));
+          new RelayBuffer(context, producers, history, transfers, outbox, memory.createShare()));
     }
     HttpProducerTable.addComponent(context, tables);
     context.addComponent(new Relay(buffers));
