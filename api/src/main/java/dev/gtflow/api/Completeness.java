@@ -100,7 +100,7 @@ public final class Completeness<T> {
   /**
    * Adds the stage that follows the producers of {@code reports}, which are ordered by {@code key}.
    */
-  EventFlow<T, KeyOrdered> addStage(
+  EventFlow<T, Unordered> addStage(
       String name,
       Flow<Report<T>, ?, ?> reports,
       Key<String> key,
@@ -122,7 +122,8 @@ public final class Completeness<T> {
                     new ProgressOperator<>(
                         context, rule, context.getEmitter(events), context.getEmitter(late)));
     wireLate.accept(outputs.get(late));
-    return new EventFlow<>(outputs.get(events), codec);
+    // A keyed stage that was fused with this one would follow only its own partition's producers.
+    return new EventFlow<>(outputs.get(events).unordered(), codec);
   }
 
   private static long parseStartMillis(String producer, String time) {

@@ -128,7 +128,7 @@ public sealed class Flow<T, O extends Unordered, D extends AtLeastOnce> permits 
    * @param wireLate gets the records that are before their producer's mark, or have an undeclared
    *     one
    */
-  public EventFlow<T, KeyOrdered> completeBy(
+  public EventFlow<T, Unordered> completeBy(
       String name,
       Key<String> producerKey,
       Function<? super T, String> producerSelector,

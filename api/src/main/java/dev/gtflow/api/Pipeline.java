@@ -106,19 +106,13 @@ public final class Pipeline {
             .setKey(key)
             .setKeyRule(rule)
             .buildSource(Codecs.TEXT);
-    EventFlow<T, KeyOrdered> events =
-        completeness.addStage(
-            prefix + "-progress",
-            DecodeStage.decodeReports(
-                name,
-                lines,
-                format,
-                rule,
-                format.createKeySelector(producerFieldName, key.codec())),
-            key,
-            format.getCodec(),
-            late -> late.writeTo(prefix + "-late", Guarantee.unordered().exactlyOnce()));
-    return events.unordered();
+    return completeness.addStage(
+        prefix + "-progress",
+        DecodeStage.decodeReports(
+            name, lines, format, rule, format.createKeySelector(producerFieldName, key.codec())),
+        key,
+        format.getCodec(),
+        late -> late.writeTo(prefix + "-late", Guarantee.unordered().exactlyOnce()));
   }
 
   /** Adds a source of encoded records without a key. */

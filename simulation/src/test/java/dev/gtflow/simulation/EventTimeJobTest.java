@@ -197,7 +197,10 @@ class EventTimeJobTest {
                   .startChange(ChangeJob.Action.STOP)
                   .thenCompose(stopped -> deployment.startChange(ChangeJob.Action.RESUME));
           case 1 -> deployment.startUpgrade(Map.of("version", Long.toString(random.nextLong())));
-          case 2 -> deployment.startRepartition(Optional.of(random.nextInt(1, 5)), Map.of());
+          case 2 ->
+              deployment.startRepartition(
+                  Optional.of(random.nextInt(1, 5)),
+                  Map.of("step" + random.nextInt(7), random.nextInt(1, 5)));
           default -> CompletableFuture.completedFuture(null);
         };
     simulator.runFor(Duration.ofMillis(random.nextInt(600)));

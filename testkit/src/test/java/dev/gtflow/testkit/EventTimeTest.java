@@ -10,7 +10,6 @@ import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Job;
 import dev.gtflow.api.Jobs;
 import dev.gtflow.api.Key;
-import dev.gtflow.api.KeyOrdered;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.graph.JobRejectedException;
@@ -207,7 +206,7 @@ class EventTimeTest {
         });
   }
 
-  private static EventFlow<Reading, KeyOrdered> completeReadings(Flow<Reading, ?, ?> readings) {
+  private static EventFlow<Reading, ?> completeReadings(Flow<Reading, ?, ?> readings) {
     return readings.completeBy(
         "progress",
         GATEWAY,
