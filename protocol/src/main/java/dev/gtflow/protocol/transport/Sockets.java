@@ -84,6 +84,7 @@ public final class Sockets {
             .group(acceptLoop, connectionLoop)
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .handler(new LoopbackPacing())
             .option(ChannelOption.SO_REUSEADDR, true);
     return Epoll.isAvailable()
         ? bootstrap.option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptBatchAllocator())
@@ -113,6 +114,9 @@ public final class Sockets {
         .setAllocator(ALLOCATOR)
         .setRecvByteBufAllocator(READ_BUFFERS)
         .setWriteBufferWaterMark(WRITE_WATER_MARK);
+    if (channel.parent() == null) {
+      channel.pipeline().addFirst(new LoopbackPacing());
+    }
     // Without this, TCP's retransmission back-off would outlast a healed partition by minutes.
     if (channel instanceof EpollSocketChannel socket) {
       socket.config().setTcpUserTimeout(TIMEOUT_MILLIS);

@@ -3,7 +3,9 @@ package dev.gtflow.runtime.chain;
 import static dev.gtflow.protocol.wire.RecordCursor.MAX_RECORD_BYTES;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
+import dev.gtflow.api.codec.Text;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class RecordWriter implements CheckedEmitter {
 
   private final Codec<Object> codec;
+
+  /** Whether a record is its own encoding, so that it needs no copy in {@link #encoder}. */
+  private final boolean isText;
+
   private final ChainOutput output;
   private final ToIntFunction<Object> router;
 
@@ -27,12 +33,18 @@ final class RecordWriter implements CheckedEmitter {
       @Nullable IntSupplier originGetter) {
     this.originGetter = originGetter;
     this.codec = codec;
+    isText = originGetter == null && ((Codec<?>) codec).equals(Codecs.TEXT);
     this.output = output;
     this.router = router;
   }
 
   @Override
   public void emit(Object record) {
+    if (isText && record instanceof Text text) {
+      checkSize(text.getLength());
+      output.write(router.applyAsInt(text), text.getArray(), text.getOffset(), text.getLength());
+      return;
+    }
     int partition = encodeAndRoute(record);
     output.write(partition, encoder.getArray(), 0, encoder.getLength());
   }

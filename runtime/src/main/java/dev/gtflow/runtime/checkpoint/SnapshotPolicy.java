@@ -15,10 +15,14 @@ final class SnapshotPolicy {
   /** What a checkpoint costs to index and read besides its bytes. It bounds the entry count. */
   private static final int CHECKPOINT_OVERHEAD = 4 << 10;
 
+  /** Otherwise a task with little state and much output would write a snapshot each time. */
+  private static final int MIN_CHECKPOINTS_PER_PASS = 16;
+
   private final long minDeltaCost;
   private long lastPassCost;
   private long currentPassCost;
   private long deltaCost;
+  private long lastCheckpointBytes;
 
   SnapshotPolicy(long minDeltaCost) {
     this.minDeltaCost = minDeltaCost;
@@ -36,7 +40,9 @@ final class SnapshotPolicy {
   boolean isSnapshotDue() {
     return deltaCost
         >= Math.max(
-            minDeltaCost,
+            Math.max(
+                minDeltaCost,
+                MIN_CHECKPOINTS_PER_PASS * Math.min(lastCheckpointBytes, minDeltaCost)),
             Math.min(
                 DELTA_TO_SNAPSHOT_RATIO * lastPassCost,
                 Math.max(LARGE_DELTA_COST, lastPassCost / 2)));
@@ -46,6 +52,7 @@ final class SnapshotPolicy {
     if ((flags & CheckpointFragment.BEGINS_SNAPSHOT) != 0) {
       currentPassCost = 0;
     }
+    lastCheckpointBytes = bodyBytes;
     currentPassCost += bodyBytes + CHECKPOINT_OVERHEAD;
     deltaCost += bodyBytes + CHECKPOINT_OVERHEAD;
     if ((flags & CheckpointFragment.ENDS_SNAPSHOT) != 0) {

@@ -10,6 +10,18 @@ class SnapshotPolicyTest {
   private static final long CHECKPOINT_BYTES = 1020 << 10;
 
   @ParameterizedTest
+  @CsvSource({"1,16", "4,4", "20,1"})
+  void largeCheckpointsOfSmallStateShareOneSnapshot(int checkpointMebibytes, int expectedCount) {
+    SnapshotPolicy policy = new SnapshotPolicy(CheckpointLimits.DEFAULT.minDeltaBytes());
+    int checkpointCount = 0;
+    for (; !policy.isSnapshotDue(); checkpointCount++) {
+      policy.recordCheckpoint((long) checkpointMebibytes << 20, 0);
+    }
+
+    assertThat(checkpointCount).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
   @CsvSource({"4,8", "32,64", "100,64", "400,200"})
   void largeStateHasFewerDeltasPerSnapshotByte(int passMebibytes, int expectedDeltaMebibytes) {
     SnapshotPolicy policy = new SnapshotPolicy(0);

@@ -103,9 +103,9 @@ final class JournalWriter {
         encoded,
         encodedHeader);
     hasPartialWrite = true;
-    // Allocating new cache pages costs more than the write. Checkpoints, which a restore reads,
-    // mostly overwrite recycled files and so stay cached.
-    writeParts(file, parts, batchLength, alignment == PAGE_BYTES && growth >= MIN_UNCACHED_BYTES);
+    // Copying into the page cache and writing it back costs more than a large direct write.
+    writeParts(
+        file, parts, batchLength, alignment == PAGE_BYTES && batchLength >= MIN_UNCACHED_BYTES);
     hasPartialWrite = false;
     syncFile(file);
     StoredBatch batch = new StoredBatch(header, length, metadata);
