@@ -63,4 +63,5 @@ Code that turned slow suddenly still ran one whole slice. With three servers at 
 | A slice is 0.5 to 1 ms of input, at any rate | 0.6 s | 0.4 s | 8 to 24% at the peak load, in four pairs. The guess had been under 1%; the cause was not profiled |
 | Seven records while an input has under 10,000 a second (chosen) | 1.1 s | 0.8 s | None measurable at the peak load: 1.73, 2.20 and 1.82 million events per CPU-second before, 2.35, 2.08 and 1.77 after. 6 and 11% with `--partitions 32 --rate 200000` |
 
-Above that rate, and in an input's first half second, a slice still has up to 1,024 records.
+Above that rate, and in an input's first half second, a slice still has up to 1,024 records. The short slices later became
+[steps within a large slice](worker-cost.md#slices-and-steps).
