@@ -28,7 +28,7 @@ characters for a field name, which a map key can exceed (`00fb035`).
 |---|---|---|
 | Failover to an asynchronous replica behind PgBouncer, while the sink is idle | 100 of 200 rows, until the next record arrived | The cursor row is checked after 5 idle seconds |
 | `statement_timeout` of 30 ms, 1,000,000 records | Exit code 1 after 17,172 rows, because halving ended at one batch | The reader cuts batches to the transaction's size |
-| Latin-1 `Müller` and `Möller` as values | Equal in the JSON from which rows are built | `postgresql-sink` stops, as at U+0000. JSON keeps U+FFFD, since parsers may refuse unpaired surrogates |
+| Latin-1 `Müller` and `Möller` as values | Equal in the JSON from which rows are built | `postgresql-sink` stops, as at U+0000. JSON first kept U+FFFD, since parsers may refuse unpaired surrogates. That merged keys for every other reader, so it now escapes each invalid byte |
 | `12.34` in a `money` column with `lc_monetary=de_DE` | 1.234,00 € | Such a locale is refused for that type |
 | A view of an `UNLOGGED` table | Accepted | The check follows views and inheritance |
 | `kafka-sink` without a key, the job repartitioned from 2 to 5 | 6 of 10 keys out of order | Such records go to partition 0 |

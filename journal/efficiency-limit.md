@@ -62,3 +62,30 @@ Without its write barriers on the record path, G1 took 369 ns where the serial c
 
 Raising the C2 thresholds twentyfold for all but the per-batch code did not help either. In one side-by-side run on a busy host, the default gave
 1.42 million events per CPU-second, all invocation thresholds raised 1.23, and `Tier4InvocationThreshold` alone 1.36.
+
+## A second attempt
+
+The loss was not won back. Two pairs of clusters ran side by side on 8-core virtual machines with AVX-512, after 80 s of warm-up, with a profiler
+attached for a third of the measured time. The later version had the first change below in the first pair, and the first two in the second.
+
+| ns per event | `1b45a35` | Later version |
+|---|---|---|
+| All, by `gtflow bench` | 477, 394 | 546, 447 |
+| Truck tasks, before the profiler started | 284, 238 | 307, 256 |
+| JIT compilers | 18, 11 | 41, 33 |
+| Main loop | 76, 69 | 88, 79 |
+| Ledger tasks | 6, 6 | 11, 9 |
+
+The main loops wake 560 to 580 times a second instead of 460 to 490. In the first pair's truck tasks, parsing took 69 ns, loading rows 62, the keyed
+stages 72 and writing state 29. A profile charged 5 ns to the check of each record on a fused channel.
+
+None of these changes gained more than the noise, and none is kept. Each figure is one pair, side by side.
+
+| Change | Without, ns | With |
+|---|---|---|
+| Rows are prefetched in a loop without branches | Not timed alone | Prefetching took 62 and 41 ns, against 49 and 40 in `1b45a35` |
+| A checkpoint compares each row once instead of twice | 452, of which 24 for writing state | 439, of which also 24 |
+| No early compilation of repair, monitoring and membership code | 457, 416, 415 | 462, 428, 402 |
+| `LoopPercentProfileLimit=100`, on the wrong guess that small first batches limit the parser's unrolling | 479 | 496 |
+| `MaxInlineLevel=30` | 518 | 527 |
+| No on-stack replacement | 528 | 542 |

@@ -24,7 +24,8 @@ is replayed at least as fast as it arose brings an active key's next record with
 A stall of one source partition also delays the others' input once it fills a producer's buffer. They saw nothing of it, and split
 windows of 65,000 records into 45,000 and 20,000. Polling the other partitions would cost a quadratic number of requests, and would hold
 timers while producers still have capacity. Instead a blocked producer probes all partitions, and reports for how long it has been blocked.
-A relay reports the same for HTTP requests that time out.
+A relay reports the same for HTTP requests that wait. The first report took 1 to 4 s, so shorter timeouts still split. It now leaves within 500 ms,
+and a source's watermark trails by 1 s for it. Every idle timer therefore fires 1 s later.
 
 The price is that one suspended task delays all idle timers behind it and behind its senders' channels. Any key could be waiting there.
 

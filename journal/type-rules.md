@@ -80,6 +80,7 @@ the checker cannot tell it from a stage that forwards the source's identifiers. 
 | Difference | Now |
 |---|---|
 | A reused list reached a fused stage with its last content | Records with mutable parts are copied by their structure. Encoding on every fused edge would cost immutable records too |
-| A key from another field than the source's failed fused, and was reordered unfused | The sender checks that the key belongs to its partition. It cannot if explicit partition counts merge upstream partitions before it |
+| A key from another field than the source's failed fused, and was reordered unfused | The sender checks that the key belongs to its partition. Where explicit counts merge upstream partitions, each record carries its original partition. Rejecting such plans would have refused correct jobs. A key name with two schemas cannot be checked, and is rejected |
+| A record that cannot be encoded passed a fused channel | `Codec.checkValue` finds nulls and unpaired surrogates and bounds the size, without encoding. Jobs that version 0.1.0 deployed are exempt, since they would otherwise be suspended; their stored channel records have no origin either |
 | A throwing key selector rolled back the upstream stage when unfused | The record is passed on, and fails in its own stage |
 | Latin-1 `Müller` and `Möller` became one `String` | Invalid bytes decode to distinct surrogates, and such a key is an error. A throwing `Text.toString` would have suspended deployed jobs that copy bad lines to a sink; refusing U+FFFD would have refused valid keys |
