@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.client.producer.ProducerIds;
+import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.LogCatalog;
+import dev.gtflow.protocol.ingest.ProducerSummary;
+import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -25,6 +29,35 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Producers and a reader run throughout, and the workload checks every record that they see. */
 class RepartitionTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @Test
+  void listsIdsOfEarlierGenerationsUnlessRetiredSince() {
+    Simulator simulator = new Simulator(7);
+    Workload workload = startWorkload(simulator);
+    new ClusterRestore(simulator, workload).sendRecords(0);
+    workload.awaitOperation("repartition", repartitionJob(workload, 5));
+    assertThat(simulator.await(fetchIds(simulator, workload).listProducers("restored"), TIMEOUT))
+        .hasSize(1);
+
+    simulator.await(fetchIds(simulator, workload).retireProducers(List.of("restored")), TIMEOUT);
+    workload.awaitOperation("second repartition", repartitionJob(workload, 4));
+
+    assertThat(simulator.await(fetchIds(simulator, workload).listProducers(""), TIMEOUT))
+        .extracting(ProducerSummary::id)
+        .containsExactly("http", "p0", "p1");
+  }
+
+  private static ProducerIds fetchIds(Simulator simulator, Workload workload) {
+    SimulatedCluster cluster = workload.getCluster();
+    RouteWatcher routes =
+        simulator.await(
+            cluster
+                .connect(cluster.startClient(Permission.ADMIN))
+                .watchRoutes(ChannelTypesJob.NAME)
+                .whenResolved(),
+            TIMEOUT);
+    return new ProducerIds(routes, routes.getSource(ChannelTypesJob.SOURCE));
+  }
 
   private static Workload startWorkload(Simulator simulator) {
     Workload workload =

@@ -8,21 +8,24 @@ import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.backup.BookmarkRequest;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.ingest.FindUnlistedProducers;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.ProducerSummary;
 import dev.gtflow.protocol.ingest.RetireProducerRequest;
 import dev.gtflow.protocol.ingest.SourcePartition;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Lists, retires and reserves the producer ids of one source. Main loop only. */
 public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
@@ -35,28 +38,38 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
 
   /** Returns the ids that start with {@code idPrefix} and are neither retired nor archived. */
   public CompletableFuture<List<ProducerSummary>> listProducers(String idPrefix) {
-    Map<String, ProducerSummary> current = new TreeMap<>();
-    List<ProducerSummary> retiredParts = new ArrayList<>();
-    Stream<CompletableFuture<Void>> listings =
-        Stream.concat(
-                listAllTasks().stream(), routes.listTasks(JobDefinition.RELAY_GROUP_ID).stream())
-            .map(
-                task ->
-                    listPages(
-                        new ListProducersRequest(getPartition(task), idPrefix, ""),
-                        isRetired(task)
-                            ? retiredParts::add
-                            : part -> current.merge(part.id(), part, ProducerSummary::merge)));
-    return CompletableFuture.allOf(listings.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            unused -> {
-              // A retired task's table is frozen, so only its record counts still hold.
-              for (ProducerSummary part : retiredParts) {
-                current.computeIfPresent(
-                    part.id(), (id, summary) -> summary.addRecords(part.recordCount()));
-              }
-              return List.copyOf(current.values());
-            });
+    Map<String, ProducerSummary> summaries = new TreeMap<>();
+    Set<String> currentIds = new HashSet<>();
+    BiConsumer<TaskId, ProducerSummary> collector =
+        (task, part) -> {
+          summaries.merge(part.id(), part, ProducerSummary::merge);
+          if (!isRetired(task)) {
+            currentIds.add(part.id());
+          }
+        };
+    // An anonymous id leaves no trace when it is released.
+    Predicate<ProducerSummary> isListed =
+        summary ->
+            currentIds.contains(summary.id())
+                || !summary.id().startsWith(ProducerRequest.ANONYMOUS_ID_PREFIX);
+    CompletableFuture<Void> listing = CompletableFuture.completedFuture(null);
+    for (JobEndpoints.Generation generation : source.generations()) {
+      List<TaskId> tasks = routes.listTasks(generation.groupId());
+      if (!tasks.isEmpty()) {
+        listing =
+            listing
+                .thenCompose(
+                    unused ->
+                        carryOverSummaries(
+                            summaries, List.copyOf(summaries.keySet()), tasks.get(0)))
+                .thenCompose(unused -> listSummaries(tasks, idPrefix, collector));
+      }
+    }
+    return listing
+        .thenCompose(
+            unused ->
+                listSummaries(routes.listTasks(JobDefinition.RELAY_GROUP_ID), idPrefix, collector))
+        .thenApply(unused -> summaries.values().stream().filter(isListed).toList());
   }
 
   public CompletableFuture<?> retireProducers(List<String> producerIds) {
@@ -109,6 +122,44 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
         tasks,
         task -> new ProducerRequest(getPartition(task), producerId, action, 0, 0),
         ProducerRequest.Response.class);
+  }
+
+  private CompletableFuture<Void> listSummaries(
+      List<TaskId> tasks, String idPrefix, BiConsumer<TaskId, ProducerSummary> collector) {
+    return CompletableFuture.allOf(
+        tasks.stream()
+            .map(
+                task ->
+                    listPages(
+                        new ListProducersRequest(getPartition(task), idPrefix, ""),
+                        part -> collector.accept(task, part)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * An earlier generation's tables are frozen, so {@code successor} knows what became of its ids.
+   */
+  private CompletableFuture<Void> carryOverSummaries(
+      Map<String, ProducerSummary> summaries, List<String> ids, TaskId successor) {
+    if (ids.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<String> page = ids.subList(0, Math.min(ids.size(), ListProducersRequest.PAGE_SIZE));
+    return TaskCall.start(
+            routes,
+            successor,
+            new FindUnlistedProducers(getPartition(successor), page),
+            FindUnlistedProducers.Response.class,
+            0)
+        .thenCompose(
+            response -> {
+              response.producerIds().forEach(summaries::remove);
+              for (String id : page) {
+                summaries.computeIfPresent(
+                    id, (key, summary) -> summary.addIdleMinutes(response.uptimeMinutes()));
+              }
+              return carryOverSummaries(summaries, ids.subList(page.size(), ids.size()), successor);
+            });
   }
 
   private CompletableFuture<Void> listPages(

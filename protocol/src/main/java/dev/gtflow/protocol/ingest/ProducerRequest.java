@@ -19,6 +19,8 @@ public record ProducerRequest(
     long producerEpoch,
     long instanceId)
     implements Message {
+  public static final String ANONYMOUS_ID_PREFIX = "~";
+
   /** The longest producer id, in characters. */
   public static final int MAX_ID_LENGTH = 200;
 
@@ -67,7 +69,7 @@ public record ProducerRequest(
       implements TaskResponse {}
 
   public static String formatAnonymousId(long instanceId) {
-    return "~" + Long.toHexString(instanceId);
+    return ANONYMOUS_ID_PREFIX + Long.toHexString(instanceId);
   }
 
   public boolean isForHttp() {

@@ -15,7 +15,7 @@ public record ProducerSummary(String id, boolean usesHttp, long recordCount, lon
         Math.min(idleMinutes, other.idleMinutes));
   }
 
-  public ProducerSummary addRecords(long addedCount) {
-    return new ProducerSummary(id, usesHttp, recordCount + addedCount, idleMinutes);
+  public ProducerSummary addIdleMinutes(long addedMinutes) {
+    return new ProducerSummary(id, usesHttp, recordCount, idleMinutes + addedMinutes);
   }
 }

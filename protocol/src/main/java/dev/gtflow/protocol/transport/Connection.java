@@ -232,7 +232,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void updateMemoryAccount() {
     if (memoryAccount != null) {
       int outputBytes = channel.isWritable() ? 0 : Sockets.TRANSFER_BYTES;
-      memoryAccount.setHeldBytes(isClosed ? 0 : decoder.getAllocatedBytes() + outputBytes);
+      int recordBytes = tlsFramer == null ? 0 : tlsFramer.getAllocatedBytes();
+      memoryAccount.setHeldBytes(
+          isClosed ? 0 : recordBytes + decoder.getAllocatedBytes() + outputBytes);
     }
   }
 

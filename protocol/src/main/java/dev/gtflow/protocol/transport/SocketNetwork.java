@@ -37,8 +37,7 @@ public final class SocketNetwork implements Network {
   private static final long SLOW_CONNECT_MILLIS = 1000;
 
   // A last resort: the protocols above bound their own unacknowledged bytes.
-  private static final long MAX_QUEUED_BYTES =
-      Math.max(2L * MAX_FRAME_BYTES, Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 3));
+  private static final long MIN_QUEUE_LIMIT_BYTES = 2L * MAX_FRAME_BYTES;
 
   private final NetworkSettings settings;
   private final EventLoopGroup socketLoop;
@@ -47,6 +46,7 @@ public final class SocketNetwork implements Network {
   private final long instanceId = Handshake.createInstanceId();
   private final Dialer dialer;
   private final ConnectionMemory memory;
+  private final MemoryBudget queueMemory;
   private final SilenceMonitor silenceMonitor;
   private final ClientReadThrottle clientThrottle;
   private final PeerAdmission admission;
@@ -79,6 +79,7 @@ public final class SocketNetwork implements Network {
     clientThrottle = new ClientReadThrottle(loop);
     admission = new PeerAdmission(this, sessions, settings.address());
     memory = new ConnectionMemory(budget.createShare());
+    queueMemory = budget.createShare();
     silenceMonitor = new SilenceMonitor(this, loop, sessions.values());
   }
 
@@ -289,6 +290,7 @@ public final class SocketNetwork implements Network {
     }
     LOG.debug("session to {} ended, {}: {}", session.getPeer(), cause, detail);
     queuedBytes -= session.close();
+    accountQueues();
     try {
       if (receiver != null && !socketLoop.isShuttingDown()) {
         receiver.onDisconnect(session.getPeer(), cause, detail);
@@ -308,6 +310,14 @@ public final class SocketNetwork implements Network {
     }
   }
 
+  /** Output that the sockets have not accepted leaves less memory for new input. */
+  private void accountQueues() {
+    long addedBytes = queuedBytes - queueMemory.getUsedBytes();
+    if (addedBytes != 0) {
+      queueMemory.acquireBytes(addedBytes);
+    }
+  }
+
   private void flushSessions() {
     isFlushScheduled = unflushedClients.size() > Sockets.CLIENTS_PER_PASS;
     if (isFlushScheduled) {
@@ -316,7 +326,9 @@ public final class SocketNetwork implements Network {
     }
     flushFirstSessions(unflushedNodes, Integer.MAX_VALUE);
     flushFirstSessions(unflushedClients, Sockets.CLIENTS_PER_PASS);
-    while (queuedBytes > MAX_QUEUED_BYTES) {
+    accountQueues();
+    long limitBytes = Math.max(MIN_QUEUE_LIMIT_BYTES, queueMemory.getLimitBytes());
+    while (queuedBytes > limitBytes) {
       PeerSession longest =
           Collections.max(
               sessions.values(),
@@ -324,7 +336,7 @@ public final class SocketNetwork implements Network {
       LOG.warn(
           "dropping {} bytes queued for {}", longest.getQueue().getByteCount(), longest.getPeer());
       closeSession(
-          longest, DisconnectCause.OVERFLOW, "send queues exceed " + MAX_QUEUED_BYTES + " bytes");
+          longest, DisconnectCause.OVERFLOW, "send queues exceed " + limitBytes + " bytes");
     }
   }
 

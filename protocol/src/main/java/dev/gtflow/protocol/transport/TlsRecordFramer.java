@@ -21,6 +21,10 @@ final class TlsRecordFramer extends ChannelInboundHandlerAdapter {
 
   private @Nullable ByteBuf partialRecord;
 
+  int getAllocatedBytes() {
+    return partialRecord == null ? 0 : partialRecord.capacity();
+  }
+
   boolean hasPartialRecord() {
     return partialRecord != null;
   }

@@ -2,6 +2,7 @@ package dev.gtflow.runtime.source;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamPosition;
@@ -29,10 +30,12 @@ public final class HttpProducerTable {
       String sourceName,
       SourceSettings settings,
       Metrics metrics,
+      MemoryBudget archiveMemory,
       Consumer<String> archiveListener) {
     table =
         new ProducerTable(
             settings.maxProducerCount(),
+            archiveMemory,
             entry -> {
               if (entry.isArchived && !isActive(entry.id)) {
                 archiveListener.accept(entry.id);

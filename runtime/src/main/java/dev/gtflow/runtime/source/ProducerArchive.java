@@ -2,6 +2,7 @@ package dev.gtflow.runtime.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.source.ProducerEntry.Kind;
@@ -27,7 +28,20 @@ final class ProducerArchive {
   /** Unordered rows, by the low bits of their hash. A change copies the bucket. */
   private final Map<Integer, Bytes> buckets = new TreeMap<>();
 
+  private final MemoryBudget memory;
   private long rowCount;
+
+  ProducerArchive(MemoryBudget memory) {
+    this.memory = memory;
+  }
+
+  boolean hasMemoryForRow() {
+    return memory.getAvailableBytes() >= ROW_BYTES;
+  }
+
+  void close() {
+    memory.close();
+  }
 
   long getRowCount() {
     return rowCount;
@@ -71,6 +85,7 @@ final class ProducerArchive {
   }
 
   void setBucket(int index, byte[] rows) {
+    memory.acquireBytes(rows.length - getBucket(index).length());
     rowCount += (rows.length - getBucket(index).length()) / ROW_BYTES;
     buckets.put(index, Bytes.wrap(rows));
   }

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.source;
 
 import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.ingest.FindUnlistedProducers;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
@@ -88,10 +89,28 @@ final class ProducerRegistrar {
     return new ListProducersRequest.Response(context.getEpoch(), producers);
   }
 
+  FindUnlistedProducers.Response findUnlistedProducers(List<String> producerIds) {
+    return new FindUnlistedProducers.Response(
+        context.getEpoch(),
+        producerIds.stream().filter(this::isRetiredOrArchived).toList(),
+        table.getUptimeMinutes());
+  }
+
+  void close() {
+    table.close();
+  }
+
   /** Starts to age the restored entries. */
   void finishRestore() {
     table.finishRestore();
     scheduleUptimeStep();
+  }
+
+  private boolean isRetiredOrArchived(String producerId) {
+    ProducerEntry entry = table.findEntry(producerId);
+    return entry == null
+        ? table.findAnyEntry(producerId) != null
+        : entry.registration.kind() == Kind.RETIRED;
   }
 
   private void scheduleUptimeStep() {

@@ -20,6 +20,11 @@ record ProducerRegistrars(Map<String, ProducerRegistrar> registrars) implements 
   }
 
   @Override
+  public void close() {
+    registrars.values().forEach(ProducerRegistrar::close);
+  }
+
+  @Override
   public CompletableFuture<Void> finishRestore() {
     registrars.values().forEach(ProducerRegistrar::finishRestore);
     return CompletableFuture.completedFuture(null);

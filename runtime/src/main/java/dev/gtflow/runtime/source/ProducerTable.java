@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.source;
 
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.IngestItems;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
@@ -70,7 +71,7 @@ final class ProducerTable implements CheckpointParticipant {
 
   private final int maxEntryCount;
   private final Consumer<ProducerEntry> durabilityListener;
-  private final ProducerArchive archive = new ProducerArchive();
+  private final ProducerArchive archive;
 
   // Entries with and without a grant, each in the order of their last contact.
   private final Map<String, ProducerEntry> openEntries = new LinkedHashMap<>();
@@ -85,7 +86,9 @@ final class ProducerTable implements CheckpointParticipant {
   /** Counted by the task's timer over all epochs, so that no wall clock can expire an id. */
   private long uptimeMinutes;
 
-  ProducerTable(int maxEntryCount, Consumer<ProducerEntry> durabilityListener) {
+  ProducerTable(
+      int maxEntryCount, MemoryBudget archiveMemory, Consumer<ProducerEntry> durabilityListener) {
+    archive = new ProducerArchive(archiveMemory);
     this.maxEntryCount = maxEntryCount;
     this.durabilityListener = durabilityListener;
   }
@@ -115,6 +118,14 @@ final class ProducerTable implements CheckpointParticipant {
 
   Stream<ProducerEntry> streamEntries() {
     return Stream.concat(openEntries.values().stream(), closedEntries.values().stream());
+  }
+
+  long getUptimeMinutes() {
+    return uptimeMinutes;
+  }
+
+  void close() {
+    archive.close();
   }
 
   long getIdleMinutes(ProducerEntry entry) {
@@ -312,7 +323,9 @@ final class ProducerTable implements CheckpointParticipant {
   }
 
   private boolean evictOldestEntry(Map<String, ProducerEntry> entries, long minIdleMinutes) {
-    if (entries.isEmpty() || archive.getRowCount() >= (long) maxEntryCount * ARCHIVE_LIMIT_FACTOR) {
+    if (entries.isEmpty()
+        || !archive.hasMemoryForRow()
+        || archive.getRowCount() >= (long) maxEntryCount * ARCHIVE_LIMIT_FACTOR) {
       return false;
     }
     ProducerEntry entry = entries.values().iterator().next();
@@ -337,7 +350,7 @@ final class ProducerTable implements CheckpointParticipant {
       throw new RequestException(
           ProducerErrors.TOO_MANY_PRODUCERS,
           ("cannot register producer \"%s\": the source has %s open ids (limit %s) and %s archived ones"
-                  + " (limit %s); reuse ids, or retire those of killed producers")
+                  + " (limit %s, or less on a small heap); reuse ids, or retire those of killed producers")
               .formatted(
                   producerId,
                   openEntries.size(),

@@ -9,6 +9,7 @@ import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
+import dev.gtflow.protocol.ingest.FindUnlistedProducers;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProduceStatus;
@@ -51,6 +52,7 @@ public final class SourcePlugin implements TaskPlugin {
   private final Metrics metrics;
   private final SourceSettings settings;
   private final MemoryBudget memory;
+  private final MemoryBudget archiveMemory;
   private final BatchProxy proxy;
   private final EventLoop mainLoop;
   private @Nullable TaskRouter router;
@@ -60,6 +62,7 @@ public final class SourcePlugin implements TaskPlugin {
     cluster = services.cluster();
     metrics = services.metrics();
     memory = services.environment().getMemoryBudget().createShare();
+    archiveMemory = services.environment().getMemoryBudget().createShare();
     proxy = new BatchProxy(services);
     mainLoop = services.environment().getMainLoop();
     this.settings = settings;
@@ -105,6 +108,16 @@ public final class SourcePlugin implements TaskPlugin {
               registrar -> registrar.retireProducers(request.producerIds()));
         });
     messenger.serve(
+        FindUnlistedProducers.class,
+        Permission.READ,
+        (sender, request) ->
+            callRegistrar(
+                router,
+                request.partition(),
+                registrar ->
+                    CompletableFuture.completedFuture(
+                        registrar.findUnlistedProducers(request.producerIds()))));
+    messenger.serve(
         ListProducersRequest.class,
         Permission.READ,
         (sender, request) ->
@@ -130,6 +143,7 @@ public final class SourcePlugin implements TaskPlugin {
                 source.name(),
                 settings,
                 metrics,
+                archiveMemory.createShare(),
                 memory.createShare(),
                 new RelayCheckpoints(
                     context, delayNanos -> scheduleCheckpoint(context, delayNanos))));

@@ -48,6 +48,7 @@ final class SourceReceiver {
       String sourceName,
       SourceSettings settings,
       Metrics metrics,
+      MemoryBudget archiveMemory,
       MemoryBudget memory,
       RelayCheckpoints relayCheckpoints) {
     this.relayCheckpoints = relayCheckpoints;
@@ -68,7 +69,9 @@ final class SourceReceiver {
     staleEpochCounter = metrics.getStaleEpochCounter("source");
     table =
         new ProducerTable(
-            settings.maxProducerCount(), entry -> sendStatus(entry, Code.PROGRESS, 0));
+            settings.maxProducerCount(),
+            archiveMemory,
+            entry -> sendStatus(entry, Code.PROGRESS, 0));
     registrar = new ProducerRegistrar(context, table, staleEpochCounter);
     context.addParticipant("source/" + sourceName, table);
   }

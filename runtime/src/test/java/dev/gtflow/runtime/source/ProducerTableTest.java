@@ -3,6 +3,7 @@ package dev.gtflow.runtime.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
@@ -17,7 +18,8 @@ class ProducerTableTest {
   private static final Registration CLOSED = OPEN.revokeGrant(Kind.DIRECT);
 
   private final List<Bytes> log = new ArrayList<>();
-  private ProducerTable table = new ProducerTable(100_000, entry -> {});
+  private final MemoryBudget memory = new MemoryBudget(1 << 30);
+  private ProducerTable table = new ProducerTable(100_000, memory.createShare(), entry -> {});
 
   @Test
   void dailyIdsKeepTheirPositionsInTwentyBytesEach() {
@@ -76,6 +78,22 @@ class ProducerTableTest {
     assertThatThrownBy(() -> table.register("third", OPEN)).hasMessageContaining("2 open ids");
   }
 
+  @Test
+  void archiveStopsGrowingAtItsShareOfTheMemoryBudget() {
+    MemoryBudget nodeMemory = new MemoryBudget(400);
+    table = new ProducerTable(100, nodeMemory.createShare(), entry -> {});
+    for (int index = 0; index < 30; index++) {
+      storeRecords("id-" + index, OPEN, 1);
+    }
+    writeCheckpoint();
+    advanceDays(30);
+
+    assertThat(nodeMemory.getUsedBytes()).isEqualTo(200);
+    assertThat(table.streamEntries()).hasSize(20);
+    table.close();
+    assertThat(nodeMemory.getUsedBytes()).isZero();
+  }
+
   private void storeRecords(String producerId, Registration registration, long recordCount) {
     ProducerEntry entry = table.register(producerId, registration);
     entry.received = new StreamPosition(recordCount, -1);
@@ -96,7 +114,7 @@ class ProducerTableTest {
 
   private void restoreTable(int maxEntryCount) {
     writeCheckpoint();
-    table = new ProducerTable(maxEntryCount, entry -> {});
+    table = new ProducerTable(maxEntryCount, memory.createShare(), entry -> {});
     log.forEach(table::restoreSection);
     table.finishRestore();
   }

@@ -30,7 +30,7 @@ class ThrottledProducerTest {
     long normalCount = sendFor10Seconds(1);
 
     // The backlog extends the interval from 0.1 s to at least 1.6 s.
-    assertThat(throttledCount).isBetween(1L, 7L);
+    assertThat(throttledCount).isBetween(1L, Math.min(7, normalCount / 3));
     assertThat(normalCount).isGreaterThanOrEqualTo(17);
     cluster.await(producer.flush());
     cluster.verifyOutput(createLines(0, lineCount));

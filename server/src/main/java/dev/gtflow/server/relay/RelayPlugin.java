@@ -48,6 +48,7 @@ public final class RelayPlugin implements TaskPlugin {
   private final Metrics metrics;
   private final SourceSettings settings;
   private final MemoryBudget memory;
+  private final MemoryBudget archiveMemory;
 
   /** Creates the plugin from the node's own connection to its cluster. */
   public RelayPlugin(
@@ -59,6 +60,7 @@ public final class RelayPlugin implements TaskPlugin {
     this.metrics = metrics;
     this.settings = settings;
     memory = nodeMemory.createShare();
+    archiveMemory = nodeMemory.createShare();
   }
 
   @Override
@@ -86,7 +88,13 @@ public final class RelayPlugin implements TaskPlugin {
         RouteService.describeEndpoints(context.getJob()).sources()) {
       RequestHistory history = new RequestHistory();
       HttpProducerTable producers =
-          new HttpProducerTable(context, source.name(), settings, metrics, history::removeProducer);
+          new HttpProducerTable(
+              context,
+              source.name(),
+              settings,
+              metrics,
+              archiveMemory.createShare(),
+              history::removeProducer);
       TransferTable transfers = new TransferTable();
       RelayOutbox outbox =
           new RelayOutbox(

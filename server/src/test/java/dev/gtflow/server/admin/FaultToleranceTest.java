@@ -90,6 +90,21 @@ class FaultToleranceTest {
   }
 
   @Test
+  void journalThatCannotBeReadCountsAsAFailureForAsLongAsThatLasts() {
+    SimulatedDisk disk = cluster.getProcess("c").getDisk();
+    disk.failReadsIf(path -> path.startsWith("journal/"));
+    for (int step = 0; step < 4; step++) {
+      cluster.simulator.runFor(Duration.ofSeconds(10));
+      assertTolerance(0);
+      assertThat(cluster.getStatus().warnings())
+          .anyMatch(warning -> warning.startsWith("c: cannot read the files in journal/"));
+    }
+    disk.failReadsIf(path -> false);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    assertTolerance(1);
+  }
+
+  @Test
   void serverStartsWithAnUnreadableWitnessFile() {
     cluster.getProcess("c").getDisk().markSectorUnreadable("journal/positions", 0);
 

@@ -49,6 +49,7 @@ public final class Journal {
   private final ShardReader historyReader;
   private final Compactor compactor;
   private final Scrubber scrubber;
+  private final MissingFileDetector missingFileDetector;
   private final Counter corruptionCounter;
   private Function<SegmentId, IndexRange> publishedRanges = segment -> IndexRange.ALL;
 
@@ -95,6 +96,9 @@ public final class Journal {
             extents,
             settings,
             settings.getIndexedShardCount(kind));
+    missingFileDetector =
+        new MissingFileDetector(
+            historyLoop, directory, index, extents, this::getNeededRange, this::handleCorruption);
     scrubber =
         new Scrubber(
             historyLoop,
@@ -178,14 +182,7 @@ public final class Journal {
         () -> {
           startup.getScan().lastBatch().ifPresent(committer::scheduleSuccessor);
           scrubber.startPass();
-          new MissingFileDetector(
-                  historyLoop,
-                  directory,
-                  index,
-                  extents,
-                  this::getNeededRange,
-                  this::handleCorruption)
-              .scheduleCheck();
+          missingFileDetector.scheduleCheck();
           result.complete(null);
         };
     startup.prepareFiles(
@@ -233,6 +230,11 @@ public final class Journal {
   /** Returns why no more shards can be stored, if that is the case. */
   public Optional<String> findRefusalCause() {
     return startup.findWriteFailure().or(committer::findWriteFailure);
+  }
+
+  /** Returns why no shard can be read, if that is the case. */
+  public Optional<String> findReadFailure() {
+    return missingFileDetector.findReadFailure();
   }
 
   /** Returns a description of a full, slow or corrupt disk. */

@@ -78,9 +78,9 @@ public final class Storage {
     return shardServer.startServing(server, clusterId);
   }
 
-  /** Returns why this server stores no shards: a full disk or a failed write. */
+  /** Returns why this server stores or serves no shards: a full disk, or failed writes or reads. */
   public Optional<String> findDiskFault() {
-    return shardServer.findWriteFailure();
+    return shardServer.findDiskFault();
   }
 
   public StripedLogService getLogService() {

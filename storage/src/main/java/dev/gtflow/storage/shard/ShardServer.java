@@ -134,9 +134,11 @@ public final class ShardServer {
     return journals.stream().flatMap(journal -> journal.findDamage().stream()).findFirst();
   }
 
-  /** Returns why a journal stores no shards, if that is the case. */
-  public Optional<String> findWriteFailure() {
-    return journals.stream().flatMap(journal -> journal.findRefusalCause().stream()).findFirst();
+  /** Returns why a journal stores or serves no shards, if that is the case. */
+  public Optional<String> findDiskFault() {
+    return journals.stream()
+        .flatMap(journal -> journal.findRefusalCause().or(journal::findReadFailure).stream())
+        .findFirst();
   }
 
   public DiskUsage getDiskUsage() {
