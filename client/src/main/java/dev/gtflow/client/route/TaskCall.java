@@ -15,6 +15,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes;
 import dev.gtflow.protocol.route.TaskResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -82,12 +83,17 @@ public final class TaskCall<R extends Record & TaskResponse> {
     if (tasks.isEmpty()) {
       result.complete(responses);
     }
+    List<CompletableFuture<R>> calls = new ArrayList<>();
     for (TaskId task : tasks) {
       CompletableFuture<R> call = start(routes, task, requestFactory.apply(task), responseType, 0);
-      Futures.onCompletion(result, (unused, failure) -> call.cancel(false));
+      calls.add(call);
       Futures.onCompletion(
           call,
           (response, failure) -> {
+            if (result.isDone()) {
+              // Completing it again would run its remaining callbacks in a nested call.
+              return;
+            }
             if (failure != null) {
               result.completeExceptionally(failure);
               return;
@@ -98,6 +104,7 @@ public final class TaskCall<R extends Record & TaskResponse> {
             }
           });
     }
+    Futures.onCompletion(result, (unused, failure) -> calls.forEach(call -> call.cancel(false)));
     return result;
   }
 

@@ -4,6 +4,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +16,9 @@ import org.slf4j.LoggerFactory;
 public final class Futures {
   private static final Logger LOG = LoggerFactory.getLogger(Futures.class);
 
+  private static final ThreadLocal<Consumer<? super Error>> ERROR_HANDLER =
+      ThreadLocal.withInitial(() -> error -> {});
+
   private Futures() {}
 
   /**
@@ -21,19 +26,23 @@ public final class Futures {
    */
   public static <T> void onCompletion(
       CompletableFuture<T> future, BiConsumer<? super T, Throwable> callback) {
-    onCompletion(future, callback, Runnable::run);
+    // After each stage of handleAsync, the future's other callbacks would run in a nested call.
+    reportFailure(future.handle((value, failure) -> runCallback(callback, value, failure)));
   }
 
   /** Like {@link #onCompletion(CompletableFuture, BiConsumer)}, on {@code executor}. */
   public static <T> void onCompletion(
       CompletableFuture<T> future, BiConsumer<? super T, Throwable> callback, Executor executor) {
     reportFailure(
-        future.handleAsync(
-            (value, failure) -> {
-              callback.accept(value, failure);
-              return null;
-            },
-            executor));
+        future.handleAsync((value, failure) -> runCallback(callback, value, failure), executor));
+  }
+
+  /**
+   * Passes each {@link Error} that a callback throws on this thread to {@code handler}, since it
+   * may have left the thread's objects inconsistent.
+   */
+  public static void setThreadErrorHandler(Consumer<? super Error> handler) {
+    ERROR_HANDLER.set(handler);
   }
 
   /** Logs a failure of {@code future}, unless it is a cancellation or a transient request error. */
@@ -43,6 +52,17 @@ public final class Futures {
           logFailure(failure);
           return null;
         });
+  }
+
+  private static <T> @Nullable Void runCallback(
+      BiConsumer<? super T, Throwable> callback, T value, Throwable failure) {
+    try {
+      callback.accept(value, failure);
+      return null;
+    } catch (Error e) {
+      ERROR_HANDLER.get().accept(e);
+      throw e;
+    }
   }
 
   private static void logFailure(Throwable failure) {

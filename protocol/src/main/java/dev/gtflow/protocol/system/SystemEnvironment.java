@@ -6,6 +6,7 @@ import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.env.Network;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.SocketNetwork;
 import dev.gtflow.protocol.transport.Sockets;
@@ -54,6 +55,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     ownsSocketLoop = sharedLoop == null;
     socketLoop = sharedLoop == null ? Sockets.createMainLoop() : sharedLoop;
     mainLoop = new ExecutorLoop(socketLoop.next(), this::close, haltHandler);
+    mainLoop.execute(() -> Futures.setThreadErrorHandler(haltHandler));
     try {
       network = new SocketNetwork(settings, socketLoop, mainLoop, memoryBudget, haltHandler);
       network.listen();

@@ -3,9 +3,15 @@ package dev.gtflow.protocol.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.system.SystemEnvironment;
+import dev.gtflow.protocol.transport.NetworkSettings;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FuturesTest {
@@ -35,6 +41,39 @@ class FuturesTest {
                   CompletableFuture.completedFuture("x").thenAccept(Long::parseLong));
             });
     assertThat(log).contains("NumberFormatException").doesNotContain("no response");
+  }
+
+  @Test
+  void runsManyCallbacksOfOneFutureAtTheSameStackDepth() {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    List<Long> depths = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      Futures.onCompletion(
+          future, (value, failure) -> depths.add(StackWalker.getInstance().walk(Stream::count)));
+    }
+
+    future.complete(null);
+
+    assertThat(depths).hasSize(100).containsOnly(depths.get(0));
+  }
+
+  @Test
+  void errorOfACallbackOnTheMainLoopHaltsTheEnvironment() throws IOException {
+    CompletableFuture<Throwable> haltCause = new CompletableFuture<>();
+    Error error = new StackOverflowError();
+    try (SystemEnvironment environment =
+        SystemEnvironment.createForClient(
+            NetworkSettings.forClient("token", null), haltCause::complete)) {
+      Futures.onCompletion(
+          CompletableFuture.completedFuture(1),
+          (value, failure) -> {
+            throw error;
+          },
+          environment.getMainLoop());
+      CompletableFuture.runAsync(() -> {}, environment.getMainLoop()).join();
+    }
+
+    assertThat(haltCause).isCompletedWithValue(error);
   }
 
   private static String captureLog(Runnable action) {

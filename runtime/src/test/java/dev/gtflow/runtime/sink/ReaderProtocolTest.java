@@ -15,13 +15,16 @@ import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.TrimRequest;
 import dev.gtflow.runtime.route.CopyJobCluster;
 import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -311,6 +314,27 @@ class ReaderProtocolTest {
     cluster.simulator.runFor(Duration.ofSeconds(1));
 
     assertThat(reader.getCursor().offsets()).isEqualTo(Map.of(cluster.getTask(0), 0L));
+  }
+
+  @Test
+  void firstFailureOfThousandsOfCallsEndsAllOfThem() {
+    RouteWatcher routes = cluster.await(client.connection().watchRoutes("job").whenResolved());
+    TaskId laterTask = new TaskId(CopyJobCluster.JOB_ID, cluster.getTask(0).groupId() + 10, 0);
+    List<TaskId> tasks = new ArrayList<>(Collections.nCopies(20_000, laterTask));
+    tasks.add(cluster.getTask(0));
+    CompletableFuture<?> calls =
+        TaskCall.startAll(
+            routes,
+            tasks,
+            task -> ReadRequest.createProbe(task, SINK, 1, Optional.empty()),
+            ReadRequest.Response.class);
+    assertThat(cluster.awaitErrorCode(calls)).isEqualTo(ReadRequest.INVALID_CURSOR);
+
+    cluster.repartitionJob(1);
+    cluster.await(routes.whenSatisfied(() -> routes.findOwner(laterTask) != null));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(client.process().getFrameCount()).isLessThan(100);
   }
 
   private void addExpiredGeneration() {
