@@ -121,6 +121,28 @@ class RelayTest {
     }
   }
 
+  @Test
+  void answerToARepeatWithoutMissingRecordsSurvivesARestart() {
+    interruptRequest();
+
+    assertThat(simulator.await(postLines("gateway", 1, "healthy,1"), TIMEOUT)).isEqualTo(2);
+    restartNodes();
+
+    assertThat(simulator.await(postLines("gateway", 2, "bad,1"), DeployedJob.TIMEOUT)).isEqualTo(3);
+    assertThat(job.readSink("out", Codecs.STRING))
+        .containsExactlyInAnyOrder("bad,0", "healthy,1", "bad,1");
+  }
+
+  /** Of the unanswered records 1 and 2, only the first is stored. */
+  private void interruptRequest() {
+    simulator.await(postLines("gateway", 0, "bad,0"), TIMEOUT);
+    CompletableFuture<Long> interrupted = postLines("gateway", 1, "healthy,1\nbad,1");
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(interrupted).isNotDone();
+    isCodeFixed.set(true);
+    restartNodes();
+  }
+
   private void restartNodes() {
     job.getCluster().getNodes().forEach(node -> node.getProcess().kill());
     job.getCluster().getNodes().forEach(SimulatedNode::restartProcess);

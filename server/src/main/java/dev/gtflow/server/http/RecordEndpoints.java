@@ -98,8 +98,9 @@ public final class RecordEndpoints {
               if (format.isEmpty() || format.get().syntax() != SourceFormat.Syntax.CSV) {
                 return submissions.submitBody(
                     lines,
-                    slice ->
-                        RelayClient.submitRecords(routes, source, producerId, slice, isReplay));
+                    isReplay,
+                    (slice, skipsOld) ->
+                        RelayClient.submitRecords(routes, source, producerId, slice, skipsOld));
               }
               // Only the main loop knows that rows are not lines here, but it must not split them.
               return CompletableFuture.supplyAsync(
@@ -113,9 +114,10 @@ public final class RecordEndpoints {
                               current ->
                                   submissions.submitBody(
                                       rows,
-                                      slice ->
+                                      isReplay,
+                                      (slice, skipsOld) ->
                                           RelayClient.submitRecords(
-                                              current, source, producerId, slice, isReplay))));
+                                              current, source, producerId, slice, skipsOld))));
             })
         .thenApply(
             nextSequence ->

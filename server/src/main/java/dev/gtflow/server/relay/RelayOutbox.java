@@ -248,10 +248,12 @@ final class RelayOutbox implements CheckpointParticipant {
       }
     }
     added.values().removeIf(List::isEmpty);
+    Runnable finishEmptyTransfers = transfers.takeDurabilityAction();
     return new CheckpointSection(
         SectionFormat.encode(TransferTable.Section.class, transfers.takeSection(isSnapshot)),
         () -> {
           forwardBatches(added, isFlush);
+          finishEmptyTransfers.run();
           capacityListener.run();
         });
   }

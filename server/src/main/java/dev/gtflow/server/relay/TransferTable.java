@@ -48,6 +48,12 @@ final class TransferTable {
   /** Only of producers with an unfinished transfer. */
   private final Map<String, Progress> progressByProducer = new HashMap<>();
 
+  /**
+   * Repeats that had no missing record. Each counts as unfinished until its change of the missing
+   * records is durable, because a successor would otherwise ask for its records again.
+   */
+  private final List<OpenTransfer> emptyTransfers = new ArrayList<>();
+
   private Section changes = createEmptySection();
   private long nextNumber;
 
@@ -105,12 +111,13 @@ final class TransferTable {
         .ifPresent(
             missing ->
                 changeMissingRecords(transfer.producerId(), missing.removeBefore(endSequence)));
-    if (transfer.partitions().length == 0) {
-      return List.of();
-    }
     OpenTransfer open = new OpenTransfer(transfer);
-    transfersByNumber.put(transfer.number(), open);
-    changes.transfers().add(transfer);
+    if (transfer.partitions().length == 0) {
+      emptyTransfers.add(open);
+    } else {
+      transfersByNumber.put(transfer.number(), open);
+      changes.transfers().add(transfer);
+    }
     return trackParts(open);
   }
 
@@ -138,6 +145,18 @@ final class TransferTable {
     }
     transfersByNumber.remove(transfer.number());
     changes.finishedNumbers().add(transfer.number());
+    finishTransfer(open);
+  }
+
+  /** Returns the action for when the changes so far are durable. */
+  Runnable takeDurabilityAction() {
+    List<OpenTransfer> written = List.copyOf(emptyTransfers);
+    emptyTransfers.clear();
+    return () -> written.forEach(this::finishTransfer);
+  }
+
+  private void finishTransfer(OpenTransfer open) {
+    Transfer transfer = open.transfer;
     Progress progress = requireNonNull(progressByProducer.get(transfer.producerId()));
     progress.transfers.remove(open);
     if (progress.transfers.isEmpty()) {
