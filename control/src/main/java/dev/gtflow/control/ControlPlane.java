@@ -28,12 +28,14 @@ import dev.gtflow.control.raft.RaftStoreState;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.JobCatalog;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.RaftPositionWitness;
+import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.identity.Incarnations;
@@ -45,6 +47,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +79,7 @@ public final class ControlPlane {
   private @Nullable RaftStore store;
   private @Nullable RaftGroup raft;
   private @Nullable Controller controller;
+  private Function<JobInfo, List<TaskGroup>> retiredGroupFinder = job -> List.of();
   private String previousLeaderId = "";
 
   public ControlPlane(
@@ -224,6 +228,11 @@ public final class ControlPlane {
     loadReporter.setTaskSampler(taskSampler);
   }
 
+  /** Sets how the leader finds the groups of a job that will never hold keyed state again. */
+  public void setRetiredGroupFinder(Function<JobInfo, List<TaskGroup>> finder) {
+    retiredGroupFinder = finder;
+  }
+
   public VoterSummary getVoters() {
     return replica.getMetadata().getVoters();
   }
@@ -319,7 +328,14 @@ public final class ControlPlane {
               .filter(node -> node.startId() != 0 && node.startId() != replica.getLocalStartId())
               .isPresent();
       controller =
-          new Controller(context, group, prober, reachability, isClusterRestart, startNanos);
+          new Controller(
+              context,
+              group,
+              prober,
+              reachability,
+              retiredGroupFinder,
+              isClusterRestart,
+              startNanos);
       replica.findNode(previousLeaderId).ifPresent(controller::suspectPredecessor);
     }
     if (controller != null) {

@@ -21,6 +21,7 @@ import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.sink.SinkPlugin;
 import dev.gtflow.runtime.source.SourcePlugin;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.server.admin.AdminContext;
 import dev.gtflow.server.admin.AdminService;
 import dev.gtflow.server.admin.NodeDrain;
@@ -122,6 +123,7 @@ public final class Node {
             settings.control().hasHotStandbys());
 
     control.setHealthSources(selfCheck::runCheck, taskHost::sampleLoads);
+    control.setRetiredGroupFinder(JobDefinitions::listRetiredGroups);
     StatusCollector statuses =
         new StatusCollector(
             services,

@@ -13,11 +13,13 @@ import dev.gtflow.control.metadata.VoterSummary;
 import dev.gtflow.control.raft.RaftGroup;
 import dev.gtflow.control.raft.Voter;
 import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
@@ -30,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +71,7 @@ public final class Controller {
       RaftGroup raft,
       Prober prober,
       FailureReporter reachability,
+      Function<JobInfo, List<TaskGroup>> retiredGroupFinder,
       boolean isClusterRestart,
       long processStartNanos) {
     this.context = context;
@@ -89,7 +93,9 @@ public final class Controller {
             .getNodeTable()
             .findRun(replica.getLocalNodeId(), replica.getLocalStartId())
             .isEmpty();
-    health = new HealthMonitor(context, raft, prober, reachability, this::proposeCommand);
+    health =
+        new HealthMonitor(
+            context, raft, prober, reachability, retiredGroupFinder, this::proposeCommand);
     preparer = new MovePreparer(context, () -> scheduleStep(0));
     scheduler = new Scheduler(context, preparer);
     membership = new MembershipManager(context, raft);

@@ -11,12 +11,16 @@ import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.raft.RaftGroup;
 import dev.gtflow.protocol.cluster.FailureReporter;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Feeds the nodes' reports to the failure detector and the {@link HealthModel}. */
 final class HealthMonitor {
@@ -24,6 +28,7 @@ final class HealthMonitor {
   private final Replica replica;
   private final FailureReporter reachability;
   private final Consumer<Command> proposer;
+  private final Function<JobInfo, List<TaskGroup>> retiredGroupFinder;
   private final HealthModel model;
   private final LoadTable loads = new LoadTable();
   private final BrokenLinkTable brokenLinks = new BrokenLinkTable();
@@ -35,10 +40,12 @@ final class HealthMonitor {
       RaftGroup raft,
       Prober prober,
       FailureReporter reachability,
+      Function<JobInfo, List<TaskGroup>> retiredGroupFinder,
       Consumer<Command> proposer) {
     this.context = context;
     this.reachability = reachability;
     this.proposer = proposer;
+    this.retiredGroupFinder = retiredGroupFinder;
     replica = context.replica();
     model = new HealthModel(context, loads);
     slowNodes = new SlowNodeTracker(context, model, loads);
@@ -107,9 +114,14 @@ final class HealthMonitor {
   /** Brings the model up to date, and appends what a later leader must know to {@code batch}. */
   void updateHealth(Metadata draft, Consumer<Command> batch) {
     model.updateNodes();
+    List<TaskId> retiredTasks = listRetiredTasks(draft);
+    loads.removeTasks(retiredTasks);
     loads.updateMedians(draft);
     slowNodes.publishChanges(draft, batch);
     Map<TaskId, Long> stateBytes = loads.listChangedStateBytes(draft.getHealthTable());
+    retiredTasks.stream()
+        .filter(task -> draft.getHealthTable().getStateBytes(task) > 0)
+        .forEach(task -> stateBytes.put(task, 0L));
     if (!stateBytes.isEmpty()) {
       batch.accept(new Command.SetStateBytes(stateBytes));
     }
@@ -161,6 +173,15 @@ final class HealthMonitor {
                         && !isSilent(node)
                         && getCondition(draft, node) != Condition.UNFIT)
             .isPresent();
+  }
+
+  private List<TaskId> listRetiredTasks(Metadata draft) {
+    return draft.getJobTable().getJobs().stream()
+        .flatMap(
+            job ->
+                retiredGroupFinder.apply(job).stream()
+                    .flatMap(group -> group.listTasks(job.id()).stream()))
+        .toList();
   }
 
   private boolean isSilent(NodeInfo node) {

@@ -72,7 +72,14 @@ final class LoadTable {
     }
   }
 
-  /** Drops the reports of failed nodes and deleted tasks, and computes the medians. */
+  /** Drops the last loads of tasks that no longer run. */
+  void removeTasks(List<TaskId> idleTasks) {
+    idleTasks.forEach(tasks::remove);
+  }
+
+  /**
+   * Drops the reports of failed nodes and of deleted or stopped tasks, and computes the medians.
+   */
   void updateMedians(Metadata metadata) {
     nodeLoads
         .keySet()
@@ -80,6 +87,7 @@ final class LoadTable {
             nodeId ->
                 metadata.getNodeTable().findNode(nodeId).filter(NodeInfo::isRunning).isEmpty());
     tasks.keySet().removeIf(metadata.getJobTable()::isDeleted);
+    tasks.keySet().removeIf(metadata::isStopped);
     medianPauseMillis = computeMedian(nodeLoads.values(), LeaderInput.Load::pauseMillis);
     medianCpuPercent = computeMedian(nodeLoads.values(), LeaderInput.Load::cpuPercent);
     groupLoadsByFirstTask =

@@ -251,7 +251,7 @@ final class Placement {
   }
 
   private long getStateBytes(TaskId task) {
-    return metadata.getHealthTable().getStateBytes(task);
+    return metadata.getResidentStateBytes(task);
   }
 
   private void countGroupTasks(Group group) {

@@ -116,7 +116,7 @@ final class SlowNodeTracker {
     return StateLimits.estimateRestoreNanos(
         replica.getMetadata().getJobTable().getAssignments().stream()
             .filter(owner -> owner.nodeId().equals(nodeId))
-            .mapToLong(owner -> replica.getStateBytes(owner.task()))
+            .mapToLong(owner -> replica.getResidentStateBytes(owner.task()))
             .sum());
   }
 

@@ -1,8 +1,10 @@
 package dev.gtflow.control.metadata;
 
+import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.StripeGroups;
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.Since;
 import java.util.ArrayDeque;
@@ -168,6 +170,15 @@ public final class Metadata {
 
   public JobTable getJobTable() {
     return jobs;
+  }
+
+  public boolean isStopped(TaskId task) {
+    return jobs.findJob(task.jobId()).filter(job -> job.state() == JobState.STOPPED).isPresent();
+  }
+
+  /** See {@code ClusterView.getResidentStateBytes}. */
+  public long getResidentStateBytes(TaskId task) {
+    return isStopped(task) ? 0 : health.getStateBytes(task);
   }
 
   /** Returns the latest failovers, oldest first. */

@@ -242,6 +242,11 @@ public final class Replica implements ClusterView {
   }
 
   @Override
+  public long getResidentStateBytes(TaskId task) {
+    return metadata.getResidentStateBytes(task);
+  }
+
+  @Override
   public StripeGroups getStripeGroups() {
     return metadata.getStripeGroups();
   }

@@ -54,6 +54,11 @@ public interface ClusterView {
     return 0;
   }
 
+  /** Like {@link #getStateBytes}, but 0 for a stopped job, whose tasks load no keyed state. */
+  default long getResidentStateBytes(TaskId task) {
+    return 0;
+  }
+
   default StripeGroups getStripeGroups() {
     return StripeGroups.EMPTY;
   }

@@ -2,6 +2,7 @@ package dev.gtflow.runtime.spec;
 
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.wire.Bytes;
@@ -13,6 +14,7 @@ import dev.gtflow.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.WeakHashMap;
 
 /** Converts between a {@link JobDefinition} and the form in which the controller stores it. */
@@ -44,6 +46,23 @@ public final class JobDefinitions {
     writer.writeSignedVarLong(level);
     writer.writeRaw(encoded.readRaw(encoded.getRemaining()));
     return writer.toBytes();
+  }
+
+  /** Returns the groups that a committed repartitioning or migration has replaced. */
+  public static List<TaskGroup> listRetiredGroups(JobInfo job) {
+    JobDefinition definition = decodeDefinition(job);
+    Optional<ExecutionPlan> nextPlan =
+        definition
+            .reconfiguration()
+            .filter(change -> job.state().isReconfiguring())
+            .map(Reconfiguration::plan);
+    return job.groups().stream()
+        .filter(
+            group ->
+                group.kind() == TaskGroup.Kind.CHAIN
+                    && definition.plan().findChain(group.id()).isEmpty()
+                    && nextPlan.flatMap(plan -> plan.findChain(group.id())).isEmpty())
+        .toList();
   }
 
   /** Returns the task groups that run {@code plan}. */

@@ -66,6 +66,9 @@ final class JobLifecycle {
     if (job.version() != expected.version() || !AdminContext.isSettled(job)) {
       throw AdminContext.createConcurrentChangeError(job);
     }
+    if (state == JobState.RUNNING) {
+      TaskLimit.checkResumedState(context.services().cluster(), job);
+    }
     return context
         .getJobCatalog()
         .updateJob(job.withContent(state, job.groups(), job.definition()), true);

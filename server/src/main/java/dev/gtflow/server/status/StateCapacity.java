@@ -36,12 +36,12 @@ final class StateCapacity {
     tasks =
         cluster.getJobs().stream()
             .flatMap(job -> job.listTasks().stream())
-            .filter(task -> cluster.getStateBytes(task) > 0)
+            .filter(task -> cluster.getResidentStateBytes(task) > 0)
             .map(
                 task ->
                     new TaskSize(
                         cluster.findOwner(task).filter(NodeInfo::isRunning),
-                        cluster.getStateBytes(task)))
+                        cluster.getResidentStateBytes(task)))
             .sorted(Comparator.comparingLong(TaskSize::stateBytes).reversed())
             .toList();
     for (TaskSize task : tasks) {

@@ -1,0 +1,102 @@
+package dev.gtflow.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.JobParameters;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.operator.Output;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.cluster.NodeProfile;
+import dev.gtflow.runtime.spec.TaskSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The state sizes in the metadata, on three nodes with a state limit of 10 MiB each. */
+class RecordedStateSizeTest {
+  private static final String JOB = AdminCluster.JOB;
+  private static final Duration SETTLE_TIME = Duration.ofSeconds(15);
+
+  private final AdminCluster cluster =
+      new AdminCluster(
+          1, false, TaskSettings.DEFAULT, simulator -> RecordedStateSizeTest::defineJob);
+
+  RecordedStateSizeTest() {
+    List.of("a", "b", "c")
+        .forEach(nodeId -> cluster.restartNode(nodeId, new NodeProfile("", 1, 10 << 20)));
+    cluster.simulator.runFor(SETTLE_TIME);
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+  }
+
+  @Test
+  void retiredTasksDoNotBlockAFailover() {
+    storeKeys(200);
+    for (int partitionCount : new int[] {6, 9, 12}) {
+      cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.of(partitionCount), Map.of()));
+      cluster.simulator.runFor(SETTLE_TIME);
+    }
+    assertThat(cluster.getStatus().warnings()).isEmpty();
+
+    cluster.getProcess("c").kill();
+    cluster.simulator.await(cluster.sendLines("last"), Duration.ofSeconds(30));
+    assertThat(cluster.flushAndReadTotals()).hasSize(201);
+  }
+
+  @Test
+  void stoppedJobReservesNoMemoryAndResumesOnlyIfItFits() {
+    storeKeys(450);
+    cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.STOP));
+    assertThat(cluster.getStatus().tolerance().present()).isEqualTo(1);
+
+    cluster.restartNode("a", new NodeProfile("", 1, 3 << 20));
+    cluster.simulator.runFor(SETTLE_TIME);
+    cluster.getProcess("c").kill();
+    assertThat(cluster.readTotals("sums")).hasSize(450);
+    assertThatThrownBy(
+            () -> cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.RESUME)))
+        .hasMessageContaining("resuming the job would bring the keyed state");
+
+    List.of("a", "c").forEach(nodeId -> cluster.restartNode(nodeId, NodeProfile.DEFAULT));
+    cluster.simulator.runFor(Duration.ofMinutes(2));
+    cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.RESUME));
+    cluster.awaitResult(cluster.sendLines("last"));
+    assertThat(cluster.flushAndReadTotals()).hasSize(451);
+  }
+
+  private void storeKeys(int keyCount) {
+    cluster.awaitResult(
+        cluster.sendLines(
+            IntStream.range(0, keyCount).mapToObj(index -> "k" + index).toArray(String[]::new)));
+    cluster.simulator.runFor(SETTLE_TIME);
+  }
+
+  private static void defineJob(Pipeline pipeline, JobParameters parameters) {
+    Key<String> key = Key.ofString("key");
+    var type = Guarantee.orderedBy(key).exactlyOnce();
+    Output<SumJob.Sum> output = Output.of("sums", SumJob.Sum.class);
+    pipeline
+        .readLines("lines", key, ',', 0)
+        .keyBy(key, Object::toString)
+        .process(
+            "store",
+            type,
+            context -> {
+              var value = context.getValueState("value", Codecs.BYTES);
+              var emitter = context.getEmitter(output);
+              return line -> {
+                value.set(new byte[50_000]);
+                emitter.emit(new SumJob.Sum(context.getKey(), 1));
+              };
+            },
+            output)
+        .get(output)
+        .writeTo("sums", type);
+  }
+}
