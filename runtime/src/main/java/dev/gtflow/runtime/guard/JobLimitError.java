@@ -7,7 +7,7 @@ package dev.gtflow.runtime.guard;
 public final class JobLimitError extends Error {
   private static final long serialVersionUID = 1;
 
-  JobLimitError(String message) {
+  public JobLimitError(String message) {
     super(message);
   }
 }

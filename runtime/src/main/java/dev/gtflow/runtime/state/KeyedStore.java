@@ -10,6 +10,7 @@ import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import java.util.ArrayDeque;
@@ -264,10 +265,14 @@ public final class KeyedStore implements CheckpointParticipant {
 
   @Override
   public CheckpointSection writeSection() {
+    return writeSection(FormatLevel.getWriteLevel());
+  }
+
+  CheckpointSection writeSection(int formatLevel) {
     if (!reader.isReplayFinished()) {
       throw new IllegalStateException("writeSection was called before finishReplay");
     }
-    Bytes section = writer.writeSection(snapshotSliceBytes);
+    Bytes section = writer.writeSection(snapshotSliceBytes, formatLevel);
     return new CheckpointSection(section, changes.finishSection());
   }
 

@@ -160,6 +160,14 @@ final class MapBucket {
     return writtenCount;
   }
 
+  /** Writes a removal of every entry, removed ones included. */
+  static void writeRemovals(byte[] bucket, Encoder encoder) {
+    for (int entry = FIRST_ENTRY; entry < getEnd(bucket); entry = skipEntry(bucket, entry)) {
+      Codecs.TEXT.write(encoder, getKey(bucket, entry));
+      CellColumn.writeOptionalBytes(encoder, null);
+    }
+  }
+
   /** Returns the bucket, or a smaller replacement if it is more than half empty. */
   static byte[] trim(byte[] bucket) {
     return getEnd(bucket) < bucket.length / 2 ? Arrays.copyOf(bucket, getEnd(bucket)) : bucket;

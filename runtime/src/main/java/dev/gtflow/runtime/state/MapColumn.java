@@ -6,8 +6,13 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.MapState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -27,6 +32,9 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
 
   /** The buckets that each running {@code forEach} has yet to finish. */
   private final List<List<byte[]>> scans = new ArrayList<>();
+
+  /** The tables that {@link #clear} has detached since the last section. They count as state. */
+  private final Map<Integer, Deque<BucketTable>> clearedTablesBySlot = new HashMap<>();
 
   private long takenEntryCount;
   private long takenBytes;
@@ -75,7 +83,16 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
 
   @Override
   public void clear() {
-    visitEntries((key, value) -> update(copyText(key), null));
+    if (findCurrentCell() instanceof BucketTable table) {
+      detachTable(store.currentSlot, table);
+    } else {
+      visitEntries((key, value) -> update(copyText(key), null));
+    }
+  }
+
+  @Override
+  boolean takeClearFlag(int slot) {
+    return !takeClearedTables(slot).isEmpty();
   }
 
   @Override
@@ -88,18 +105,27 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
   void writeCell(int slot, boolean isFull, Encoder encoder) {
     Object cell = takeCell(slot);
     int countPosition = encoder.reserveCount();
+    int count = 0;
+    for (BucketTable cleared : takeClearedTables(slot)) {
+      for (byte[] bucket : cleared.getBuckets()) {
+        MapBucket.writeRemovals(bucket, encoder);
+        count += MapBucket.getEntryCount(bucket);
+      }
+    }
     if (cell instanceof BucketTable table) {
       if (isFull) {
         table.beginSnapshot();
       }
-      encoder.setCount(countPosition, table.writeEntries(encoder, store.getSnapshotSliceBytes()));
-      if (!table.isSnapshotComplete()) {
+      count += table.writeEntries(encoder, store.getSnapshotSliceBytes());
+      // An empty map is dropped below, and its slot may be free by the next section.
+      if (!table.isSnapshotComplete() && table.getPresentCount() > 0) {
         store.continueSnapshotWith(() -> markChanged(slot));
       }
     } else {
-      encoder.setCount(countPosition, MapBucket.writeEntries((byte[]) cell, isFull, encoder));
+      count += MapBucket.writeEntries((byte[]) cell, isFull, encoder);
       cell = MapBucket.trim((byte[]) cell);
     }
+    encoder.setCount(countPosition, count);
     setCell(slot, countEntries(cell) == 0 ? null : cell);
   }
 
@@ -118,6 +144,36 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
     invalidateCache(slot);
     takeCell(slot);
     setCell(slot, null);
+  }
+
+  /** Takes constant time and memory, also in a transaction. */
+  private void detachTable(int slot, BucketTable table) {
+    discard(slot);
+    store.account.addBytes(table.getHeapBytes());
+    Deque<BucketTable> clearedTables =
+        clearedTablesBySlot.computeIfAbsent(slot, unused -> new ArrayDeque<>(1));
+    clearedTables.push(table);
+    store.countChangedBytes((int) Math.min(Integer.MAX_VALUE, table.getHeapBytes()));
+    markChanged(slot);
+    if (store.isInTransaction()) {
+      store.addUndoAction(
+          () -> {
+            store.account.addBytes(-table.getHeapBytes());
+            invalidateCache(slot);
+            takeCell(slot);
+            setCell(slot, clearedTables.pop());
+          });
+    }
+  }
+
+  private Collection<BucketTable> takeClearedTables(int slot) {
+    Deque<BucketTable> tables =
+        clearedTablesBySlot.isEmpty() ? null : clearedTablesBySlot.remove(slot);
+    if (tables == null) {
+      return List.of();
+    }
+    tables.forEach(table -> store.account.addBytes(-table.getHeapBytes()));
+    return tables;
   }
 
   private @Nullable V readFromBucket(Text key) {

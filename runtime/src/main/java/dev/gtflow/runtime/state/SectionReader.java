@@ -41,7 +41,8 @@ final class SectionReader {
   int readSection(Bytes section, boolean isImport, Predicate<Text> isLocalKey) {
     Decoder decoder = new Decoder().reset(section.array(), section.offset(), section.length());
     long version = decoder.readUnsigned();
-    FormatVersions.requireVersion("keyed state", version, SectionWriter.FORMAT_VERSION);
+    FormatVersions.requireVersion(
+        "keyed state", version, SectionWriter.MIN_FORMAT_VERSION, SectionWriter.FORMAT_VERSION);
     long sectionWriterId = decoder.readUnsigned();
     if (sectionWriterId != writerId) {
       writerId = sectionWriterId;
@@ -133,8 +134,11 @@ final class SectionReader {
       }
     }
     for (long number = decoder.readUnsigned(); number != 0; number = decoder.readUnsigned()) {
-      Column column = sectionColumns.get((int) number - 1);
-      if (isForeign || isSkipped(column)) {
+      boolean isClear = number > sectionColumns.size();
+      Column column = sectionColumns.get((int) number - 1 - (isClear ? sectionColumns.size() : 0));
+      if (isClear) {
+        column.discard(slot);
+      } else if (isForeign || isSkipped(column)) {
         column.skipUpdate(slot, decoder);
       } else {
         column.readUpdate(slot, decoder);

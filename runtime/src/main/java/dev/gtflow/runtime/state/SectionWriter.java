@@ -4,6 +4,7 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -14,7 +15,8 @@ import java.util.List;
  * <pre>
  * section    = version, writer id, column names, row delta*, 0, key update*
  * row delta  = distance from the previous slot, differences (see RowDeltas)
- * key update = key, bound slot + 1 or 0, (column number, update)*, 0
+ * key update = key, bound slot + 1 or 0, (clear?, column number, update)*, 0
+ * clear      = column number + count of columns; from version 3 on
  * </pre>
  *
  * <p>A key update that binds a slot holds all of the key's row fields, and precedes any delta for
@@ -22,7 +24,8 @@ import java.util.List;
  * trimmed. Names identify columns, so an upgrade may add states.
  */
 final class SectionWriter {
-  static final int FORMAT_VERSION = 2;
+  static final int MIN_FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final Codec<List<String>> NAMES_CODEC = Codecs.ofList(Codecs.STRING);
 
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
@@ -44,6 +47,7 @@ final class SectionWriter {
   private final SlotSet boundSlots = new SlotSet();
   private Encoder encoder = new Encoder();
   private boolean isSnapshotComplete = true;
+  private boolean writesClears;
   private int snapshotSlot;
   private int snapshotSlotLimit;
 
@@ -89,12 +93,13 @@ final class SectionWriter {
     continuations.add(continuation);
   }
 
-  Bytes writeSection(int sliceBytes) {
+  Bytes writeSection(int sliceBytes, int formatLevel) {
+    writesClears = formatLevel > FormatLevel.V2;
     if (encoder.getArray().length > MAX_RETAINED_BUFFER_BYTES) {
       encoder = new Encoder();
     }
     encoder.reset();
-    encoder.writeUnsigned(FORMAT_VERSION);
+    encoder.writeUnsigned(writesClears ? FORMAT_VERSION : MIN_FORMAT_VERSION);
     encoder.writeUnsigned(writerId);
     NAMES_CODEC.write(encoder, columns.getNames());
     continuations.forEach(Runnable::run);
@@ -187,7 +192,11 @@ final class SectionWriter {
     for (int index = 0; index < columns.cellColumns.size(); index++) {
       UpdatedColumn column = columns.cellColumns.get(index);
       if (isFull ? !column.isEmpty(slot) : column.hasChanges(slot)) {
-        encoder.writeUnsigned(index + 1L + columns.rowColumns.size());
+        long number = index + 1L + columns.rowColumns.size();
+        if (writesClears && column.takeClearFlag(slot)) {
+          encoder.writeUnsigned(number + columns.rowColumns.size() + columns.cellColumns.size());
+        }
+        encoder.writeUnsigned(number);
         column.writeUpdate(slot, isFull, encoder);
       }
     }

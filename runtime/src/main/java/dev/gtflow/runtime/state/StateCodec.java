@@ -4,12 +4,20 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.runtime.guard.JobLimitError;
 
 /** A codec with the buffers that one column reuses. */
 final class StateCodec<T> {
   private static final int MAX_RETAINED_BYTES = 64 << 10;
 
+  /** A checkpoint cannot slice a value, and holds several copies of it outside the state limit. */
+  private static final int STATE_LIMIT_DIVISOR = 16;
+
+  private static final int MIN_VALUE_LIMIT_BYTES = 4 << 20;
+  private static final int MAX_VALUE_LIMIT_BYTES = 512 << 20;
+
   private final Codec<T> codec;
+  private final long valueLimitBytes;
 
   private final Decoder decoder;
   private Encoder encoder = new Encoder();
@@ -17,6 +25,12 @@ final class StateCodec<T> {
   StateCodec(KeyedStore store, Codec<T> codec) {
     decoder = Decoder.createForState(store.strings);
     this.codec = codec;
+    valueLimitBytes =
+        Math.max(
+            MIN_VALUE_LIMIT_BYTES,
+            Math.min(
+                MAX_VALUE_LIMIT_BYTES,
+                store.getNodeMemory().getLimitBytes() / STATE_LIMIT_DIVISOR));
   }
 
   Codec<T> getCodec() {
@@ -30,6 +44,9 @@ final class StateCodec<T> {
     }
     encoder.reset();
     codec.writeRecord(encoder, value);
+    if (encoder.getLength() > valueLimitBytes) {
+      throw createSizeError();
+    }
     return Text.wrap(encoder.getArray(), 0, encoder.getLength());
   }
 
@@ -37,5 +54,14 @@ final class StateCodec<T> {
   T decode(Text stored) {
     return codec.readRecord(
         decoder.reset(stored.getArray(), stored.getOffset(), stored.getLength()));
+  }
+
+  /** The limit depends on the node, so the record must not become a dead letter. */
+  private JobLimitError createSizeError() {
+    int valueBytes = encoder.getLength();
+    encoder = new Encoder();
+    return new JobLimitError(
+        "a state value of %d bytes exceeds the limit of %d; store its parts in a MapState or ListState, or raise the heap size"
+            .formatted(valueBytes, valueLimitBytes));
   }
 }

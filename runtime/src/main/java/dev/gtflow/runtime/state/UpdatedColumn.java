@@ -18,6 +18,14 @@ abstract class UpdatedColumn implements Column {
     return 0;
   }
 
+  /**
+   * Returns whether the slot was cleared. Its next update then omits the removals that this
+   * implies.
+   */
+  boolean takeClearFlag(int slot) {
+    return false;
+  }
+
   final void markChanged(int slot) {
     changedSlots.add(slot);
     store.markCellChanged(slot);

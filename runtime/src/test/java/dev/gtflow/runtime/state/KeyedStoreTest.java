@@ -1,7 +1,9 @@
 package dev.gtflow.runtime.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.internal.graph.StateSpec;
@@ -10,8 +12,11 @@ import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.runtime.guard.JobLimitError;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.Simulator;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +25,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -52,6 +58,7 @@ class KeyedStoreTest {
     final ValueState<String> value;
     final ListState<String> list;
     final MapState<Long, String> map;
+    int formatLevel = FormatLevel.V2 + 1;
 
     States(long seed) {
       memory = new StateMemory(seed % 2 == 0 ? 1 : 200_000);
@@ -69,7 +76,7 @@ class KeyedStoreTest {
     }
 
     Bytes writeSection() {
-      return Bytes.concatenate(store.writeSection().parts());
+      return Bytes.concatenate(store.writeSection(formatLevel).parts());
     }
   }
 
@@ -166,6 +173,76 @@ class KeyedStoreTest {
     assertMatches(restored, Map.of("key", model));
   }
 
+  @Property(tries = 100)
+  void clearsOfALargeMapSurviveRollbacksSnapshotsAndRestores(@ForAll long seed) {
+    Random random = new Random(seed);
+    States states = new States(1);
+    Model model = new Model();
+    List<Bytes> log = new ArrayList<>();
+    int passStart = 0;
+    for (int checkpoint = 0; checkpoint < 30; checkpoint++) {
+      for (int invocation = random.nextInt(4); invocation > 0; invocation--) {
+        Model changed = model.copy();
+        states.selectKey("key");
+        states.store.beginTransaction();
+        changeMapRandomly(states, changed, random);
+        if (random.nextInt(3) == 0) {
+          states.store.rollBackTransaction();
+        } else {
+          states.store.commitTransaction();
+          model = changed;
+        }
+      }
+      if (states.store.isSnapshotComplete()) {
+        log.subList(0, passStart).clear();
+        passStart = log.size();
+        states.store.beginSnapshot();
+      }
+      states.formatLevel = random.nextBoolean() ? FormatLevel.V2 : FormatLevel.V2 + 1;
+      log.add(states.writeSection());
+      States restored = new States(3);
+      log.forEach(restored.store::restoreSection);
+      assertMatches(restored, Map.of("key", model));
+      assertThat(states.store.getMapSize("map")).isEqualTo(model.map().size());
+    }
+    assertClearingFreesEverything(states, Set.of("key"));
+  }
+
+  @Test
+  void clearingALargeMapTakesConstantMemoryAndOneSmallSection() {
+    States states = new States(1);
+    states.selectKey("key");
+    LongStream.range(0, 100_000).forEach(mapKey -> states.map.put(mapKey, "x"));
+    states.writeSection();
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    states.selectKey("key");
+    states.store.beginTransaction();
+    states.map.clear();
+    states.store.commitTransaction();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(1 << 20);
+    assertThat(states.writeSection().length()).isLessThan(100);
+  }
+
+  @Test
+  void aValueTooLargeForACheckpointIsRefusedInEveryKindOfState() {
+    States states = new States(1);
+    states.selectKey("key");
+    String text = "x".repeat((4 << 20) + 1);
+    for (Runnable change :
+        List.<Runnable>of(
+            () -> states.value.set(text),
+            () -> states.list.add(text),
+            () -> states.map.put(1L, text))) {
+      assertThatThrownBy(change::run)
+          .isInstanceOf(JobLimitError.class)
+          .hasMessageContaining("4194305 bytes exceeds the limit of 4194304");
+    }
+    assertMatches(states, Map.of("key", new Model()));
+  }
+
   @Test
   void anImportDividesTheKeysAmongPartitions() {
     States source = new States(1);
@@ -242,6 +319,29 @@ class KeyedStoreTest {
     }
     if (rollsBack) {
       states.store.rollBackTransaction();
+    }
+  }
+
+  private static void changeMapRandomly(States states, Model model, Random random) {
+    for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
+      switch (random.nextInt(4)) {
+        case 0 -> {
+          states.map.clear();
+          model.map().clear();
+        }
+        case 1 -> {
+          model.map().keySet().forEach(states.map::remove);
+          model.map().clear();
+        }
+        default ->
+            random
+                .longs(200, 0, 1000)
+                .forEach(
+                    mapKey -> {
+                      states.map.put(mapKey, "value");
+                      model.map().put(mapKey, "value");
+                    });
+      }
     }
   }
 
