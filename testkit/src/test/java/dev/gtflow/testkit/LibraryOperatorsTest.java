@@ -15,8 +15,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.Job;
+import dev.gtflow.api.Jobs;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.internal.operator.LookupJoinOperator;
+import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.library.StateExpiry;
 import dev.gtflow.api.library.Window;
 import dev.gtflow.api.library.WindowAggregate;
@@ -40,6 +42,16 @@ import org.junit.jupiter.api.Test;
 
 class LibraryOperatorsTest {
   private record Count(long startMillis, long endMillis, Window.Trigger trigger, long count) {}
+
+  @Test
+  void reorderMeasuresItsLookaheadFromTheFirstMissingSequence() {
+    Job job = createJob(items -> items.reorder("sort", Item::value, 0, 10));
+    JobTester tester = new JobTester(Jobs.build(job, Map.of()), PlanOptions.of(1, true), 0);
+    long[] values =
+        LongStream.range(0, 11_000).map(index -> index / 11 * 11 + 10 - index % 11).toArray();
+    sendValues(tester, values);
+    assertThat(readValues(tester)).containsExactly(LongStream.range(0, 11_000).toArray());
+  }
 
   @Test
   void deduplicateDropsRepeats() {

@@ -23,6 +23,9 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
     EMITTED_COUNT
   }
 
+  /** Bounds the search for a gap. A record behind a longer run counts as waiting. */
+  private static final int MAX_GAP_SEARCH_LENGTH = 4096;
+
   private final KeyedContext<?> context;
   private final Emitter<T> emitter;
   private final Emitter<T> heldRecords;
@@ -67,6 +70,12 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
       throw new IllegalArgumentException(
           "sequence " + sequence + " is below firstSequence " + firstSequence);
     }
+    // A pending resumption leaves the next sequence behind the first missing one.
+    while (Math.subtractExact(sequence, getNextSequence()) > maxLookahead) {
+      if (!tryEmitStoredRecord()) {
+        break;
+      }
+    }
     if (skippedCount != null && Math.subtractExact(sequence, getNextSequence()) > maxLookahead) {
       skippedCount.add(skipTo(sequence - maxLookahead));
     }
@@ -85,7 +94,7 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
       droppedRecords.emit(record);
     } else {
       earlyRecords.put(sequence, record);
-      if (lookahead > 0) {
+      if (lookahead > MAX_GAP_SEARCH_LENGTH || hasGapBefore(sequence)) {
         heldRecords.emit(record);
       }
     }
@@ -94,16 +103,30 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
 
   @Override
   public void onResume() {
-    for (T record = earlyRecords.get(getNextSequence());
-        record != null;
-        record = earlyRecords.get(getNextSequence())) {
-      earlyRecords.remove(getNextSequence());
-      emitNext(record);
+    while (tryEmitStoredRecord()) {
       if (context.shouldYield()) {
         context.resumeLater();
         return;
       }
     }
+  }
+
+  private boolean tryEmitStoredRecord() {
+    T record = earlyRecords.get(getNextSequence());
+    if (record != null) {
+      earlyRecords.remove(getNextSequence());
+      emitNext(record);
+    }
+    return record != null;
+  }
+
+  private boolean hasGapBefore(long sequence) {
+    for (long earlier = getNextSequence(); earlier < sequence; earlier++) {
+      if (earlyRecords.get(earlier) == null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether an upgrade has raised firstSequence to or past the key's position. */
