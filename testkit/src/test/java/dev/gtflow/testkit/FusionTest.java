@@ -67,6 +67,40 @@ class FusionTest {
   }
 
   @Test
+  void deduplicateBehindAnArrivalOrderOfAnotherKeySchemaIsRejected() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("in", KEY, ',', 0)
+                .keyBy(new Key<>(KEY.name(), Codecs.LONG), line -> Long.parseLong(line.toString()))
+                .commitArrivalOrder("commit")
+                .deduplicate("forward", line -> 0)
+                .writeTo("out", BY_KEY);
+
+    assertThatThrownBy(() -> new JobTester(job, Map.of(), 0))
+        .hasMessageContaining("stage \"commit\" provides the order of arrival");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangedKeyFailsInAnArrivalOrderBeforeDeduplicate(boolean isFused) {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("in", KEY, ',', 1)
+                .keyBy(KEY, line -> Item.parseLine(line).key())
+                .commitArrivalOrder("commit")
+                .deduplicate("forward", line -> Item.parseLine(line).value())
+                .writeTo("out", BY_KEY);
+    PlanOptions options = new PlanOptions(3, Map.of("in", isFused ? 3 : 2), isFused, 0);
+    JobTester tester = new JobTester(Jobs.build(job, Map.of()), options, 0);
+
+    assertThatThrownBy(() -> sendValues(tester, LongStream.range(0, 20).toArray()))
+        .hasMessageStartingWith("stage \"commit\" threw")
+        .hasMessageContaining("key a does not belong to partition");
+  }
+
+  @Test
   void aConsumerThatModifiesItsRecordAffectsNoOther() {
     Codec<AtomicLong> codec = Codecs.ofConverted(Codecs.LONG, AtomicLong::new, AtomicLong::get);
     Job job =

@@ -2,8 +2,10 @@ package dev.gtflow.api.internal.graph;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The stages and channels of a job as plain data. It may be ill-typed until it is checked. */
@@ -84,13 +86,39 @@ public record JobGraph(List<Stage> stages, List<Channel> channels) {
   public boolean needsKeyOrder(Channel channel) {
     Stage receiver = getStage(channel.toStage());
     return switch (receiver.kind()) {
-      case REORDER, COMMIT_ORDER, COMMUTATIVE_AGGREGATE, IDEMPOTENT_AGGREGATE -> false;
-      default ->
-          receiver
-              .key()
-              .filter(key -> channel.type().ordering().equals(Ordering.ofKeys(key.name())))
-              .isPresent();
+      case REORDER -> false;
+      case COMMIT_ORDER, COMMUTATIVE_AGGREGATE, IDEMPOTENT_AGGREGATE ->
+          keepsSourceOrder(channel) && isOrderDeduplicated(receiver);
+      default -> isOrderedByReceiverKey(channel);
     };
+  }
+
+  /** Returns whether {@code channel} is ordered by its receiver's key, with an equal schema. */
+  boolean keepsSourceOrder(Channel channel) {
+    return isOrderedByReceiverKey(channel)
+        && listOrderPath(channel).get(0).key().equals(getStage(channel.toStage()).key());
+  }
+
+  private boolean isOrderedByReceiverKey(Channel channel) {
+    return getStage(channel.toStage())
+        .key()
+        .filter(key -> channel.type().ordering().equals(Ordering.ofKeys(key.name())))
+        .isPresent();
+  }
+
+  /** Returns whether the order of the output of {@code stage} reaches a deduplicate stage. */
+  private boolean isOrderDeduplicated(Stage stage) {
+    Set<String> visitedNames = new HashSet<>();
+    Deque<Stage> pending = new ArrayDeque<>(List.of(stage));
+    while (!pending.isEmpty() && pending.getFirst().kind() != StageKind.DEDUPLICATE) {
+      for (Channel channel : getChannelsFrom(pending.removeFirst().name())) {
+        Stage receiver = getStage(channel.toStage());
+        if (receiver.kind() != StageKind.REORDER && visitedNames.add(receiver.name())) {
+          pending.add(receiver);
+        }
+      }
+    }
+    return !pending.isEmpty();
   }
 
   /** Returns the stages from the last keyed one before an ordered channel to its sender. */

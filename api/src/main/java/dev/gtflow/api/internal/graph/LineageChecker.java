@@ -128,12 +128,13 @@ final class LineageChecker {
     upstreamStage.ifPresent(name -> violations.add(format.formatted(stage.name(), name)));
   }
 
-  private static Optional<String> findArrivalOrderStage(
+  private Optional<String> findArrivalOrderStage(
       Stage stage, List<ChannelType> inputTypes, Lineage input) {
     return switch (stage.kind()) {
       case SOURCE, REORDER, EVENT_TIME, BROADCAST_JOIN -> Optional.empty();
       case COMMIT_ORDER, COMMUTATIVE_AGGREGATE, IDEMPOTENT_AGGREGATE ->
           inputTypes.get(0).ordering().satisfies(Ordering.ofKeys(stage.key().orElseThrow().name()))
+                  && graph.getChannelsInto(stage.name()).stream().allMatch(graph::keepsSourceOrder)
               ? input.arrivalOrderStage()
               : Optional.of(stage.name());
       case PROCESS ->
