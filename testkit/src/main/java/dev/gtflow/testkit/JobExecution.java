@@ -27,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,16 +41,20 @@ final class JobExecution {
 
   private final SplittableRandom random;
   private final ExecutionPlan plan;
+  private final long deploymentId;
   private final List<List<RestartingTask>> tasksByGroup = new ArrayList<>();
   private final Map<Record, RecordQueue> queuesByRoute = new HashMap<>();
   private final List<RecordQueue> pendingQueues = new ArrayList<>();
   private final Map<String, List<byte[]>> recordsBySink = new HashMap<>();
   private long timeMillis = START_TIME_MILLIS;
 
-  JobExecution(LoadedJob job, @Nullable PlanOptions options, long seed) {
+  /** Every start of a task calls {@code jobLoader}, so no object of the job's code survives it. */
+  JobExecution(
+      Supplier<LoadedJob> jobLoader, @Nullable PlanOptions options, long seed, long deploymentId) {
+    this.deploymentId = deploymentId;
     random = new SplittableRandom(seed);
-    plan =
-        Planner.createPlan(job.graph(), options == null ? drawOptions(job.graph(), seed) : options);
+    JobGraph graph = jobLoader.get().graph();
+    plan = Planner.createPlan(graph, options == null ? drawOptions(graph, seed) : options);
     for (ChainPlan chain : plan.chains()) {
       tasksByGroup.add(
           IntStream.range(0, chain.partitionCount())
@@ -59,7 +64,7 @@ final class JobExecution {
                           plan,
                           chain.groupId(),
                           partition,
-                          job,
+                          jobLoader,
                           new TaskEnvironment(partition),
                           random))
               .toList());
@@ -67,16 +72,21 @@ final class JobExecution {
   }
 
   /** Takes over the state, sink records and time of {@code previous}, which must be idle. */
-  void migrateFrom(JobExecution previous, MigrationRules rules) {
+  void migrateFrom(JobExecution previous, MigrationRules rules, boolean convertsState) {
     timeMillis = previous.timeMillis;
     for (ChainPlan chain : plan.chains()) {
       for (int partition = 0; partition < chain.partitionCount(); partition++) {
         RestartingTask task = tasksByGroup.get(chain.groupId()).get(partition);
         for (ChainPlan oldChain : StateMigration.listSources(previous.plan, chain, rules)) {
           for (RestartingTask oldTask : previous.tasksByGroup.get(oldChain.groupId())) {
-            task.migrateFrom(oldTask, oldChain, chain, partition, rules);
+            if (convertsState) {
+              task.migrateFrom(oldTask, oldChain, chain, partition, rules);
+            } else {
+              task.importFrom(oldTask, partition, chain.partitionCount());
+            }
           }
         }
+        task.checkAddedProducers();
         task.writeSnapshot();
       }
       for (Stage sink : chain.getSinks()) {
@@ -239,6 +249,11 @@ final class JobExecution {
     @Override
     public long getCurrentTimeMillis() {
       return timeMillis;
+    }
+
+    @Override
+    public long getDeploymentId() {
+      return deploymentId;
     }
 
     @Override

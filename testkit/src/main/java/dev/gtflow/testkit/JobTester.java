@@ -19,12 +19,15 @@ import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.MigrationChecker;
 import dev.gtflow.api.internal.plan.PlanOptions;
+import dev.gtflow.api.internal.plan.Planner;
+import dev.gtflow.api.internal.plan.TaskLayouts;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,20 +38,28 @@ import org.jspecify.annotations.Nullable;
 public final class JobTester {
   private static final int SEED_COUNT = 20;
 
+  /** Upgrades are judged as for a deployment without options on a cluster of three nodes. */
+  private static final int DEFAULT_PARTITION_COUNT = 3;
+
   private final long seed;
+  private long deploymentId;
   private JobGraph graph;
   private JobExecution execution;
 
   /** Starts one run. Throws {@link JobRejectedException} if the job is ill-typed. */
   public JobTester(Job job, Map<String, String> parameters, long seed) throws JobRejectedException {
-    this(Jobs.build(job, parameters), null, seed);
+    this(() -> Jobs.build(job, parameters), null, seed);
   }
 
   /** Starts a run whose plan has {@code options}, or random ones if that is null. */
   JobTester(LoadedJob job, @Nullable PlanOptions options, long seed) {
+    this(() -> job, options, seed);
+  }
+
+  private JobTester(Supplier<LoadedJob> jobLoader, @Nullable PlanOptions options, long seed) {
     this.seed = seed;
-    this.graph = job.graph();
-    this.execution = new JobExecution(job, options, seed);
+    this.graph = jobLoader.get().graph();
+    this.execution = new JobExecution(jobLoader, options, seed, deploymentId);
   }
 
   /** Runs {@code test} with 20 seeds. A failure names its seed. */
@@ -127,9 +138,19 @@ public final class JobTester {
       throw new JobRejectedException(
           losses.stream().map(loss -> "the upgrade deletes " + loss).toList());
     }
-    MigrationChecker.checkMigratable(graph);
-    JobExecution upgraded = new JobExecution(loaded, null, seed);
-    upgraded.migrateFrom(execution, rules);
+    PlanOptions defaults = PlanOptions.of(DEFAULT_PARTITION_COUNT, true);
+    boolean isMigration =
+        TaskLayouts.findInPlacePlan(
+                Planner.createPlan(graph, defaults),
+                Planner.createPlan(loaded.graph(), defaults),
+                rules)
+            .isEmpty();
+    if (isMigration) {
+      MigrationChecker.checkMigratable(graph);
+    }
+    JobExecution upgraded =
+        new JobExecution(() -> Jobs.build(job, options.parameters()), null, seed, ++deploymentId);
+    upgraded.migrateFrom(execution, rules, isMigration);
     graph = loaded.graph();
     execution = upgraded;
   }

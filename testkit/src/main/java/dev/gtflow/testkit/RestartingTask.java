@@ -3,6 +3,7 @@ package dev.gtflow.testkit;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.graph.JobRejectedException;
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
@@ -11,6 +12,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainInput;
 import dev.gtflow.runtime.chain.OperatorChain;
+import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.chain.StateMigration;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.state.KeyedStore;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** An operator chain that checkpoints at random points, and is then often restored from its log. */
 final class RestartingTask {
@@ -39,12 +42,13 @@ final class RestartingTask {
       ExecutionPlan plan,
       int groupId,
       int partition,
-      LoadedJob job,
+      Supplier<LoadedJob> jobLoader,
       ChainEnvironment environment,
       SplittableRandom random) {
     this.random = random;
     this.chainFactory =
-        newStore -> new OperatorChain(plan, groupId, partition, job, environment, newStore);
+        newStore ->
+            new OperatorChain(plan, groupId, partition, jobLoader.get(), environment, newStore);
     restoreChain();
   }
 
@@ -78,13 +82,30 @@ final class RestartingTask {
       MigrationRules rules) {
     KeyedStore oldStore = createStore();
     StateMigration migration = new StateMigration(oldChain, oldStore, newChain, store, rules);
-    oldTask.writeCheckpoint();
-    oldTask.sections.forEach(
-        section ->
-            oldStore.importSection(
-                section,
-                hash -> Partitioner.selectPartition(hash, newChain.partitionCount()) == partition));
+    oldTask.exportState(oldStore, partition, newChain.partitionCount());
     migration.convertState(() -> {});
+  }
+
+  /** Takes over state that needs no conversion, as a repartitioning does. */
+  void importFrom(RestartingTask oldTask, int partition, int partitionCount) {
+    oldTask.exportState(store, partition, partitionCount);
+    store.finishReplay();
+  }
+
+  void checkAddedProducers() {
+    try {
+      chain.checkAddedProducers();
+    } catch (StageFailure e) {
+      throw new JobRejectedException(List.of(String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void exportState(KeyedStore target, int partition, int partitionCount) {
+    writeCheckpoint();
+    sections.forEach(
+        section ->
+            target.importSection(
+                section, hash -> Partitioner.selectPartition(hash, partitionCount) == partition));
   }
 
   void writeSnapshot() {

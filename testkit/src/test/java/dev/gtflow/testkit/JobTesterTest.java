@@ -15,6 +15,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.testkit.TestJobs.Item;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
@@ -22,6 +23,21 @@ import org.junit.jupiter.api.Test;
 
 /** Each defective job here would compute the right running sums on a run without faults. */
 class JobTesterTest {
+  @Test
+  void findsStateInAFunctionsField() {
+    Job job = TestJobs.createJob(items -> items.filter("first", new HashSet<Item>()::add));
+
+    assertThatThrownBy(
+            () ->
+                JobTester.forEachSeed(
+                    job,
+                    tester -> {
+                      TestJobs.sendValues(tester, new long[50]);
+                      assertThat(TestJobs.readValues(tester)).hasSize(1);
+                    }))
+        .hasMessageStartingWith("failed with seed");
+  }
+
   @Test
   void deliversAnEmptyLineLikeAProducer() {
     Job job =

@@ -21,4 +21,9 @@ public interface ChainEnvironment {
   long requestIdleLimitMillis(long timeoutMillis);
 
   MetricCounter getCounter(String stageName, String counterName);
+
+  /** Identifies the deploy or upgrade that supplied the chain's code and parameters. */
+  default long getDeploymentId() {
+    return 0;
+  }
 }

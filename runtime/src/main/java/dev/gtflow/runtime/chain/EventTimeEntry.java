@@ -7,14 +7,18 @@ import dev.gtflow.api.codec.Text;
 /**
  * Names a checkpointed fact of a task's {@link MarkTracker}.
  *
- * @param subject a stable channel name for MARK, and otherwise a stage name
+ * @param subject for MARK, a stable channel name or a stage name with an optional suffix, and
+ *     otherwise a stage name
  * @param groupId with {@code partition}, the task that wrote a MARK or a FINAL_TIME
  * @param row the encoded event of a ROW
  */
 record EventTimeEntry(
     Kind kind, String subject, int groupId, int partition, int sender, byte[] row) {
   enum Kind {
-    /** The last mark of one sender. */
+    /**
+     * A value of {@link SenderMarks}, or one of the {@link UpstreamProducers}. Every release
+     * deletes such an entry if it does not know the subject.
+     */
     MARK,
     /** The time before which a stage may have emitted results. */
     FINAL_TIME,

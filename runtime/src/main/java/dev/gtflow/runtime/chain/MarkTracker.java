@@ -26,11 +26,13 @@ import dev.gtflow.runtime.chain.EventTimeEntry.Kind;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SharedColumn;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -45,7 +47,7 @@ final class MarkTracker {
     final Stage stage;
     final StageRunner runner;
     final List<Vertex> fusedSenders = new ArrayList<>();
-    final List<long[]> marksByChannel = new ArrayList<>();
+    final List<SenderMarks> marksByChannel = new ArrayList<>();
     final List<LongConsumer> markWriters = new ArrayList<>();
     long inputMillis = Long.MIN_VALUE;
     long outputMillis = Long.MIN_VALUE;
@@ -62,6 +64,7 @@ final class MarkTracker {
   private final ExecutionPlan plan;
   private final ChainPlan chain;
   private final int partition;
+  private final long deploymentId;
   private final LoadedJob job;
   private final KeyedStore store;
   private final SharedColumn entries;
@@ -69,7 +72,12 @@ final class MarkTracker {
   /** In topological order. */
   private final Map<String, Vertex> vertices = new LinkedHashMap<>();
 
-  private final Map<String, long[]> marksByChannelName = new HashMap<>();
+  private final Map<String, SenderMarks> marksBySubject = new HashMap<>();
+
+  /** Only partition 0 has them: after a drain, all partitions have the same final time. */
+  private final Map<String, UpstreamProducers> producersByStage = new LinkedHashMap<>();
+
+  private final Set<String> producerSubjects = new LinkedHashSet<>();
   private boolean isLoaded;
   private boolean hasWork = true;
   private volatile List<EventTimeProgress> progress = List.of();
@@ -78,6 +86,7 @@ final class MarkTracker {
       ExecutionPlan plan,
       ChainPlan chain,
       int partition,
+      long deploymentId,
       LoadedJob job,
       KeyedStore store,
       Map<String, StageRunner> runners,
@@ -85,6 +94,7 @@ final class MarkTracker {
     this.plan = plan;
     this.chain = chain;
     this.partition = partition;
+    this.deploymentId = deploymentId;
     this.job = job;
     this.store = store;
     entries = store.createSharedEntries("#event-time");
@@ -92,6 +102,11 @@ final class MarkTracker {
       if (stage.kind() == StageKind.PROGRESS
           || stage.inputs().stream().anyMatch(input -> input.requiredType().isComplete())) {
         vertices.put(stage.name(), new Vertex(stage, requireNonNull(runners.get(stage.name()))));
+      }
+      if (partition == 0 && stage.kind().usesEventTime()) {
+        UpstreamProducers producers = new UpstreamProducers(job, stage.name());
+        producersByStage.put(stage.name(), producers);
+        producerSubjects.addAll(producers.getSubjects());
       }
     }
     for (Channel channel : chain.fusedChannels()) {
@@ -113,9 +128,10 @@ final class MarkTracker {
     Channel channel = plan.graph().channels().get(channelId);
     String channelName = plan.graph().getStableChannelName(channelId);
     Vertex vertex = getVertex(channel.toStage());
-    long[] marks = new long[plan.getChainOf(channel.fromStage()).partitionCount()];
-    Arrays.fill(marks, Long.MIN_VALUE);
-    marksByChannelName.put(channelName, marks);
+    SenderMarks marks =
+        new SenderMarks(
+            channelName, plan.getChainOf(channel.fromStage()).partitionCount(), deploymentId);
+    marks.listSubjects().forEach(subject -> marksBySubject.put(subject, marks));
     vertex.marksByChannel.add(marks);
     Emitter<Object> events =
         Routing.of(plan.graph(), channel) == Routing.BROADCAST
@@ -124,13 +140,32 @@ final class MarkTracker {
     return record -> {
       loadState();
       if (record instanceof MarkCodec.Mark mark) {
-        marks[mark.sender()] = mark.timeMillis();
-        entries.setEntry(nameOwnEntry(Kind.MARK, channelName, mark.sender()), mark.timeMillis());
+        marks.receiveMark(mark, this::writeMarkEntry);
         hasWork = true;
       } else {
         events.emit(record);
       }
     };
+  }
+
+  /** Throws if an upgrade adds a producer for a time whose results are final. Changes no state. */
+  void checkAddedProducers() {
+    Set<String> subjects = new HashSet<>();
+    Map<String, Long> finalMillisByStage = new HashMap<>();
+    entries
+        .copyEntries()
+        .forEach(
+            (name, value) -> {
+              EventTimeEntry entry = EventTimeEntry.decodeName(name);
+              subjects.add(entry.subject());
+              if (entry.kind() == Kind.FINAL_TIME) {
+                finalMillisByStage.merge(entry.subject(), value, Math::max);
+              }
+            });
+    producersByStage.forEach(
+        (stageName, producers) ->
+            producers.checkAddedProducers(
+                subjects, finalMillisByStage.getOrDefault(stageName, Long.MIN_VALUE)));
   }
 
   /** Returns whether marks have yet to be applied or passed on. */
@@ -183,6 +218,7 @@ final class MarkTracker {
                 entries.setEntry(name, null);
               }
             });
+    producerSubjects.forEach(subject -> writeMarkEntry(subject, 0, 0));
     for (Vertex vertex : vertices.values()) {
       if (vertex.runner.getOperator() instanceof ProgressOperator<?> operator) {
         for (String producer : operator.getProducers()) {
@@ -201,12 +237,11 @@ final class MarkTracker {
   private boolean loadEntry(EventTimeEntry entry, long value) {
     boolean isOwn = entry.groupId() == chain.groupId() && entry.partition() == partition;
     if (entry.kind() == Kind.MARK) {
-      long[] marks = marksByChannelName.get(entry.subject());
-      if (marks == null || !isOwn) {
-        return false;
-      }
-      marks[entry.sender()] = value;
-      return true;
+      SenderMarks marks = marksBySubject.get(entry.subject());
+      return isOwn
+          && (marks == null
+              ? producerSubjects.contains(entry.subject())
+              : marks.restoreEntry(entry, value));
     }
     Vertex vertex = vertices.get(entry.subject());
     if (vertex == null) {
@@ -232,10 +267,8 @@ final class MarkTracker {
     for (Vertex sender : vertex.fusedSenders) {
       millis = Math.min(millis, sender.outputMillis);
     }
-    for (long[] marks : vertex.marksByChannel) {
-      for (long mark : marks) {
-        millis = Math.min(millis, mark);
-      }
+    for (SenderMarks marks : vertex.marksByChannel) {
+      millis = Math.min(millis, marks.computeLeastMillis());
     }
     return millis;
   }
@@ -247,7 +280,10 @@ final class MarkTracker {
     }
   }
 
-  private static void sendMark(Vertex vertex, long millis) {
+  private void sendMark(Vertex vertex, long millis) {
+    if (!vertex.hasSentMark) {
+      vertex.markWriters.forEach(writer -> writer.accept(SenderMarks.computeTag(deploymentId)));
+    }
     if (millis != vertex.outputMillis || !vertex.hasSentMark) {
       vertex.outputMillis = millis;
       vertex.hasSentMark = true;
@@ -286,6 +322,10 @@ final class MarkTracker {
 
   private Codec<Object> getRowCodec(Vertex vertex) {
     return job.getCode(vertex.stage.name()).inputCodecs().get(1);
+  }
+
+  private void writeMarkEntry(String subject, int sender, long value) {
+    entries.setEntry(nameOwnEntry(Kind.MARK, subject, sender), value);
   }
 
   private Text nameOwnEntry(Kind kind, String subject, int sender) {

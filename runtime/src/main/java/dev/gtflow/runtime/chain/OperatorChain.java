@@ -101,7 +101,14 @@ public final class OperatorChain {
     marks =
         plan.graph().stages().stream().anyMatch(stage -> stage.kind() == StageKind.PROGRESS)
             ? new MarkTracker(
-                plan, chain, partition, job, store, runnersByStage, outputsByChannelId)
+                plan,
+                chain,
+                partition,
+                environment.getDeploymentId(),
+                job,
+                store,
+                runnersByStage,
+                outputsByChannelId)
             : null;
     chain.inboundChannels().forEach(inbound -> getChannelInput(inbound.id()));
     store.open();
@@ -210,6 +217,13 @@ public final class OperatorChain {
   public void checkOperatorMemory() {
     leakDetector.checkOperators(
         operatorsByStage, (stageName, error) -> new StageFailure(stageName, "(none)", error));
+  }
+
+  /** Throws a {@link StageFailure} if this code adds a producer for a time that is final. */
+  public void checkAddedProducers() {
+    if (marks != null) {
+      marks.checkAddedProducers();
+    }
   }
 
   /** Returns the slowest producer of each stage that follows marks. Any thread may call this. */

@@ -149,6 +149,10 @@ final class ChainDriver implements TaskComponent {
   public CompletableFuture<Void> finishRestore() {
     store.finishReplay();
     selector.finishRestore();
+    if (!selector.getPhase().mayCommit()) {
+      // A failure in this phase abandons the upgrade.
+      chain.checkAddedProducers();
+    }
     return CompletableFuture.completedFuture(null);
   }
 

@@ -7,6 +7,7 @@ import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.channel.ChannelContext;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.spec.TaskSpec;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ final class ChainPorts implements ChainEnvironment {
   private final Map<String, SinkWriter> sinkWriters = new HashMap<>();
   private final NodeServices services;
   private final String jobName;
+  private final long deploymentId;
   private final TaskChannels channels;
   private final InputWatermark watermark;
   private final Map<String, SourceQueue> sourceQueues = new HashMap<>();
@@ -29,6 +31,7 @@ final class ChainPorts implements ChainEnvironment {
     this.watermark = watermark;
     this.services = services;
     jobName = spec.job().name();
+    deploymentId = JobDefinitions.decodeDefinition(spec.getJobWithCode()).deploymentId();
     channels = new TaskChannels(spec, services, context, this::getChannelQueue);
   }
 
@@ -93,6 +96,11 @@ final class ChainPorts implements ChainEnvironment {
   @Override
   public long getCurrentTimeMillis() {
     return services.clock().getTimeMillis();
+  }
+
+  @Override
+  public long getDeploymentId() {
+    return deploymentId;
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.api.internal.plan.Routing;
+import dev.gtflow.api.internal.plan.TaskLayouts;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -76,12 +77,12 @@ final class ReconfigurationSteps {
       Reconfiguration replacing =
           change
               .withPlan(
-                  UpgradePlanner.assignNewGroupIds(change.plan(), definition.computeNextGroupId()))
+                  TaskLayouts.assignNewGroupIds(change.plan(), definition.computeNextGroupId()))
               .withStartMillis(context.services().clock().getSteadyMillis());
       return context.getJobCatalog().updateJob(createQuiescingJob(job, replacing), false);
     }
     Reconfiguration inPlace =
-        change.withPlan(UpgradePlanner.reuseGroupIds(change.plan(), definition.plan()));
+        change.withPlan(TaskLayouts.reuseGroupIds(change.plan(), definition.plan()));
     return context
         .getJobCatalog()
         .updateJob(createImportingJob(createQuiescingJob(job, inPlace)), true);

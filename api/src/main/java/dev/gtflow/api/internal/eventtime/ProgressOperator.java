@@ -7,6 +7,8 @@ import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
+import dev.gtflow.api.operator.Operator;
+import dev.gtflow.api.operator.Output;
 import dev.gtflow.api.state.ValueState;
 import java.time.Instant;
 import java.util.Collections;
@@ -19,12 +21,23 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /**
  * Follows each producer's mark, and separates its late records. It sees a producer's whole sequence
  * in order, so both depend on that sequence alone.
  */
 public final class ProgressOperator<T> implements OneInputOperator<Report<T>> {
+  /** Exposes the rule to the tasks that do not run this operator. */
+  public record Factory<T>(ProgressRule<T> rule, Output<Event<T>> events, Output<T> late)
+      implements Function<KeyedContext<String>, Operator> {
+    @Override
+    public Operator apply(KeyedContext<String> context) {
+      return new ProgressOperator<>(
+          context, rule, context.getEmitter(events), context.getEmitter(late));
+    }
+  }
+
   /** Derived marks are multiples of this, which bounds their number on each link. */
   private static final long GRANULARITY_MILLIS = 1000;
 
@@ -38,7 +51,7 @@ public final class ProgressOperator<T> implements OneInputOperator<Report<T>> {
   /** Less the grace period, so that an upgrade that extends that reopens nothing. */
   private final ValueState<Long> mark;
 
-  /** The mark that each device has supported since the producer's last derived mark. */
+  /** The mark that each device's last record supports, the least recent device first. */
   private final ValueState<Map<String, Long>> candidates;
 
   private final Map<String, Long> marksByProducer = new HashMap<>();
@@ -92,6 +105,10 @@ public final class ProgressOperator<T> implements OneInputOperator<Report<T>> {
             : subtractGrace(report.markMillis());
     if (newMarkMillis > markMillis) {
       mark.set(newMarkMillis);
+      if (report.record().isEmpty()) {
+        // While stated marks lead, no correct record would displace a wrong one.
+        candidates.clear();
+      }
       // A dead letter may still undo this invocation, which would not undo a change of the index.
       context.resumeLater();
     }
@@ -118,25 +135,37 @@ public final class ProgressOperator<T> implements OneInputOperator<Report<T>> {
         : deriveMark(rule.derivation().get(), record, time.toEpochMilli(), markMillis);
   }
 
-  /** Each mark needs new support from all its devices, so wrong clocks do not accumulate. */
+  /**
+   * Returns the least mark that the most recent devices support. A device's support ends with its
+   * next record or when newer devices displace it, so wrong clocks do not accumulate.
+   */
   private long deriveMark(
       ProgressRule.Derivation<T> derivation, T record, long timeMillis, long markMillis) {
     long boundMillis = timeMillis - derivation.maxDisorderMillis();
     long candidateMillis =
         subtractGrace(boundMillis - Math.floorMod(boundMillis, GRANULARITY_MILLIS));
-    if (candidateMillis <= markMillis) {
+    Map<String, Long> previous = Objects.requireNonNullElse(candidates.get(), Map.of());
+    if (candidateMillis <= markMillis && previous.isEmpty()) {
       return markMillis;
     }
-    Map<String, Long> support =
-        new LinkedHashMap<>(Objects.requireNonNullElse(candidates.get(), Map.of()));
-    support.put(derivation.deviceSelector().apply(record), candidateMillis);
-    support.values().removeIf(millis -> millis <= markMillis);
-    if (support.size() < derivation.deviceCount()) {
+    String device = derivation.deviceSelector().apply(record);
+    Map<String, Long> support = new LinkedHashMap<>(previous);
+    support.remove(device);
+    while (support.size() >= derivation.deviceCount()) {
+      support.remove(support.keySet().iterator().next());
+      support.values().removeIf(millis -> millis <= markMillis);
+    }
+    if (candidateMillis > markMillis) {
+      support.put(device, candidateMillis);
+    }
+    if (support.isEmpty()) {
+      candidates.clear();
+    } else if (candidateMillis > markMillis || support.size() < previous.size()) {
       candidates.set(support);
-      return markMillis;
     }
-    candidates.clear();
-    return Collections.min(support.values());
+    return support.size() < derivation.deviceCount()
+        ? markMillis
+        : Math.max(markMillis, Collections.min(support.values()));
   }
 
   private long subtractGrace(long millis) {

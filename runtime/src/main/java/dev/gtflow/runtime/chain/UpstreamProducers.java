@@ -1,0 +1,78 @@
+package dev.gtflow.runtime.chain;
+
+import dev.gtflow.api.internal.eventtime.ProgressOperator;
+import dev.gtflow.api.internal.plan.LoadedJob;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** The producers whose records can reach an event-time stage. */
+final class UpstreamProducers {
+  private record Producer(String progressStageName, String name, long startMillis) {}
+
+  private final String stageName;
+  private final Map<String, Producer> producersBySubject = new LinkedHashMap<>();
+
+  UpstreamProducers(LoadedJob job, String stageName) {
+    this.stageName = stageName;
+    addProducers(job, stageName, new HashSet<>());
+  }
+
+  /** Returns the subjects of the entries by which a later deployment recognizes these producers. */
+  Set<String> getSubjects() {
+    return producersBySubject.keySet();
+  }
+
+  /** Throws if a producer that {@code storedSubjects} lack may send records for a final time. */
+  void checkAddedProducers(Set<String> storedSubjects, long finalMillis) {
+    // An earlier release has stored no producers.
+    if (storedSubjects.stream().noneMatch(subject -> subject.startsWith(getSubjectPrefix()))) {
+      return;
+    }
+    producersBySubject.forEach(
+        (subject, producer) -> {
+          if (!storedSubjects.contains(subject) && producer.startMillis < finalMillis) {
+            throw new StageFailure(
+                stageName,
+                "(none)",
+                new IllegalStateException(describeRefusal(producer, finalMillis)));
+          }
+        });
+  }
+
+  private static String describeRefusal(Producer producer, long finalMillis) {
+    Instant time = Instant.ofEpochMilli(finalMillis);
+    return "the upgrade adds producer \"%s\" to stage \"%s\", but "
+            .formatted(producer.name, producer.progressStageName)
+        + (finalMillis == Long.MAX_VALUE
+            ? "all producers have ended and all results are final; deploy a new job"
+            : "the results before %s are final; add it as \"%s from TIME\" with that or a later time"
+                .formatted(time, producer.name));
+  }
+
+  private void addProducers(LoadedJob job, String upstreamName, Set<String> visitedNames) {
+    if (!visitedNames.add(upstreamName)) {
+      return;
+    }
+    Object factory = job.getCode(upstreamName).operatorFactory();
+    if (factory instanceof ProgressOperator.Factory<?> progress) {
+      progress
+          .rule()
+          .startMillisByProducer()
+          .forEach(
+              (name, startMillis) ->
+                  producersBySubject.put(
+                      getSubjectPrefix() + upstreamName + "/" + name,
+                      new Producer(upstreamName, name, startMillis)));
+    }
+    job.graph().getChannelsInto(upstreamName).stream()
+        .filter(channel -> channel.type().isComplete())
+        .forEach(channel -> addProducers(job, channel.fromStage(), visitedNames));
+  }
+
+  private String getSubjectPrefix() {
+    return stageName + "#producer/";
+  }
+}
