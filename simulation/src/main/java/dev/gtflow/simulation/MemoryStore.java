@@ -1,16 +1,25 @@
 package dev.gtflow.simulation;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.gtflow.client.backup.ObjectStore;
 import dev.gtflow.protocol.wire.Bytes;
+import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** A backup location outside the simulated machines. */
 final class MemoryStore implements ObjectStore {
   private final Map<String, Map<String, Bytes>> objectsByDirectory = new HashMap<>();
+
+  private Runnable interruption = () -> {};
+  private long remainingRequestCount;
+
+  /** Runs {@code action} after {@code requestCount} more requests, before the next one. */
+  void scheduleInterruption(int requestCount, Runnable action) {
+    remainingRequestCount = requestCount;
+    interruption = action;
+  }
 
   @Override
   public void putObject(String directory, String name, Bytes content) {
@@ -18,8 +27,9 @@ final class MemoryStore implements ObjectStore {
   }
 
   @Override
-  public Bytes getObject(String directory, String name) {
-    return requireNonNull(getDirectory(directory).get(name));
+  public Bytes getObject(String directory, String name) throws NoSuchFileException {
+    return Optional.ofNullable(getDirectory(directory).get(name))
+        .orElseThrow(() -> new NoSuchFileException(directory + "/" + name));
   }
 
   @Override
@@ -35,6 +45,9 @@ final class MemoryStore implements ObjectStore {
   }
 
   private Map<String, Bytes> getDirectory(String directory) {
+    if (remainingRequestCount-- == 0) {
+      interruption.run();
+    }
     return objectsByDirectory.computeIfAbsent(directory, unused -> new HashMap<>());
   }
 }

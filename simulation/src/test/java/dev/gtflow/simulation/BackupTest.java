@@ -123,7 +123,7 @@ class BackupTest {
   }
 
   @Test
-  void refusesADamagedBackupAndLeavesNoJob() {
+  void refusesADamagedBackupAndLeavesNoJob() throws IOException {
     BackupManifest manifest = backUpJob().manifest();
     deleteJob();
     String chunkName = manifest.listChunks().get(manifest.listChunks().size() / 2).objectName();
@@ -194,7 +194,7 @@ class BackupTest {
     return producer;
   }
 
-  private void flipBit(String directory, String name) {
+  private void flipBit(String directory, String name) throws IOException {
     byte[] content = store.getObject(directory, name).toArray();
     content[content.length / 2] ^= 1;
     store.putObject(directory, name, Bytes.wrap(content));

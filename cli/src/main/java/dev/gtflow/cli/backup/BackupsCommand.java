@@ -5,7 +5,11 @@ import dev.gtflow.client.backup.BackupManifest;
 import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.client.backup.DamagedBackupException;
 import java.io.IOException;
-import java.util.HashSet;
+import java.nio.file.FileSystemException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -33,32 +37,58 @@ public final class BackupsCommand implements Callable<Integer> {
       description = "Reads all data, and reports a damaged backup instead of its id.")
   private boolean verifiesData;
 
-  private final Set<BackupManifest.Chunk> intactChunks = new HashSet<>();
+  private final Map<String, Optional<String>> failuresByChunkName = new HashMap<>();
 
   @Override
   public Integer call() throws IOException {
     BackupRepository repository = BackupLocation.openRepository(location);
     int exitCode = CommandLine.ExitCode.OK;
     for (String id : repository.listBackupIds()) {
-      try {
-        if (verifiesData) {
-          verifyBackup(repository, id);
-        }
+      List<String> failures = verifiesData ? verifyBackup(repository, id) : List.of();
+      if (failures.isEmpty()) {
         command.commandLine().getOut().println(id);
-      } catch (DamagedBackupException e) {
-        command.commandLine().getErr().println("gtflow: cannot use " + id + ": " + e.getMessage());
+      }
+      for (String failure : failures) {
+        command.commandLine().getErr().println("gtflow: cannot use " + id + ": " + failure);
         exitCode = CommandLine.ExitCode.SOFTWARE;
       }
     }
     return exitCode;
   }
 
-  private void verifyBackup(BackupRepository repository, String id) throws IOException {
-    for (BackupManifest.Chunk chunk : repository.openBackup(Optional.of(id)).listChunks()) {
-      if (!intactChunks.contains(chunk)) {
+  /**
+   * Describes each damaged or unreadable file. A location that cannot be reached ends the check.
+   */
+  private List<String> verifyBackup(BackupRepository repository, String id) throws IOException {
+    BackupManifest manifest;
+    try {
+      manifest = repository.readManifest(id);
+    } catch (DamagedBackupException | FileSystemException e) {
+      return List.of(describeFailure(e));
+    }
+    Set<String> failures = new LinkedHashSet<>();
+    for (BackupManifest.Chunk chunk : manifest.listChunks()) {
+      verifyChunk(repository, chunk).ifPresent(failures::add);
+    }
+    return List.copyOf(failures);
+  }
+
+  private Optional<String> verifyChunk(BackupRepository repository, BackupManifest.Chunk chunk)
+      throws IOException {
+    if (!failuresByChunkName.containsKey(chunk.objectName())) {
+      try {
         repository.readChunk(chunk);
-        intactChunks.add(chunk);
+        failuresByChunkName.put(chunk.objectName(), Optional.empty());
+      } catch (DamagedBackupException | FileSystemException e) {
+        failuresByChunkName.put(chunk.objectName(), Optional.of(describeFailure(e)));
       }
     }
+    return failuresByChunkName.getOrDefault(chunk.objectName(), Optional.empty());
+  }
+
+  private static String describeFailure(IOException failure) {
+    return failure instanceof DamagedBackupException
+        ? String.valueOf(failure.getMessage())
+        : "cannot read a file: " + failure;
   }
 }

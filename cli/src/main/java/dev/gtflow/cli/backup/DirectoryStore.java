@@ -10,6 +10,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -30,6 +31,15 @@ final class DirectoryStore implements ObjectStore {
   public void putObject(String directory, String name, Bytes content) throws IOException {
     Path parent = root.resolve(directory).toAbsolutePath();
     createDirectory(parent);
+    try {
+      writeFile(parent, name, content);
+    } catch (NoSuchFileException e) {
+      // Another backup's --keep has taken the temporary file for a leftover.
+      writeFile(parent, name, content);
+    }
+  }
+
+  private static void writeFile(Path parent, String name, Bytes content) throws IOException {
     // Equal chunks may be written at the same time, so each write has its own temporary file.
     Path temporary = Files.createTempFile(parent, name + "-", ".tmp");
     try (FileChannel file = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
@@ -45,7 +55,15 @@ final class DirectoryStore implements ObjectStore {
 
   @Override
   public Bytes getObject(String directory, String name) throws IOException {
-    return Bytes.wrap(Files.readAllBytes(root.resolve(directory).resolve(name)));
+    Path file = root.resolve(directory).resolve(name);
+    try {
+      return Bytes.wrap(Files.readAllBytes(file));
+    } catch (IOException e) {
+      // A failed read does not name its file.
+      throw e instanceof FileSystemException
+          ? e
+          : new FileSystemException(file.toString(), null, e.getMessage());
+    }
   }
 
   @Override

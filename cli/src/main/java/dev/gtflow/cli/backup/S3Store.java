@@ -95,7 +95,11 @@ final class S3Store implements ObjectStore {
 
   static Client createClient(Map<String, String> environment) {
     Optional<String> endpoint =
-        findVariable(environment, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL");
+        findVariable(environment, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
+            // The signature must match the Host header, which omits a default port.
+            .map(
+                url ->
+                    url.replaceFirst("^(?:(http://[^/]+):80|(https://[^/]+):443)(?=/|$)", "$1$2"));
     Optional<String> region = findVariable(environment, "AWS_REGION", "AWS_DEFAULT_REGION");
     Optional<String> accessKey = findVariable(environment, "AWS_ACCESS_KEY_ID");
     Optional<String> secretKey = findVariable(environment, "AWS_SECRET_ACCESS_KEY");
@@ -116,6 +120,7 @@ final class S3Store implements ObjectStore {
                 .orElseGet(() -> Credentials.of(accessKey.get(), secretKey.get())))
         .baseUrlFactory(
             endpoint.isPresent() ? (service, unused) -> endpoint.get() : BaseUrlFactory.DEFAULT)
+        .httpClient(new S3Transport())
         .readTimeout(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .retryMaxAttempts(MAX_ATTEMPT_COUNT)
         .retryStatusCodes(408, 429, 500, 502, 503, 504)

@@ -2,8 +2,10 @@ package dev.gtflow.client.backup;
 
 import dev.gtflow.client.admin.ServerCaller;
 import dev.gtflow.protocol.admin.FindJob;
+import dev.gtflow.protocol.backup.BackupMessages;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
 import java.util.List;
 import java.util.Optional;
@@ -46,16 +48,33 @@ public final class BackupClient {
         .thenCompose(job -> new JobBackup(transfer, job.jobId(), random.nextLong()).start());
   }
 
-  /** Creates a job from the named or else the latest backup. Completes when every task runs. */
+  /**
+   * Creates a job from the named backup, or else from the one that an interrupted restore of that
+   * job used, or the latest. Completes when every task runs.
+   */
   public CompletableFuture<BackupManifest> restoreJob(
+      Optional<String> backupId, String jobName, boolean isStopped) {
+    return CompletableFuture.completedFuture(backupId)
+        .thenComposeAsync(id -> restoreBackup(id, jobName, isStopped), transfer.loop)
+        .exceptionallyComposeAsync(
+            failure -> {
+              Optional<String> unfinishedId =
+                  BackupMessages.findUnfinishedBackupId(RequestException.from(failure));
+              return backupId.isEmpty() && unfinishedId.isPresent()
+                  ? restoreBackup(unfinishedId, jobName, isStopped)
+                  : CompletableFuture.failedFuture(failure);
+            },
+            transfer.loop);
+  }
+
+  private CompletableFuture<BackupManifest> restoreBackup(
       Optional<String> backupId, String jobName, boolean isStopped) {
     return transfer
         .callRepository(repository -> repository.openBackup(backupId))
-        .thenComposeAsync(
+        .thenCompose(
             manifest ->
                 new JobRestore(transfer, manifest, random.nextLong())
                     .start(jobName, isStopped)
-                    .thenApply(started -> manifest),
-            transfer.loop);
+                    .thenApply(started -> manifest));
   }
 }

@@ -14,7 +14,7 @@ import java.util.Map;
 
 /** One backup: a cut, and for each of its logs the consecutive chunks that cover its range. */
 public record BackupManifest(String id, JobCut cut, Map<LogId, List<Chunk>> chunksByLog) {
-  /** An object that holds consecutive entries. Its name is the SHA-256 of its content. */
+  /** An object that holds consecutive entries. Its name starts with the SHA-256 of its content. */
   public record Chunk(
       long firstIndex, long endIndex, int lastEntryChecksum, String objectName, int sizeBytes) {}
 

@@ -20,36 +20,49 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
  * The backups at one location. They share chunks, and each is complete once its manifest exists.
  * Thread-safe; every method blocks.
+ *
+ * <p>Backups and deletions may overlap, and pause for any time, so there is no lock. Each announces
+ * its chunks before it reads the other's announcements, and so at least one of them yields: a
+ * deletion in {@link ChunkDeletions}, and a backup in a pending copy of its manifest.
  */
 public final class BackupRepository {
   private static final String MANIFEST_DIRECTORY = "backups";
   private static final String CHUNK_DIRECTORY = "chunks";
+  private static final String PENDING_DIRECTORY = "pending";
 
-  /** A sequence number, which orders backups whatever the clocks did, and the time of the cut. */
+  /**
+   * A sequence number, which orders backups whatever the clocks did, and the time of the cut.
+   * Backups that overlap may have the same number.
+   */
   private static final Pattern ID_PATTERN = Pattern.compile("\\d{6,18}-\\d{8}T\\d{6}\\.\\d{3}Z");
 
+  private static final Comparator<String> ID_ORDER =
+      Comparator.comparingLong(BackupRepository::parseSequence).thenComparing(id -> id);
+  private static final Pattern PENDING_NAME_PATTERN = Pattern.compile(ID_PATTERN + "-[0-9a-f]{16}");
   private static final Pattern CHUNK_NAME_PATTERN = Pattern.compile("[0-9a-f]{64}.*");
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   private final ObjectStore store;
+  private final ChunkDeletions deletions;
 
   public BackupRepository(ObjectStore store) {
     this.store = store;
+    deletions = new ChunkDeletions(store);
   }
 
   /** Returns the ids of the complete backups, oldest first. */
   public List<String> listBackupIds() throws IOException {
     return store.listObjects(MANIFEST_DIRECTORY).keySet().stream()
         .filter(ID_PATTERN.asMatchPredicate())
-        .sorted(Comparator.comparingLong(BackupRepository::parseSequence).thenComparing(id -> id))
+        .sorted(ID_ORDER)
         .toList();
   }
 
@@ -66,19 +79,21 @@ public final class BackupRepository {
   }
 
   public BackupManifest readManifest(String backupId) throws IOException {
-    try {
-      return BackupManifest.decode(store.getObject(MANIFEST_DIRECTORY, backupId));
-    } catch (MalformedDataException e) {
-      throw new DamagedBackupException(
-          "%s/%s in %s is damaged: %s"
-              .formatted(MANIFEST_DIRECTORY, backupId, store, e.getMessage()));
-    }
+    return decodeManifest(
+        MANIFEST_DIRECTORY, backupId, store.getObject(MANIFEST_DIRECTORY, backupId));
   }
 
   /** Returns a chunk's entries, if they match its checksum. */
   public List<Bytes> readChunk(BackupManifest.Chunk chunk) throws IOException {
-    Bytes content = store.getObject(CHUNK_DIRECTORY, chunk.objectName());
-    if (!computeName(content).equals(chunk.objectName())) {
+    Bytes content =
+        store
+            .findObject(CHUNK_DIRECTORY, chunk.objectName())
+            .orElseThrow(
+                () ->
+                    new DamagedBackupException(
+                        "%s/%s in %s is missing"
+                            .formatted(CHUNK_DIRECTORY, chunk.objectName(), store)));
+    if (!chunk.objectName().startsWith(computeName(content))) {
       throw new DamagedBackupException(
           "%s/%s in %s is damaged: it does not match its checksum"
               .formatted(CHUNK_DIRECTORY, chunk.objectName(), store));
@@ -97,19 +112,47 @@ public final class BackupRepository {
     Set<String> unusedNames = new TreeSet<>(listChunkSizes().keySet());
     unusedNames.removeIf(CHUNK_NAME_PATTERN.asMatchPredicate().negate());
     List<String> ids = listBackupIds();
+    if (ids.isEmpty()) {
+      return;
+    }
     int deletedCount = Math.max(0, ids.size() - keptCount);
-    for (String id : ids.subList(deletedCount, ids.size())) {
-      readManifest(id).listChunks().forEach(chunk -> unusedNames.remove(chunk.objectName()));
+    removeUsedNames(unusedNames, MANIFEST_DIRECTORY, ids.subList(deletedCount, ids.size()));
+    for (String name : listPendingNames()) {
+      if (ID_ORDER.compare(name, ids.get(deletedCount)) < 0) {
+        store.deleteObject(PENDING_DIRECTORY, name);
+      }
     }
     for (String id : ids.subList(0, deletedCount)) {
       store.deleteObject(MANIFEST_DIRECTORY, id);
     }
+    if (unusedNames.isEmpty()) {
+      return;
+    }
+    String deletionName =
+        deletions.announceDeletion(unusedNames, parseTime(ids.get(ids.size() - 1)));
+    // In this order, because a pending copy is deleted after its manifest is written.
+    removeUsedNames(unusedNames, PENDING_DIRECTORY, listPendingNames());
+    removeUsedNames(unusedNames, MANIFEST_DIRECTORY, listBackupIds());
     for (String name : unusedNames) {
       store.deleteObject(CHUNK_DIRECTORY, name);
     }
+    deletions.endDeletion(deletionName);
   }
 
-  /** Returns the chunks of the latest backup that hold entries of {@code cut}'s logs and exist. */
+  /** Returns the sequence number for a cut that is taken now. */
+  long computeNextSequence() throws IOException {
+    return listBackupIds().stream().mapToLong(BackupRepository::parseSequence).max().orElse(0) + 1;
+  }
+
+  /** Returns a test for the chunks that exist, and that no unfinished deletion has announced. */
+  Predicate<BackupManifest.Chunk> findUsableChunks() throws IOException {
+    // In this order, because an announcement is deleted after its chunks.
+    Set<String> announcedNames = deletions.listAnnouncedNames();
+    Map<String, Long> sizes = listChunkSizes();
+    return chunk -> isStored(chunk, sizes) && !announcedNames.contains(chunk.objectName());
+  }
+
+  /** Returns the chunks of the latest backup, if that has logs of the cluster of {@code cut}. */
   Map<LogId, List<BackupManifest.Chunk>> findReusableChunks(JobCut cut) throws IOException {
     BackupManifest latest = findLatestIntactManifest().orElse(null);
     if (latest == null) {
@@ -122,23 +165,16 @@ public final class BackupRepository {
           "%s holds the backups of job \"%s\"; give each job its own location"
               .formatted(store, previous.job().name()));
     }
-    Map<LogId, List<BackupManifest.Chunk>> chunksByLog = new TreeMap<>();
-    if (previous.clusterId() == cut.clusterId()) {
-      Map<String, Long> sizes = listChunkSizes();
-      latest
-          .chunksByLog()
-          .forEach(
-              (log, chunks) ->
-                  chunksByLog.put(
-                      log, chunks.stream().filter(chunk -> isStored(chunk, sizes)).toList()));
-    }
-    return chunksByLog;
+    return previous.clusterId() == cut.clusterId() ? latest.chunksByLog() : Map.of();
   }
 
-  BackupManifest.Chunk writeChunk(long firstIndex, List<Bytes> entries) throws IOException {
+  /** {@code runId} tells the chunk from an equal one that an unfinished deletion has announced. */
+  BackupManifest.Chunk writeChunk(long runId, long firstIndex, List<Bytes> entries)
+      throws IOException {
     Bytes content =
         Bytes.concatenate(WireWriter.collectParts(writer -> entries.forEach(writer::writeBytes)));
-    String name = computeName(content);
+    String checksum = computeName(content);
+    String name = deletions.wasAnnounced(checksum) ? appendRunId(checksum, runId) : checksum;
     store.putObject(CHUNK_DIRECTORY, name, content);
     return new BackupManifest.Chunk(
         firstIndex,
@@ -148,11 +184,10 @@ public final class BackupRepository {
         content.length());
   }
 
-  /** Completes a backup. */
-  BackupManifest writeManifest(JobCut cut, Map<LogId, List<BackupManifest.Chunk>> chunksByLog)
+  /** Completes a backup, or returns empty if a concurrent deletion may take one of its chunks. */
+  Optional<BackupManifest> writeManifest(
+      long runId, long sequence, JobCut cut, Map<LogId, List<BackupManifest.Chunk>> chunksByLog)
       throws IOException {
-    long sequence =
-        listBackupIds().stream().mapToLong(BackupRepository::parseSequence).max().orElse(0) + 1;
     String id =
         String.format(
             Locale.ROOT,
@@ -160,16 +195,63 @@ public final class BackupRepository {
             sequence,
             TIME_FORMAT.format(Instant.ofEpochMilli(cut.timeMillis())));
     BackupManifest manifest = new BackupManifest(id, cut, chunksByLog);
-    requireChunks(manifest);
-    store.putObject(MANIFEST_DIRECTORY, id, manifest.encode());
-    return manifest;
+    Bytes content = manifest.encode();
+    String pendingName = appendRunId(id, runId);
+    store.putObject(PENDING_DIRECTORY, pendingName, content);
+    boolean isComplete = manifest.listChunks().stream().allMatch(findUsableChunks());
+    if (isComplete) {
+      store.putObject(MANIFEST_DIRECTORY, id, content);
+      // A deletion removes the pending copies that are older than all the backups that it keeps.
+      isComplete = listPendingNames().contains(pendingName);
+      if (!isComplete) {
+        store.deleteObject(MANIFEST_DIRECTORY, id);
+      }
+    }
+    store.deleteObject(PENDING_DIRECTORY, pendingName);
+    return isComplete ? Optional.of(manifest) : Optional.empty();
+  }
+
+  private BackupManifest decodeManifest(String directory, String name, Bytes content)
+      throws DamagedBackupException {
+    try {
+      return BackupManifest.decode(content);
+    } catch (MalformedDataException e) {
+      throw new DamagedBackupException(
+          "%s/%s in %s is damaged: %s".formatted(directory, name, store, e.getMessage()));
+    }
+  }
+
+  /** Returns empty if another command has deleted the manifest since it was listed. */
+  private Optional<BackupManifest> findManifest(String directory, String name) throws IOException {
+    Optional<Bytes> content = store.findObject(directory, name);
+    return content.isEmpty()
+        ? Optional.empty()
+        : Optional.of(decodeManifest(directory, name, content.get()));
+  }
+
+  private void removeUsedNames(Set<String> chunkNames, String directory, List<String> manifestNames)
+      throws IOException {
+    for (String name : manifestNames) {
+      findManifest(directory, name)
+          .map(BackupManifest::listChunks)
+          .orElse(List.of())
+          .forEach(chunk -> chunkNames.remove(chunk.objectName()));
+    }
+  }
+
+  private List<String> listPendingNames() throws IOException {
+    return store.listObjects(PENDING_DIRECTORY).keySet().stream()
+        .filter(PENDING_NAME_PATTERN.asMatchPredicate())
+        .toList();
   }
 
   /** A damaged manifest must not prevent the next backup. */
   private Optional<BackupManifest> findLatestIntactManifest() throws IOException {
     List<String> ids = listBackupIds();
     try {
-      return ids.isEmpty() ? Optional.empty() : Optional.of(readManifest(ids.get(ids.size() - 1)));
+      return ids.isEmpty()
+          ? Optional.empty()
+          : findManifest(MANIFEST_DIRECTORY, ids.get(ids.size() - 1));
     } catch (DamagedBackupException e) {
       return Optional.empty();
     }
@@ -197,6 +279,14 @@ public final class BackupRepository {
 
   private static long parseSequence(String backupId) {
     return Long.parseLong(backupId.substring(0, backupId.indexOf('-')));
+  }
+
+  private static Instant parseTime(String backupId) {
+    return TIME_FORMAT.parse(backupId.substring(backupId.indexOf('-') + 1), Instant::from);
+  }
+
+  private static String appendRunId(String name, long runId) {
+    return name + "-" + HexFormat.of().toHexDigits(runId);
   }
 
   private static String computeName(Bytes content) {

@@ -1,5 +1,6 @@
 package dev.gtflow.client.backup;
 
+import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.backup.BackupMessages;
 import dev.gtflow.protocol.backup.JobCut;
 import dev.gtflow.protocol.backup.LogRange;
@@ -38,27 +39,35 @@ final class JobBackup {
     this.pinId = pinId;
   }
 
-  /** A new owner may trim before it gets the pin. The next cut then reuses what was copied. */
+  /**
+   * A new owner may trim before it gets the pin, and another command may change the repository. The
+   * next cut then reuses what was copied.
+   */
   CompletableFuture<BackupClient.Result> start() {
     cutCount++;
     return transfer
-        .callAnyServer(
-            Transfer.REQUEST_TIMEOUT, new BackupMessages.CutJob(jobId, pinId), JobCut.class)
-        .thenCompose(this::copyWhilePinned)
+        .callRepository(BackupRepository::computeNextSequence)
+        .thenCompose(
+            sequence ->
+                transfer
+                    .callAnyServer(
+                        Transfer.REQUEST_TIMEOUT,
+                        new BackupMessages.CutJob(jobId, pinId),
+                        JobCut.class)
+                    .thenCompose(cut -> copyWhilePinned(cut, sequence)))
         .exceptionallyCompose(
             failure ->
                 cutCount < MAX_CUT_COUNT
-                        && RequestException.from(failure)
-                            .getCode()
-                            .equals(BackupMessages.LOG_DELETED)
+                        && Set.of(BackupMessages.LOG_DELETED, AdminErrors.CONCURRENT_CHANGE)
+                            .contains(RequestException.from(failure).getCode())
                     ? start()
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<BackupClient.Result> copyWhilePinned(JobCut cut) {
+  private CompletableFuture<BackupClient.Result> copyWhilePinned(JobCut cut, long sequence) {
     cut.logs().forEach(range -> pinnedLogs.add(range.log()));
     schedulePins();
-    CompletableFuture<BackupClient.Result> result = copyCut(cut);
+    CompletableFuture<BackupClient.Result> result = copyCut(cut, sequence);
     return result
         .handle((value, failure) -> true)
         .thenCompose(
@@ -70,13 +79,26 @@ final class JobBackup {
         .thenCompose(unpinned -> result);
   }
 
-  private CompletableFuture<BackupClient.Result> copyCut(JobCut cut) {
+  private CompletableFuture<BackupClient.Result> copyCut(JobCut cut, long sequence) {
     // A pinned checkpoint log grows and lengthens a failover, so those are copied first.
     List<LogRange> ranges =
         cut.logs().stream().sorted(Comparator.comparing(range -> range.log().kind())).toList();
     return transfer
-        .callRepository(repository -> repository.findReusableChunks(cut))
+        .callRepository(
+            repository -> {
+              // Only the number that was next at the instant of the cut orders it among the others.
+              if (repository.computeNextSequence() != sequence) {
+                throw createOverlapError();
+              }
+              return repository.findReusableChunks(cut);
+            })
         .thenAccept(reusable -> reusable.forEach(this::addReusableChunks))
+        .thenCompose(unused -> transfer.callRepository(BackupRepository::findUsableChunks))
+        .thenAccept(
+            isUsable ->
+                storedChunks
+                    .values()
+                    .forEach(chunks -> chunks.values().removeIf(isUsable.negate())))
         .thenCompose(unused -> transfer.copyLogs(ranges, this::copyLog))
         .thenCompose(
             copied -> {
@@ -85,9 +107,23 @@ final class JobBackup {
                   range ->
                       chunksByLog.put(range.log(), List.copyOf(getChunks(range.log()).values())));
               return transfer.callRepository(
-                  repository -> repository.writeManifest(cut, chunksByLog));
+                  repository -> repository.writeManifest(pinId, sequence, cut, chunksByLog));
             })
-        .thenApply(manifest -> new BackupClient.Result(manifest, copiedBytes));
+        .thenApply(
+            manifest -> {
+              if (manifest.isEmpty()) {
+                // The next cut reuses the chunks of the backup that the deletion has kept.
+                storedChunks.clear();
+                throw createOverlapError();
+              }
+              return new BackupClient.Result(manifest.get(), copiedBytes);
+            });
+  }
+
+  private static RequestException createOverlapError() {
+    return new RequestException(
+        AdminErrors.CONCURRENT_CHANGE,
+        "other commands keep changing the backup location; try again when they have ended");
   }
 
   private void addReusableChunks(LogId log, List<BackupManifest.Chunk> chunks) {
@@ -98,7 +134,7 @@ final class JobBackup {
 
   private CompletableFuture<?> copyLog(LogRange range) {
     return new LogBackup(
-            transfer, range, getChunks(range.log()), byteCount -> copiedBytes += byteCount)
+            transfer, pinId, range, getChunks(range.log()), byteCount -> copiedBytes += byteCount)
         .start()
         .thenRun(() -> pinnedLogs.remove(range.log()));
   }

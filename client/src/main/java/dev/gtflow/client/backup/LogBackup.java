@@ -16,6 +16,7 @@ final class LogBackup {
   private static final int CHUNK_BYTES = 8 << 20;
 
   private final Transfer transfer;
+  private final long runId;
   private final LogRange range;
   private final NavigableMap<Long, BackupManifest.Chunk> chunksByFirstIndex;
   private final LongConsumer onBytesCopied;
@@ -26,10 +27,12 @@ final class LogBackup {
   /** {@code chunksByFirstIndex} has the log's stored chunks, and in the end those of the range. */
   LogBackup(
       Transfer transfer,
+      long runId,
       LogRange range,
       NavigableMap<Long, BackupManifest.Chunk> chunksByFirstIndex,
       LongConsumer onBytesCopied) {
     this.transfer = transfer;
+    this.runId = runId;
     this.range = range;
     this.chunksByFirstIndex = chunksByFirstIndex;
     this.onBytesCopied = onBytesCopied;
@@ -91,7 +94,7 @@ final class LogBackup {
     long firstIndex = nextIndex - entries.size();
     lastWrite =
         transfer
-            .callRepository(repository -> repository.writeChunk(firstIndex, entries))
+            .callRepository(repository -> repository.writeChunk(runId, firstIndex, entries))
             .thenAccept(
                 chunk -> {
                   chunksByFirstIndex.put(firstIndex, chunk);

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.backup.BackupMessages;
 import dev.gtflow.protocol.backup.LogRange;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
@@ -30,6 +31,11 @@ import java.util.stream.Stream;
 final class Transfer {
   /** How long the cluster may be unable to serve one request. */
   static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(3);
+
+  /**
+   * Ends a backup to a hung file system, whose pins would let the job's logs grow without limit.
+   */
+  private static final Duration REPOSITORY_TIMEOUT = Duration.ofMinutes(10);
 
   private static final long MIN_CALL_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final int PARALLEL_LOG_COUNT = 4;
@@ -90,7 +96,8 @@ final class Transfer {
   }
 
   <T> CompletableFuture<T> callRepository(RepositoryCall<T> call) {
-    return CompletableFuture.supplyAsync(
+    CompletableFuture<T> result =
+        CompletableFuture.supplyAsync(
             () -> {
               try {
                 return call.callRepository(repository);
@@ -98,8 +105,17 @@ final class Transfer {
                 throw new CompletionException(e);
               }
             },
-            repositoryExecutor)
-        .whenCompleteAsync((value, failure) -> {}, loop);
+            repositoryExecutor);
+    Cancellable timeout =
+        loop.schedule(
+            REPOSITORY_TIMEOUT.toNanos(),
+            () ->
+                result.completeExceptionally(
+                    new IOException(
+                        "the backup location has not completed a request within "
+                            + REPOSITORY_TIMEOUT.toMinutes()
+                            + " minutes")));
+    return result.whenCompleteAsync((value, failure) -> timeout.cancel(), loop);
   }
 
   /**

@@ -1,14 +1,17 @@
 package dev.gtflow.protocol.backup;
 
+import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.Operation;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** The requests with which a client copies a job's logs out of a cluster, and into one. */
 public final class BackupMessages {
@@ -17,6 +20,9 @@ public final class BackupMessages {
 
   /** A pin that is not repeated ends after this time. */
   public static final Duration PIN_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final String UNFINISHED_RESTORE_TEXT =
+      "; delete it, or continue its unfinished restore with --backup ";
 
   /** Asks any server for a {@link JobCut}, whose logs are then pinned. */
   @MessageType(id = 600)
@@ -77,4 +83,21 @@ public final class BackupMessages {
       implements Operation {}
 
   private BackupMessages() {}
+
+  /**
+   * Returns the refusal of a {@link BeginRestore} whose job is being restored from another backup.
+   */
+  public static RequestException createUnfinishedRestoreError(String jobName, String backupId) {
+    return new RequestException(
+        AdminErrors.JOB_EXISTS,
+        "job \"" + jobName + "\" already exists" + UNFINISHED_RESTORE_TEXT + backupId);
+  }
+
+  /** Returns the backup id in a result of {@link #createUnfinishedRestoreError}. */
+  public static Optional<String> findUnfinishedBackupId(RequestException failure) {
+    int index = failure.getMessage().indexOf(UNFINISHED_RESTORE_TEXT);
+    return index < 0
+        ? Optional.empty()
+        : Optional.of(failure.getMessage().substring(index + UNFINISHED_RESTORE_TEXT.length()));
+  }
 }

@@ -1,5 +1,6 @@
 package dev.gtflow.server.admin;
 
+import dev.gtflow.api.internal.plan.JobOrigin;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.Names;
 import dev.gtflow.protocol.admin.Retries;
@@ -10,6 +11,7 @@ import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.spec.JobDefinitions;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -65,6 +67,11 @@ final class JobRestoration {
           .createJob(request.name(), JobState.DEPLOYING, original.groups(), definition);
     }
     if (job.state() != JobState.DEPLOYING || !job.definition().equals(definition)) {
+      if (isUnfinished(job)) {
+        List<JobOrigin> origins = JobDefinitions.decodeDefinition(job).origins();
+        throw BackupMessages.createUnfinishedRestoreError(
+            job.name(), origins.get(origins.size() - 1).backupId());
+      }
       throw new RequestException(
           AdminErrors.JOB_EXISTS,
           "job \"" + job.name() + "\" already exists; delete it or choose another name");

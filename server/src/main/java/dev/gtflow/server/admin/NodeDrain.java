@@ -2,6 +2,7 @@ package dev.gtflow.server.admin;
 
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.util.List;
@@ -16,8 +17,10 @@ public final class NodeDrain {
   public static CompletableFuture<Void> drainNode(
       AdminContext context, String nodeId, BooleanSupplier isActive) {
     ClusterView cluster = context.getCluster();
+    // The tasks of a job that is being deployed or restored do not start until that has ended.
     List<TaskId> tasks =
         cluster.getJobs().stream()
+            .filter(job -> job.state() != JobState.DEPLOYING)
             .flatMap(job -> job.listTasks().stream())
             .filter(
                 task ->

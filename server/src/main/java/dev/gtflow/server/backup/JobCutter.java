@@ -58,6 +58,8 @@ final class JobCutter {
 
   /** Makes one attempt, which fails transiently if a task moves or an owner is late. */
   CompletableFuture<JobCut> cutJob(BackupMessages.CutJob request) {
+    // The cut covers all input that was acknowledged before this time.
+    long timeMillis = services.clock().getTimeMillis();
     return viewRefresher
         .get()
         .thenApply(refreshed -> getSettledJob(request.jobId()))
@@ -66,7 +68,9 @@ final class JobCutter {
                 cutLogs(job, request.pinId())
                     .thenCompose(
                         ranges ->
-                            viewRefresher.get().thenApply(refreshed -> createCut(job, ranges))));
+                            viewRefresher
+                                .get()
+                                .thenApply(refreshed -> createCut(job, ranges, timeMillis))));
   }
 
   void forwardPins(BackupMessages.PinLogs request) {
@@ -170,7 +174,7 @@ final class JobCutter {
     return job.withContent(job.state(), groups, job.definition());
   }
 
-  private JobCut createCut(JobInfo job, List<LogRange> ranges) {
+  private JobCut createCut(JobInfo job, List<LogRange> ranges, long timeMillis) {
     if (getSettledJob(job.id()).version() != job.version()) {
       throw Retries.createUnavailable("job \"" + job.name() + "\" has changed during the cut");
     }
@@ -185,7 +189,6 @@ final class JobCutter {
             .mapToLong(origin -> origin.clusterId() + origin.jobId())
             .findFirst()
             .orElse(cluster.getClusterId() + job.id());
-    return new JobCut(
-        cluster.getClusterId(), lineageId, job, services.clock().getTimeMillis(), maxEpoch, ranges);
+    return new JobCut(cluster.getClusterId(), lineageId, job, timeMillis, maxEpoch, ranges);
   }
 }

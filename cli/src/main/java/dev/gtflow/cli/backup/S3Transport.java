@@ -1,0 +1,121 @@
+package dev.gtflow.cli.backup;
+
+import com.github.davidmoten.aws.lw.client.ResponseInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.URL;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the S3 client's requests. A short response body, and a transfer that stalls in either
+ * direction, fail with an {@link IOException}, which that client retries. Its default transport
+ * returns the short body, and has no timeout for writes.
+ */
+final class S3Transport implements com.github.davidmoten.aws.lw.client.HttpClient {
+  /** The JDK sets these itself. */
+  private static final Set<String> RESTRICTED_HEADERS = Set.of("host", "content-length");
+
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final HttpClient client =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(CONNECT_TIMEOUT)
+          .build();
+
+  @Override
+  public ResponseInputStream request(
+      URL url,
+      String method,
+      Map<String, String> headers,
+      byte @Nullable [] requestBody,
+      int connectTimeoutMillis,
+      int readTimeoutMillis)
+      throws IOException {
+    AtomicLong progressNanos = new AtomicLong(System.nanoTime());
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url.toString()))
+            .method(method, createPublisher(requestBody, progressNanos));
+    headers.forEach(
+        (name, value) -> {
+          if (!RESTRICTED_HEADERS.contains(name.toLowerCase(Locale.ROOT))) {
+            request.header(name, value);
+          }
+        });
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    HttpResponse<Void> response =
+        awaitResponse(
+            client.sendAsync(
+                request.build(),
+                HttpResponse.BodyHandlers.ofByteArrayConsumer(
+                    part -> {
+                      progressNanos.set(System.nanoTime());
+                      part.ifPresent(body::writeBytes);
+                    })),
+            progressNanos,
+            readTimeoutMillis);
+    return new ResponseInputStream(
+        () -> {},
+        response.statusCode(),
+        response.headers().map(),
+        new ByteArrayInputStream(body.toByteArray()));
+  }
+
+  private static HttpRequest.BodyPublisher createPublisher(
+      byte @Nullable [] body, AtomicLong progressNanos) {
+    if (body == null || body.length == 0) {
+      return HttpRequest.BodyPublishers.noBody();
+    }
+    return HttpRequest.BodyPublishers.fromPublisher(
+        HttpRequest.BodyPublishers.ofInputStream(
+            () ->
+                new ByteArrayInputStream(body) {
+                  @Override
+                  public synchronized int read(byte[] buffer, int offset, int length) {
+                    progressNanos.set(System.nanoTime());
+                    return super.read(buffer, offset, length);
+                  }
+                }),
+        body.length);
+  }
+
+  private static HttpResponse<Void> awaitResponse(
+      CompletableFuture<HttpResponse<Void>> response, AtomicLong progressNanos, int timeoutMillis)
+      throws IOException {
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    while (true) {
+      long lastProgressNanos = progressNanos.get();
+      try {
+        return response.get(
+            lastProgressNanos + timeoutNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException e) {
+        if (progressNanos.get() == lastProgressNanos) {
+          response.cancel(true);
+          throw new HttpTimeoutException("no data was transferred for " + timeoutMillis + " ms");
+        }
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+      } catch (InterruptedException e) {
+        response.cancel(true);
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("the request was interrupted");
+      }
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.gtflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.client.backup.BackupClient;
+import dev.gtflow.client.backup.BackupManifest;
+import dev.gtflow.client.backup.BackupRepository;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.ChangeNode;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.rpc.Messenger;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.simulator.Simulator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups and restores that are paused or killed while other commands run. */
+class InterruptedBackupTest {
+  private final Simulator simulator = new Simulator(1);
+  private final CopyJobDriver job = new CopyJobDriver(simulator, "");
+  private final MemoryStore store = new MemoryStore();
+  private final BackupRepository repository = new BackupRepository(store);
+  private final Deque<Runnable> waitingCalls = new ArrayDeque<>();
+
+  @BeforeEach
+  void deployJob() {
+    job.deployJob(Map.of());
+    job.sendLines(List.of("first"));
+  }
+
+  @Test
+  void theLaterCutIsTheLatestBackup() throws IOException {
+    CompletableFuture<BackupClient.Result> earlier = startBackupWithoutManifest();
+    job.sendLines(List.of("second"));
+    String laterId = job.backUpJob(repository).id();
+    runCallsUntil(earlier::isDone);
+
+    assertThat(repository.listBackupIds()).containsExactly(earlier.join().manifest().id(), laterId);
+  }
+
+  /** One side runs to its end before each request of the other side in turn. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDeletionBesideABackupLeavesThatBackupComplete(boolean isDeletionPaused) throws IOException {
+    for (int requestIndex = 0; requestIndex < 24; requestIndex++) {
+      job.backUpJob(repository);
+      job.sendLines(List.of("line-" + requestIndex));
+      CompletableFuture<BackupClient.Result> backup = startBackupWithoutManifest();
+      Runnable finishBackup = () -> runCallsUntil(backup::isDone);
+      Runnable deleteBackups =
+          () -> assertThatCode(() -> repository.deleteOldBackups(1)).doesNotThrowAnyException();
+      store.scheduleInterruption(requestIndex, isDeletionPaused ? finishBackup : deleteBackups);
+      if (isDeletionPaused) {
+        deleteBackups.run();
+        store.scheduleInterruption(0, () -> {});
+      }
+      finishBackup.run();
+      store.scheduleInterruption(0, () -> {});
+
+      assertThat(repository.openBackup(Optional.empty()).id())
+          .isEqualTo(backup.join().manifest().id());
+    }
+  }
+
+  @Test
+  void aBackupAvoidsTheChunksThatAKilledDeletionHasAnnounced() throws IOException {
+    BackupManifest first = job.backUpJob(repository);
+    Set<String> names = store.listObjects("chunks").keySet();
+    store.putObject(
+        "deletions",
+        first.cut().timeMillis() + "_" + "0".repeat(36),
+        Bytes.encodeUtf8(String.join("\n", names)));
+    job.backUpJob(repository);
+    names.forEach(name -> store.deleteObject("chunks", name));
+    repository.deleteOldBackups(1);
+
+    job.changeJob(ChangeJob.Action.DELETE);
+    job.restoreJob(repository, false);
+    assertThat(job.readLines()).containsExactly("first");
+  }
+
+  @Test
+  void aBackupFailsIfItsLocationHangs() {
+    CompletableFuture<BackupClient.Result> backup = startBackupWithoutManifest();
+
+    assertThatThrownBy(() -> simulator.await(backup, Duration.ofMinutes(11)))
+        .hasMessageContaining("has not completed a request");
+  }
+
+  @Test
+  void anUnfinishedRestoreBlocksNoDrainAndContinuesAfterTheNextBackup() {
+    String firstId = job.backUpJob(repository).id();
+    createPausedClient().restoreJob(Optional.empty(), "restored", false);
+    runCallsUntil(() -> job.cluster.getServers().get(0).getView().findJob("restored").isPresent());
+    job.backUpJob(repository);
+
+    for (SimulatedNode server : job.cluster.getServers()) {
+      job.awaitResult(
+          job.admin.changeNode(server.getId(), ChangeNode.Action.DRAIN, CopyJobDriver.TIMEOUT));
+      server.restartProcess();
+      job.awaitResult(job.cluster.waitUntilServersConnected());
+    }
+
+    assertThat(
+            job.awaitResult(
+                    job.cluster
+                        .startBackupClient(repository)
+                        .restoreJob(Optional.empty(), "restored", false))
+                .id())
+        .isEqualTo(firstId);
+  }
+
+  /** Returns when the backup has written a new chunk. */
+  private CompletableFuture<BackupClient.Result> startBackupWithoutManifest() {
+    int chunkCount = store.listObjects("chunks").size();
+    CompletableFuture<BackupClient.Result> backup =
+        createPausedClient().backUpJob(CopyJobDriver.JOB);
+    runCallsUntil(() -> store.listObjects("chunks").size() > chunkCount);
+    return backup;
+  }
+
+  /** Only {@link #runCallsUntil} runs this client's calls to the repository. */
+  private BackupClient createPausedClient() {
+    SimulatedProcess client = job.cluster.startClient(Permission.ADMIN);
+    return new BackupClient(
+        client,
+        new Messenger(client),
+        job.cluster.getServers().stream().map(SimulatedNode::getAddress).toList(),
+        new BackupRepository(store),
+        waitingCalls::add);
+  }
+
+  private void runCallsUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      Optional.ofNullable(waitingCalls.poll()).ifPresent(Runnable::run);
+      assertThat(
+              simulator.runUntil(
+                  () -> condition.getAsBoolean() || !waitingCalls.isEmpty(), CopyJobDriver.TIMEOUT))
+          .isTrue();
+    }
+  }
+}
