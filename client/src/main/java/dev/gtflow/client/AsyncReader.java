@@ -11,8 +11,10 @@ import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.EncodedChunk;
+import dev.gtflow.protocol.read.FindOffset;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.route.JobRoutes;
@@ -76,10 +78,18 @@ public final class AsyncReader {
   private final Set<Partition> bulkPartitions = new HashSet<>();
   private final Deque<Partition> laggingPartitions = new ArrayDeque<>();
 
+  /**
+   * Where the later partitions at {@link ReadRequest#EARLIEST} began before the first batch was
+   * read.
+   */
+  private final Map<TaskId, Long> firstStoredOffsets = new HashMap<>();
+
   private JobEndpoints.@Nullable Endpoint sink;
+  private PartitionSelection selection;
   private ReaderOptions options;
   private ReadHistory history;
   private CompletableFuture<?> cursorLookup = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> offsetLookup = CompletableFuture.completedFuture(null);
   private @Nullable SinkConversion conversion;
   private int generationIndex;
   private boolean isBulkAllowed;
@@ -109,6 +119,9 @@ public final class AsyncReader {
     this.options = options;
     history = new ReadHistory(options.cursor());
     options.cursor().ifPresent(cursor -> offsets.putAll(cursor.offsets()));
+    selection =
+        new PartitionSelection(
+            options.partitions(), options.cursor().map(Cursor::startGroupId).orElse(0));
     loop = connection.getLoop();
     routes = connection.watchRoutes(jobName);
     subscription = routes.addListener(this::followRoutes);
@@ -150,9 +163,8 @@ public final class AsyncReader {
     if (!hasReturnedRecords) {
       hasReturnedRecords = true;
       // These keys continue in later generations, where deleted records would now be a gap.
-      offsets.replaceAll(
-          (task, offset) ->
-              task.groupId() > partition.task.groupId() ? Math.max(0, offset) : offset);
+      listUnstartedSuccessors(partition)
+          .forEach(task -> offsets.put(task, firstStoredOffsets.getOrDefault(task, 0L)));
     }
     continuePartition(partition);
     return Optional.of(requireNonNull(conversion).createBatch(partition.task, chunk));
@@ -183,7 +195,8 @@ public final class AsyncReader {
             routes.getJobId(),
             sinkName,
             positions,
-            history.collectHistoryIds(positions));
+            history.collectHistoryIds(positions),
+            selection.startGroupId());
     return sink == null ? options.cursor().orElse(current) : current;
   }
 
@@ -219,14 +232,12 @@ public final class AsyncReader {
               cursor -> cursor.checkSink(routes.getClusterId(), routes.getJobId(), sinkName));
       if (!current.equals(sink)) {
         history.checkPartitions(current);
-        int partitionCount = current.getCurrentGeneration().partitionCount();
-        if (options.partitions().stream()
-            .anyMatch(partition -> partition < 0 || partition >= partitionCount)) {
-          throw new RequestException(
-              ReadRequest.UNKNOWN_SINK,
-              "sink \"%s\" has the partitions 0 to %d, not %s"
-                  .formatted(sinkName, partitionCount - 1, options.partitions()));
+        if (offsets.isEmpty() && !options.partitions().isEmpty()) {
+          selection =
+              new PartitionSelection(
+                  options.partitions(), PartitionSelection.findStartGroupId(current));
         }
+        selection.checkNumbers(current);
         // End offsets that were confirmed before a repartitioning are not final.
         sink = current;
         conversion = new SinkConversion(current.schema(), routes.listSchemaChanges(sinkName));
@@ -235,6 +246,7 @@ public final class AsyncReader {
         }
         startGeneration();
         opened.complete(null);
+        wakeWaiter();
       }
     } catch (RequestException e) {
       stop(e);
@@ -274,11 +286,10 @@ public final class AsyncReader {
     cancelFetches();
     if (!isAtEnd()) {
       routes.listTasks(getGeneration().groupId()).stream()
-          .filter(
-              task ->
-                  options.partitions().isEmpty() || options.partitions().contains(task.partition()))
+          .filter(task -> selection.containsTask(requireNonNull(sink), task))
           .forEach(task -> unfinishedPartitions.add(new Partition(task)));
-      if (unfinishedPartitions.isEmpty()) {
+      // A follower waits for a repartitioning that brings its numbers back.
+      if (unfinishedPartitions.isEmpty() && !isFollowingGeneration()) {
         generationIndex++;
         startGeneration();
         return;
@@ -289,6 +300,57 @@ public final class AsyncReader {
 
   private JobEndpoints.Generation getGeneration() {
     return requireNonNull(sink).generations().get(generationIndex);
+  }
+
+  private boolean isFollowingGeneration() {
+    return options.isFollowing()
+        && getGeneration().equals(requireNonNull(sink).getCurrentGeneration());
+  }
+
+  private List<TaskId> listUnstartedSuccessors(Partition partition) {
+    return offsets.entrySet().stream()
+        .filter(entry -> entry.getValue() == ReadRequest.EARLIEST)
+        .map(Map.Entry::getKey)
+        .filter(task -> task.groupId() > partition.task.groupId())
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * Before the first batch, finds what later generations have deleted already, which is no gap. The
+   * generation is then fetched again, since its records may have been deleted meanwhile.
+   *
+   * @return whether a lookup has begun
+   */
+  private boolean lookUpFirstOffsets(Partition partition) {
+    List<TaskId> tasks =
+        listUnstartedSuccessors(partition).stream()
+            .filter(task -> !firstStoredOffsets.containsKey(task))
+            .filter(task -> selection.containsTask(requireNonNull(sink), task))
+            .toList();
+    if (tasks.isEmpty()) {
+      return false;
+    }
+    cancelFetches();
+    CompletableFuture<Map<TaskId, FindOffset.Response>> lookup =
+        TaskCall.startAll(
+            routes,
+            tasks,
+            task -> new FindOffset(task, sinkName, FindOffset.FIRST_STORED),
+            FindOffset.Response.class);
+    offsetLookup = lookup;
+    Futures.onCompletion(
+        lookup,
+        (responses, cause) -> {
+          if (cause == null) {
+            responses.forEach(
+                (task, response) -> firstStoredOffsets.put(task, Math.max(0, response.offset())));
+            startGeneration();
+          } else if (!lookup.isCancelled()) {
+            stop(RequestException.from(cause));
+          }
+        });
+    return true;
   }
 
   private void continuePartition(Partition partition) {
@@ -342,9 +404,7 @@ public final class AsyncReader {
   }
 
   private void fetchRecords(Partition partition) {
-    boolean isFollowing =
-        options.isFollowing()
-            && getGeneration().equals(requireNonNull(sink).getCurrentGeneration());
+    boolean isFollowing = isFollowingGeneration();
     int partitionCount = getGeneration().partitionCount();
     boolean isBulk =
         (isBulkAllowed && partitionCount <= MAX_BULK_FETCH_COUNT)
@@ -389,6 +449,9 @@ public final class AsyncReader {
       stop(e);
       return;
     }
+    if (!hasReturnedRecords && !response.chunks().isEmpty() && lookUpFirstOffsets(partition)) {
+      return;
+    }
     partition.committedOffset = response.endOffset();
     if (request.confirmsEnd()) {
       partition.endOffset = response.endOffset();
@@ -416,6 +479,7 @@ public final class AsyncReader {
   }
 
   private void cancelFetches() {
+    offsetLookup.cancel(false);
     unfinishedPartitions.forEach(partition -> partition.call.cancel(false));
     unfinishedPartitions.clear();
     readyPartitions.clear();

@@ -21,14 +21,21 @@ import java.util.TreeMap;
  *     ReadRequest#EARLIEST} marks one that a reader without a cursor has not reached yet
  * @param historyIds for each partition, the {@link HistoryRun} of the record before its offset. A
  *     partition without one is not checked against a restore of older disks.
+ * @param startGroupId the generation that was current when a reader of some partitions began, if
+ *     the sink had lost partitions by then; otherwise 0. See {@link ReaderOptions#withPartitions}.
  */
 public record Cursor(
     long clusterId,
     long jobId,
     String sinkName,
     Map<TaskId, Long> offsets,
-    Map<TaskId, Integer> historyIds) {
+    Map<TaskId, Integer> historyIds,
+    int startGroupId) {
   private static final int FORMAT_VERSION = 3;
+
+  /** Written only for a cursor that needs it, since earlier releases cannot read it. */
+  private static final int START_GROUP_FORMAT_VERSION = 4;
+
   private static final long UNKNOWN_CLUSTER_ID = 0;
 
   private record Version1(long jobId, String sinkName, Map<TaskId, Long> offsets) {}
@@ -37,11 +44,22 @@ public record Cursor(
 
   private record Version3(long clusterId, long jobId, String sinkName, List<Position> positions) {}
 
+  private record Version4(Version3 positions, int startGroupId) {}
+
   private record Position(TaskId task, long offset, Optional<Integer> historyId) {}
 
   public Cursor {
     offsets = Collections.unmodifiableMap(new TreeMap<>(offsets));
     historyIds = Collections.unmodifiableMap(new TreeMap<>(historyIds));
+  }
+
+  public Cursor(
+      long clusterId,
+      long jobId,
+      String sinkName,
+      Map<TaskId, Long> offsets,
+      Map<TaskId, Integer> historyIds) {
+    this(clusterId, jobId, sinkName, offsets, historyIds, 0);
   }
 
   /** Creates a cursor that any history of the sink accepts. */
@@ -65,7 +83,9 @@ public record Cursor(
             2,
             Cursor::decodeVersion2,
             FORMAT_VERSION,
-            Cursor::decodeVersion3));
+            Cursor::decodeVersion3,
+            START_GROUP_FORMAT_VERSION,
+            Cursor::decodeVersion4));
   }
 
   /** Returns URL-safe text. */
@@ -74,8 +94,11 @@ public record Cursor(
     offsets.forEach(
         (task, offset) ->
             positions.add(new Position(task, offset, Optional.ofNullable(historyIds.get(task)))));
-    return TokenText.encode(
-        Version3.class, FORMAT_VERSION, new Version3(clusterId, jobId, sinkName, positions));
+    Version3 content = new Version3(clusterId, jobId, sinkName, positions);
+    return startGroupId == 0
+        ? TokenText.encode(Version3.class, FORMAT_VERSION, content)
+        : TokenText.encode(
+            Version4.class, START_GROUP_FORMAT_VERSION, new Version4(content, startGroupId));
   }
 
   /** Throws a {@link RequestException} if this is a cursor of another sink, job or cluster. */
@@ -95,12 +118,16 @@ public record Cursor(
 
   private static Cursor decodeVersion1(Bytes content) {
     Version1 cursor = WireFormat.of(Version1.class).decode(content);
-    return new Cursor(cursor.jobId(), cursor.sinkName(), cursor.offsets());
+    return createInInitialHistory(
+        new Version2(UNKNOWN_CLUSTER_ID, cursor.jobId(), cursor.sinkName(), cursor.offsets()));
   }
 
-  /** Only release 0.1.0 wrote this version, so it cannot have passed any later record. */
   private static Cursor decodeVersion2(Bytes content) {
-    Version2 cursor = WireFormat.of(Version2.class).decode(content);
+    return createInInitialHistory(WireFormat.of(Version2.class).decode(content));
+  }
+
+  /** Releases up to 0.1.0 wrote versions 1 and 2, so those cannot have passed any later record. */
+  private static Cursor createInInitialHistory(Version2 cursor) {
     Map<TaskId, Integer> historyIds = new TreeMap<>();
     cursor.offsets().keySet().forEach(task -> historyIds.put(task, HistoryRun.INITIAL_HISTORY_ID));
     return new Cursor(
@@ -108,13 +135,22 @@ public record Cursor(
   }
 
   private static Cursor decodeVersion3(Bytes content) {
-    Version3 cursor = WireFormat.of(Version3.class).decode(content);
+    return createCursor(WireFormat.of(Version3.class).decode(content), 0);
+  }
+
+  private static Cursor decodeVersion4(Bytes content) {
+    Version4 cursor = WireFormat.of(Version4.class).decode(content);
+    return createCursor(cursor.positions(), cursor.startGroupId());
+  }
+
+  private static Cursor createCursor(Version3 cursor, int startGroupId) {
     Map<TaskId, Long> offsets = new TreeMap<>();
     Map<TaskId, Integer> historyIds = new TreeMap<>();
     for (Position position : cursor.positions()) {
       offsets.put(position.task(), position.offset());
       position.historyId().ifPresent(id -> historyIds.put(position.task(), id));
     }
-    return new Cursor(cursor.clusterId(), cursor.jobId(), cursor.sinkName(), offsets, historyIds);
+    return new Cursor(
+        cursor.clusterId(), cursor.jobId(), cursor.sinkName(), offsets, historyIds, startGroupId);
   }
 }

@@ -7,14 +7,12 @@ import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.client.producer.ProducerIds;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
-import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.ProducerSummary;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.read.TrimRequest;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.transport.NetworkSettings;
@@ -135,22 +133,7 @@ public final class GtflowClient implements AutoCloseable {
    * an administration token.
    */
   public void trimSink(String jobName, String sinkName, Cursor cursor) {
-    callWithRoutes(
-        jobName,
-        routes -> {
-          cursor.checkSink(
-              routes.getClusterId(), routes.getJobId(), routes.getSink(sinkName).name());
-          return TaskCall.startAll(
-              routes,
-              List.copyOf(cursor.offsets().keySet()),
-              task ->
-                  new TrimRequest(
-                      task,
-                      sinkName,
-                      cursor.offsets().getOrDefault(task, 0L),
-                      Optional.ofNullable(cursor.historyIds().get(task))),
-              TrimRequest.Response.class);
-        });
+    callWithRoutes(jobName, routes -> new SinkTrimmer(routes, sinkName, cursor).trimRecords());
   }
 
   /** Creates a client for deployments and other administration, which shares this connection. */

@@ -20,13 +20,12 @@ final class ReadHistory {
 
   ReadHistory(Optional<Cursor> start) {
     startOffsets = start.map(Cursor::offsets).orElse(Map.of());
-    lastReadGroupId = streamReadTasks().mapToInt(TaskId::groupId).max().orElse(-1);
-    start
-        .map(Cursor::historyIds)
-        .orElse(Map.of())
-        .forEach(
-            (task, id) ->
-                addRun(task, new HistoryRun(startOffsets.getOrDefault(task, 0L) - 1, id)));
+    Map<TaskId, Integer> startIds = start.map(Cursor::historyIds).orElse(Map.of());
+    // An offset without an id may be the oldest stored one of a partition that is still unread.
+    lastReadGroupId =
+        streamReadTasks().filter(startIds::containsKey).mapToInt(TaskId::groupId).max().orElse(-1);
+    startIds.forEach(
+        (task, id) -> addRun(task, new HistoryRun(startOffsets.getOrDefault(task, 0L) - 1, id)));
   }
 
   /** Returns the id of the record before {@code offset}. */

@@ -21,6 +21,11 @@ public record ReaderOptions(boolean isFollowing, Optional<Cursor> cursor, Set<In
     this(isFollowing, cursor, Set.of());
   }
 
+  /**
+   * Selects partitions by number. A reader that starts without a cursor also gets its share of the
+   * partitions that were removed before then. One with a cursor keeps its numbers, also if a later
+   * repartitioning removes them.
+   */
   public ReaderOptions withPartitions(Set<Integer> selected) {
     return new ReaderOptions(isFollowing, cursor, Set.copyOf(selected));
   }

@@ -56,7 +56,8 @@ final class RestoredCursors {
                     routes.getJobId(),
                     cursor.sinkName(),
                     offsets,
-                    historyIds);
+                    historyIds,
+                    cursor.startGroupId());
               }
               RequestException failure = RequestException.from(cause);
               throw failure.getCode().equals(ReadRequest.INVALID_CURSOR)

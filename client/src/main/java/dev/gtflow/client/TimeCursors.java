@@ -17,6 +17,7 @@ public final class TimeCursors {
   /** Returns a cursor before every record that was committed at or after {@code time}. */
   public static CompletableFuture<Cursor> findCursor(
       RouteWatcher routes, String sinkName, Instant time) {
+    int startGroupId = PartitionSelection.findStartGroupId(routes.getSink(sinkName));
     List<TaskId> tasks =
         routes.getSink(sinkName).generations().stream()
             .flatMap(generation -> routes.listTasks(generation.groupId()).stream())
@@ -30,7 +31,13 @@ public final class TimeCursors {
             responses -> {
               Map<TaskId, Long> offsets = new TreeMap<>();
               responses.forEach((task, response) -> offsets.put(task, response.offset()));
-              return new Cursor(routes.getClusterId(), routes.getJobId(), sinkName, offsets);
+              return new Cursor(
+                  routes.getClusterId(),
+                  routes.getJobId(),
+                  sinkName,
+                  offsets,
+                  Map.of(),
+                  startGroupId);
             });
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.ingest.StreamPosition;
+import dev.gtflow.protocol.read.HistoryRun;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +29,11 @@ class TokenTextTest {
   void decodesACursorOfVersion1() {
     Cursor cursor = Cursor.decode("AQIGY291bnRzAQICANgEJR0Z0w");
 
-    assertThat(cursor).isEqualTo(new Cursor(1, "counts", Map.of(new TaskId(1, 1, 0), 300L)));
+    TaskId task = new TaskId(1, 1, 0);
+    assertThat(cursor)
+        .isEqualTo(
+            new Cursor(
+                0, 1, "counts", Map.of(task, 300L), Map.of(task, HistoryRun.INITIAL_HISTORY_ID)));
   }
 
   @Test

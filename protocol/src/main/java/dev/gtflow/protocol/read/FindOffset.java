@@ -11,6 +11,11 @@ import dev.gtflow.protocol.route.TaskResponse;
  */
 @MessageType(id = 614)
 public record FindOffset(TaskId task, String sinkName, long timeMillis) implements Message {
+  /**
+   * The time that asks for the offset of the oldest stored record, or for the end if there is none.
+   */
+  public static final long FIRST_STORED = Long.MIN_VALUE / 2;
+
   /** The offset is {@link ReadRequest#EARLIEST} if no stored record is known to be older. */
   public record Response(long taskEpoch, long offset) implements TaskResponse {}
 }

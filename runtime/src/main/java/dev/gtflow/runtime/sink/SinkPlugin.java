@@ -90,6 +90,15 @@ public final class SinkPlugin implements TaskPlugin {
         FindOffset.class,
         Permission.READ,
         (sender, request) -> {
+          if (request.timeMillis() == FindOffset.FIRST_STORED) {
+            long cutoffMillis =
+                retention.getCutoffMillis(request.task().jobId(), request.sinkName());
+            return router.call(
+                request.task(),
+                Sinks.class,
+                sinks ->
+                    sinks.getSink(request.sinkName()).readService().findFirstOffset(cutoffMillis));
+          }
           long steadyMillis =
               request.timeMillis()
                   + services.clock().getSteadyMillis()

@@ -76,6 +76,20 @@ final class SinkReadService {
     return new FindOffset.Response(context.getEpoch(), offset == 0 ? ReadRequest.EARLIEST : offset);
   }
 
+  /** Reads a record, since only the log knows what earlier releases have deleted. */
+  CompletableFuture<FindOffset.Response> findFirstOffset(long cutoffMillis) {
+    hideExpiredRecords(cutoffMillis);
+    return partition
+        .readRecords(0, 1, /* isSizeStrict= */ false)
+        .thenApply(
+            chunks ->
+                new FindOffset.Response(
+                    context.getEpoch(),
+                    chunks.isEmpty()
+                        ? partition.getCommittedOffset()
+                        : chunks.get(0).firstOffset()));
+  }
+
   private long findCommittedOffset(long steadyMillis) {
     return Math.min(
         partition.getHistory().findOffset(steadyMillis), partition.getCommittedOffset());

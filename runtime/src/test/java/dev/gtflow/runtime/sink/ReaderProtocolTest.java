@@ -12,6 +12,7 @@ import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.SinkTrimmer;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.LogId;
@@ -25,10 +26,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -335,6 +338,99 @@ class ReaderProtocolTest {
     cluster.simulator.runFor(Duration.ofSeconds(1));
 
     assertThat(client.process().getFrameCount()).isLessThan(100);
+  }
+
+  @Test
+  void readersOfSinglePartitionsGetEachRecordOnceAcrossRepartitionings() {
+    sendToNewGeneration(4, 0);
+    Map<Integer, Cursor> earlyCursors = new HashMap<>();
+    List<String> earlyLines = readEachPartition(4, earlyCursors);
+    cluster.sendLines(producer, createLines(100, 200));
+    sendToNewGeneration(2, 200);
+    earlyLines.addAll(readEachPartition(4, earlyCursors));
+    Map<Integer, Cursor> lateCursors = new HashMap<>();
+    List<String> lateLines = readEachPartition(2, lateCursors);
+    assertThat(lateLines).containsExactlyInAnyOrderElementsOf(createLines(0, 300));
+    CompletableFuture<Optional<SinkBatch>> followed =
+        client
+            .createReader(
+                SINK,
+                ReaderOptions.FOLLOW.withPartitions(Set.of(3)).withCursor(earlyCursors.get(3)))
+            .readNext();
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    sendToNewGeneration(5, 300);
+    earlyLines.addAll(readEachPartition(5, earlyCursors));
+    lateLines.addAll(readEachPartition(5, lateCursors));
+
+    assertThat(cluster.await(followed)).isPresent();
+    assertThat(earlyLines).containsExactlyInAnyOrderElementsOf(createLines(0, 400));
+    assertThat(lateLines).containsExactlyInAnyOrderElementsOf(createLines(0, 400));
+  }
+
+  @Test
+  void readerWithoutCursorGetsAllStoredRecordsIfOnlyALaterGenerationIsTrimmed() {
+    cluster.sendLines(producer, createLines(0, 100));
+    sendToNewGeneration(1, 100);
+    trimCurrentPartition(50);
+
+    assertThat(cluster.readSink(SINK))
+        .isEqualTo(
+            Stream.concat(createLines(0, 100).stream(), createLines(150, 200).stream()).toList());
+
+    AsyncReader overtaken = client.createReader(SINK, ReaderOptions.TO_END);
+    cluster.await(overtaken.readNext());
+    trimCurrentPartition(60);
+    assertThatThrownBy(
+            () ->
+                cluster.readToEnd(
+                    client.createReader(
+                        SINK, ReaderOptions.TO_END.withCursor(overtaken.getCursor()))))
+        .hasMessageContaining("before offset 60 were deleted");
+  }
+
+  @Test
+  void trimKeepsNewerRecordsWhileAnEarlierGenerationHasOlderOnes() {
+    sendToNewGeneration(2, 0);
+    sendToNewGeneration(3, 100);
+    Map<Integer, Cursor> cursors = new HashMap<>();
+    readEachPartition(3, cursors);
+    RouteWatcher routes = cluster.await(client.connection().watchRoutes("job").whenResolved());
+
+    assertThat(cluster.awaitErrorCode(new SinkTrimmer(routes, SINK, cursors.get(1)).trimRecords()))
+        .isEqualTo(SinkTrimmer.OLDER_RECORDS_REMAIN);
+    assertThat(cluster.readSink(SINK)).containsAll(createLines(100, 200));
+
+    for (Cursor cursor : cursors.values()) {
+      cluster.await(new SinkTrimmer(routes, SINK, cursor).trimRecords());
+    }
+    assertThat(cluster.readSink(SINK)).isEmpty();
+  }
+
+  private void trimCurrentPartition(long offset) {
+    RouteWatcher routes = cluster.await(client.connection().watchRoutes("job").whenResolved());
+    TrimRequest request = new TrimRequest(cluster.getTask(0), SINK, offset, Optional.empty());
+    cluster.await(TaskCall.start(routes, request.task(), request, TrimRequest.Response.class, 0));
+  }
+
+  private void sendToNewGeneration(int partitionCount, int firstLineIndex) {
+    cluster.repartitionJob(partitionCount);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    cluster.sendLines(producer, createLines(firstLineIndex, firstLineIndex + 100));
+  }
+
+  /** Continues a reader of each partition number from {@code cursors}, and updates them. */
+  private List<String> readEachPartition(int partitionCount, Map<Integer, Cursor> cursors) {
+    List<String> lines = new ArrayList<>();
+    for (int number = 0; number < partitionCount; number++) {
+      AsyncReader reader =
+          client.createReader(
+              SINK,
+              new ReaderOptions(false, Optional.ofNullable(cursors.get(number)), Set.of(number)));
+      lines.addAll(cluster.readToEnd(reader));
+      cursors.put(number, Cursor.decode(reader.getCursor().encode()));
+    }
+    return lines;
   }
 
   private void addExpiredGeneration() {
