@@ -36,7 +36,7 @@ class FormatDescriptionTest {
               .toList();
 
   @ParameterizedTest
-  @ValueSource(ints = FormatLevel.V1)
+  @ValueSource(ints = {FormatLevel.V1, FormatLevel.V2})
   void keepsEveryDescribedEncoding(int level) throws IOException {
     Set<String> actualLines = FormatDescription.describeTypes(ROOTS, level);
     assertThat(Files.readAllLines(getPath(level)))

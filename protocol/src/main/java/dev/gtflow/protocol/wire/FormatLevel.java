@@ -12,8 +12,10 @@ public final class FormatLevel {
 
   public static final int V2 = 2;
 
+  public static final int V3 = 3;
+
   /** The highest level that this release reads and can write. */
-  public static final int CURRENT = V2;
+  public static final int CURRENT = V3;
 
   /** The level of handshakes, of clients' messages, and of stored formats that name no level. */
   public static final int BASE = V2;
