@@ -88,11 +88,15 @@ public final class SimulatedDisk implements Disk {
   @Override
   public void rename(String sourcePath, String targetPath) throws IOException {
     beginChange(targetPath);
-    FileContent content = files.remove(sourcePath);
-    if (content == null) {
+    List<String> paths =
+        files.keySet().stream()
+            .filter(path -> path.equals(sourcePath) || path.startsWith(sourcePath + "/"))
+            .toList();
+    if (paths.isEmpty()) {
       throw new NoSuchFileException(sourcePath);
     }
-    files.put(targetPath, content);
+    paths.forEach(
+        path -> files.put(targetPath + path.substring(sourcePath.length()), files.remove(path)));
   }
 
   @Override

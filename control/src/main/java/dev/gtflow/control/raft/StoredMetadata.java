@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -30,10 +31,20 @@ public final class StoredMetadata {
    * corrupt store, at the end of its readable prefix. The last entries may be uncommitted.
    */
   public static List<Metadata> readVersions(Disk disk) throws IOException {
+    return readVersions(disk, suffix -> true);
+  }
+
+  /** Like {@link #readVersions(Disk)}, without the archived stores. */
+  public static Optional<Metadata> readCurrentVersion(Disk disk) throws IOException {
+    return readVersions(disk, String::isEmpty).stream().findFirst();
+  }
+
+  private static List<Metadata> readVersions(Disk disk, Predicate<String> isSuffixSelected)
+      throws IOException {
     Map<String, List<RaftFile.Content>> contentsBySuffix = new TreeMap<>();
     for (String name : disk.list(DIRECTORY)) {
       Matcher matcher = FILE_NAME.matcher(name);
-      if (matcher.matches()) {
+      if (matcher.matches() && isSuffixSelected.test(matcher.group(1))) {
         List<RaftFile.Content> contents =
             contentsBySuffix.computeIfAbsent(matcher.group(1), suffix -> new ArrayList<>());
         try {

@@ -58,6 +58,19 @@ public record DiskClaim(Incarnations incarnations, List<Start> starts) {
     return sharesVoter(seen) ? findLoss(seen, "Raft store", WriteCounts::raft) : Optional.empty();
   }
 
+  /** Returns whether {@code seen} names one of this claim's incarnations. */
+  public boolean sharesIncarnation(Observation seen) {
+    return sharesJournal(seen) || sharesVoter(seen);
+  }
+
+  /** Returns whether {@code seen} is of a start that used another copy of this disk. */
+  public boolean lacksStart(Observation seen) {
+    long firstStartCount = starts.isEmpty() ? 1 : getStartCount(starts.get(0).token());
+    return sharesIncarnation(seen)
+        && getStartCount(seen.startToken()) >= firstStartCount
+        && starts.stream().noneMatch(start -> start.token() == seen.startToken());
+  }
+
   private boolean sharesJournal(Observation seen) {
     return incarnations.hasJournal() && incarnations.journal() == seen.incarnations().journal();
   }
@@ -69,9 +82,7 @@ public record DiskClaim(Incarnations incarnations, List<Start> starts) {
   private Optional<String> findLoss(
       Observation seen, String storeName, ToLongFunction<WriteCounts> selector) {
     long seenStartCount = getStartCount(seen.startToken());
-    long firstStartCount = starts.isEmpty() ? 1 : getStartCount(starts.get(0).token());
-    if (seenStartCount >= firstStartCount
-        && starts.stream().noneMatch(start -> start.token() == seen.startToken())) {
+    if (lacksStart(seen)) {
       return Optional.of("the disk is old: start " + seenStartCount + " used another copy of it");
     }
     long seenCount = selector.applyAsLong(seen.counts());

@@ -32,6 +32,11 @@ final class ObservationTable {
     stored.forEach((nodeId, list) -> observations.put(nodeId, new ArrayList<>(list)));
   }
 
+  void clearObservations() {
+    observations.clear();
+    trackedNodeIds.clear();
+  }
+
   Map<String, List<Observation>> copyObservations() {
     Map<String, List<Observation>> copy = new TreeMap<>(observations);
     copy.replaceAll((nodeId, list) -> List.copyOf(list));

@@ -76,7 +76,8 @@ final class ServerStartup {
             () -> startCheck(configuredServers, stored.join(), positions.join(), raft.join()),
             environment.getMainLoop())
         .thenCompose(unused -> journals)
-        .thenCompose(journalState -> verifyAndJoin(new DiskState(raft.join(), journalState)));
+        .thenCompose(
+            journalState -> verifyAndJoin(new DiskState(raft.join(), journalState), diskLoop));
   }
 
   void handleCaller(ProcessIdentity caller) {
@@ -114,6 +115,7 @@ final class ServerStartup {
     boolean hasObservations =
         clusterId != 0
             && (positions.original().isPresent() || positions.content().clusterId() == clusterId);
+    witness.deferRefusals();
     witness.startRecording(hasObservations ? positions.content().observations() : Map.of());
     identity.restoreIdentity(resolved);
     check =
@@ -121,16 +123,19 @@ final class ServerStartup {
             environment, messenger, identity, configuredServers, witness.listObservations(nodeId));
   }
 
-  private CompletableFuture<Void> verifyAndJoin(DiskState disk) {
+  private CompletableFuture<Void> verifyAndJoin(DiskState disk, Executor diskLoop) {
     // Not earlier: peers that wait for this server need its journals as well as its observations.
     witness.startAnswering(this::getRegistration);
     return requireNonNull(check)
         .verifyDisk(disk)
-        .thenCompose(decision -> joinCluster(disk, decision));
+        .thenCompose(decision -> joinCluster(disk, decision, diskLoop));
   }
 
-  private CompletableFuture<Void> joinCluster(DiskState disk, Decision decision) {
+  private CompletableFuture<Void> joinCluster(
+      DiskState disk, Decision decision, Executor diskLoop) {
     DirectoryCheck.requireCluster("journal", disk.journals().clusterId(), identity.getClusterId());
+    boolean isReplacedCopy = requireNonNull(check).isReplacedCopy();
+    witness.startRefusing(isReplacedCopy);
     suspicion = decision.suspicion();
     suspicion.ifPresent(cause -> LOG.warn("starting as a new incarnation: {}", cause));
     Incarnations intact = decision.incarnations();
@@ -161,6 +166,15 @@ final class ServerStartup {
       joined =
           control
               .joinCluster(proposed)
+              .thenCompose(
+                  unused ->
+                      isReplacedCopy
+                          ? JournalHistoryCheck.checkJournals(
+                              environment,
+                              diskLoop,
+                              control.getClusterView().getHistoryId(),
+                              proposed.journal())
+                          : CompletableFuture.<Void>completedFuture(null))
               .thenCompose(unused -> commitClaim(admitted, admitted))
               .thenRun(() -> startVoter(proposed));
     }

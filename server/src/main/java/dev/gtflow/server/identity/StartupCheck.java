@@ -7,6 +7,7 @@ import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.identity.ClusterSelector;
+import dev.gtflow.protocol.identity.DiskClaim;
 import dev.gtflow.protocol.identity.Incarnations;
 import dev.gtflow.protocol.identity.Observation;
 import dev.gtflow.protocol.identity.ProcessIdentity;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ final class StartupCheck {
   private final CompletableFuture<Decision> result = new CompletableFuture<>();
   private List<ServerAddress> witnesses = List.of();
   private @Nullable DiskState disk;
+  private boolean isReplacedCopy;
   private String progress = "reading the journals";
 
   /** Starts to ask the witnesses, while the journals are still being read. */
@@ -76,6 +79,11 @@ final class StartupCheck {
     disk = state;
     advanceCheck();
     return result;
+  }
+
+  /** Returns whether the server has since run with another copy of the verified disk. */
+  boolean isReplacedCopy() {
+    return isReplacedCopy;
   }
 
   /** Also asks a server that has called this one, since the known lists may be outdated. */
@@ -234,7 +242,53 @@ final class StartupCheck {
         return deferDecision(describeAdmissionWait("the disk is empty"));
       }
     }
-    return Optional.of(state.verifyClaim(identity.getStoredClaim(), observations));
+    return confirmDecision(
+        state, state.verifyClaim(identity.getStoredClaim(), observations), hasController);
+  }
+
+  /**
+   * After a restore from older copies, a former volume reports every current disk as old. Such a
+   * report is therefore final only from a majority, or from a witness with a controller. Until then
+   * no controller could admit this server anyway, and the witness may find that its own disk is
+   * old.
+   */
+  private Optional<Decision> confirmDecision(
+      DiskState state, Decision decision, boolean hasController) {
+    DiskClaim claim = identity.getStoredClaim().withStart(state.getCounts(), /* randomBits= */ 0);
+    if (hasController
+        && claim.incarnations().hasVoter()
+        && isMajority(listRepliesWith(seen -> true))
+        && listRepliesWith(claim::sharesIncarnation).isEmpty()) {
+      isReplacedCopy = true;
+      return Optional.of(
+          new Decision(
+              Incarnations.NONE,
+              Optional.of("the disk is old: the servers know only other disks of this one")));
+    }
+    List<WitnessReply> lossReports =
+        listRepliesWith(
+            seen -> claim.findVoterLoss(seen).or(() -> claim.findJournalLoss(seen)).isPresent());
+    boolean isFinal =
+        decision.incarnations().hasVoter()
+            || lossReports.isEmpty()
+            || isMajority(lossReports)
+            || lossReports.stream().anyMatch(reply -> reply.registration() != Registration.UNKNOWN)
+            || (hasController && hasElapsed(MISSING_WITNESS_TIMEOUT_NANOS));
+    if (!isFinal) {
+      return deferDecision(describeAdmissionWait(decision.suspicion().orElseThrow()));
+    }
+    isReplacedCopy = !listRepliesWith(claim::lacksStart).isEmpty();
+    return Optional.of(decision);
+  }
+
+  private List<WitnessReply> listRepliesWith(Predicate<Observation> condition) {
+    return listReplies().stream()
+        .filter(reply -> reply.observations().stream().anyMatch(condition))
+        .toList();
+  }
+
+  private boolean isMajority(List<WitnessReply> replies) {
+    return replies.size() > (witnesses.size() + 1) / 2;
   }
 
   private Optional<Decision> deferDecision(String reason) {

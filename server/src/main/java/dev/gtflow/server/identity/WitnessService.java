@@ -61,6 +61,7 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
   private List<ServerAddress> witnesses = List.of();
   private CompletableFuture<Void> lastClaimSave = CompletableFuture.completedFuture(null);
   private boolean isRecording;
+  private boolean areRefusalsDeferred;
   private boolean isPersistent;
   private boolean isDirty;
   private boolean isTimerScheduled;
@@ -162,8 +163,29 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
     return table.listObservations(nodeId);
   }
 
+  /** A refusal ends its peer, so it must wait until this server's own disk has been checked. */
+  void deferRefusals() {
+    areRefusalsDeferred = true;
+  }
+
+  /**
+   * Starts to refuse peers. If this disk {@code isReplacedCopy}, its observations may be of a
+   * history that the cluster has abandoned, so they are dropped.
+   */
+  void startRefusing(boolean isReplacedCopy) {
+    if (isReplacedCopy) {
+      table.clearObservations();
+    }
+    areRefusalsDeferred = false;
+    network.getPeerFilter().recheckPeers();
+  }
+
   /** Returns why the disk of {@code remote} lacks something that this witness has seen. */
   Optional<String> findLoss(ProcessIdentity remote) {
+    return areRefusalsDeferred ? Optional.empty() : findRecordedLoss(remote);
+  }
+
+  private Optional<String> findRecordedLoss(ProcessIdentity remote) {
     // The server asks only its witnesses at its next start, and must hear the same from them.
     if (!isWitnessOf(remote.nodeId())) {
       return Optional.empty();
@@ -179,7 +201,10 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
     if (!remote.hasClaim()) {
       return;
     }
-    if (!isWitnessOf(nodeId) || remote.clusterId() == 0 || identity.getClusterId() == 0) {
+    if (!isWitnessOf(nodeId)
+        || remote.clusterId() == 0
+        || identity.getClusterId() == 0
+        || findRecordedLoss(remote).isPresent()) {
       table.stopTracking(nodeId);
       return;
     }
