@@ -13,6 +13,7 @@
     <module>api</module>
     <module>protocol</module>
     <module>simulator</module>
+    <module>test-support</module>
     <module>storage</module>
     <module>control</module>
     <module>client</module>

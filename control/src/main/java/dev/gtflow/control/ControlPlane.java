@@ -97,7 +97,9 @@ public final class ControlPlane {
             replica,
             timeouts,
             settings.servers(),
-            settings.hasHotStandbys());
+            settings.hasHotStandbys(),
+            settings.profile().formatLevel());
+    messenger.setFeatureLevel(replica::getFeatureLevel);
     follower =
         new MetadataFollower(
             context,

@@ -2,6 +2,7 @@ package dev.gtflow.simulation;
 
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
@@ -114,6 +115,21 @@ final class SimulatedNode {
             0,
             "",
             "");
+    setControlSettings(control);
+  }
+
+  /** Lets later processes announce the format level of another release. */
+  void setFormatLevel(int formatLevel) {
+    NodeProfile old = settings.control().profile();
+    setControlSettings(
+        settings
+            .control()
+            .withProfile(
+                new NodeProfile(
+                    old.zone(), old.maxTolerance(), old.stateLimitBytes(), formatLevel)));
+  }
+
+  private void setControlSettings(ControlSettings control) {
     settings =
         new NodeSettings(
             control, settings.storage(), settings.tasks(), settings.source(), settings.sink());

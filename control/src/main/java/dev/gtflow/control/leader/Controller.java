@@ -187,7 +187,7 @@ public final class Controller {
     membership.updateVoters();
     List<Command> batch = buildBatch();
     if (!batch.isEmpty()) {
-      awaitCommit(raft.replicateBatch(MetadataCodec.encodeBatch(batch)));
+      awaitCommit(raft.replicateBatch(MetadataCodec.encodeBatch(batch, replica.getFeatureLevel())));
     } else {
       // A successor would choose its own targets, and prepare the moves again.
       Optional<Voter> successor =

@@ -4,6 +4,8 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.ServerAddress;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
 import dev.gtflow.protocol.wire.Tag;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +17,16 @@ public sealed interface Command {
 
   /**
    * Begins a Raft term, which the random {@code clusterId} identifies. The first term's is also
-   * that of the cluster, and it lists the {@code bootstrapVoters} as servers that are down.
+   * that of the cluster; it lists the {@code bootstrapVoters} as servers that are down, and sets
+   * the {@code featureLevel}.
    */
   @Tag(1)
-  record BeginTerm(int term, String leaderId, long clusterId, List<ServerAddress> bootstrapVoters)
+  record BeginTerm(
+      int term,
+      String leaderId,
+      long clusterId,
+      List<ServerAddress> bootstrapVoters,
+      @Since(FormatLevel.V3) int featureLevel)
       implements Command {}
 
   /**

@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
  * What every part of a node's control plane uses.
  *
  * @param seeds the configured servers
+ * @param formatLevel the feature level of a cluster that this node founds
  */
 public record ControlContext(
     Environment environment,
@@ -24,7 +25,8 @@ public record ControlContext(
     Replica replica,
     Timeouts timeouts,
     List<ServerAddress> seeds,
-    boolean hasHotStandbys) {
+    boolean hasHotStandbys,
+    int formatLevel) {
   /** The label under which the controller counts stale epochs. */
   public static final String COMPONENT = "controller";
 

@@ -203,6 +203,7 @@ public final class Metadata {
     if (command instanceof Command.BeginTerm begin) {
       if (term == 0) {
         clusterId = begin.clusterId();
+        featureLevel = Math.max(featureLevel, begin.featureLevel());
         begin.bootstrapVoters().forEach(nodes::addBootstrapVoter);
       }
       term = begin.term();

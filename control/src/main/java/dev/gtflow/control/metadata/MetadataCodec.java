@@ -21,8 +21,8 @@ import java.util.zip.InflaterInputStream;
 public final class MetadataCodec {
   private MetadataCodec() {}
 
-  public static Bytes encodeBatch(List<Command> commands) {
-    return encodeValue(Command.Batch.class, new Command.Batch(commands));
+  public static Bytes encodeBatch(List<Command> commands, int level) {
+    return encodeValue(Command.Batch.class, new Command.Batch(commands), level);
   }
 
   /** Returns the metadata that {@code update} gives an empty replica. */
@@ -42,8 +42,7 @@ public final class MetadataCodec {
     return metadata;
   }
 
-  static <T> Bytes encodeValue(Class<T> type, T value) {
-    int level = FormatLevel.getWriteLevel();
+  static <T> Bytes encodeValue(Class<T> type, T value, int level) {
     Bytes plain = WireFormat.of(type).encode(value, level);
     ByteArrayOutputStream encoded = new ByteArrayOutputStream();
     encoded.write(level);

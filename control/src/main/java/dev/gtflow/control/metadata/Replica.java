@@ -121,7 +121,9 @@ public final class Replica implements ClusterView {
 
   public Bytes encodeSnapshot() {
     if (cachedSnapshot == null) {
-      cachedSnapshot = MetadataCodec.encodeValue(Metadata.Snapshot.class, metadata.toSnapshot());
+      cachedSnapshot =
+          MetadataCodec.encodeValue(
+              Metadata.Snapshot.class, metadata.toSnapshot(), getFeatureLevel());
     }
     return cachedSnapshot;
   }

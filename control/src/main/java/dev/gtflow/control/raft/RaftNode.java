@@ -329,7 +329,7 @@ final class RaftNode implements RaftNetwork.Receiver {
     setRole(leader);
     recordLeader(local);
     setTimer(settings.getHeartbeatNanos(), () -> checkLeadership(leader));
-    leader.start(stateMachine.createFirstBatch(store.getTerm()));
+    leader.start(stateMachine.createFirstBatch(store.getTerm(), log.getLastIndex()));
   }
 
   private void checkLeadership(Leader leader) {

@@ -35,7 +35,9 @@ final class ReplicaStateMachine implements StateMachine {
   }
 
   @Override
-  public Bytes createFirstBatch(int term) {
+  public Bytes createFirstBatch(int term, long lastIndex) {
+    // Only the log tells a new cluster: after a restart, the replica may have applied nothing yet.
+    int level = lastIndex == 0 ? context.formatLevel() : replica.getFeatureLevel();
     boolean isBootstrapped = replica.getMetadata().getTerm() > 0;
     long clusterId = context.environment().createRandom().nextLong(1, Long.MAX_VALUE);
     return MetadataCodec.encodeBatch(
@@ -44,7 +46,9 @@ final class ReplicaStateMachine implements StateMachine {
                 term,
                 replica.getLocalNodeId(),
                 clusterId,
-                isBootstrapped ? List.of() : context.seeds())));
+                isBootstrapped ? List.of() : context.seeds(),
+                level)),
+        level);
   }
 
   @Override

@@ -12,8 +12,10 @@ interface StateMachine {
 
   void installSnapshot(Bytes state);
 
-  /** Returns the batch with which this voter begins its leadership. */
-  Bytes createFirstBatch(int term);
+  /**
+   * Returns the batch with which this voter, whose log ends at {@code lastIndex}, begins to lead.
+   */
+  Bytes createFirstBatch(int term, long lastIndex);
 
   /** Learns that the leader or the committed membership has changed. */
   void handleGroupChange();

@@ -13,6 +13,7 @@ import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.rpc.Messenger;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -69,6 +70,7 @@ class ProberTest {
             new Replica(process.getMainLoop(), process.getAddress().host(), startId),
             new Timeouts(ControlSettings.DEFAULT_FAILURE_TIMEOUT),
             List.of(),
-            /* hasHotStandbys= */ false));
+            /* hasHotStandbys= */ false,
+            FormatLevel.CURRENT));
   }
 }

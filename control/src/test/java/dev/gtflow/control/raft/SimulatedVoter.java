@@ -115,7 +115,7 @@ final class SimulatedVoter implements StateMachine {
   }
 
   @Override
-  public Bytes createFirstBatch(int term) {
+  public Bytes createFirstBatch(int term, long lastIndex) {
     return Bytes.encodeUtf8(voter.nodeId() + " leads term " + term);
   }
 

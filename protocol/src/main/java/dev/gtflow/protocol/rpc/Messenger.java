@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +58,7 @@ public final class Messenger {
 
   private record Handler(Class<?> type, Permission required, Dispatcher dispatcher) {}
 
+  private final Environment environment;
   private final EventLoop loop;
   private final Network network;
   private final PendingCalls calls;
@@ -65,12 +67,19 @@ public final class Messenger {
   private final FrameReceiver receiver = new FrameReceiver();
   private FrameRouter router = FrameRouter.NONE;
   private Predicate<Peer> isOfOtherHistory = peer -> false;
+  private IntSupplier featureLevel = () -> FormatLevel.BASE;
 
   public Messenger(Environment environment) {
+    this.environment = environment;
     loop = environment.getMainLoop();
     network = environment.getNetwork();
     calls = new PendingCalls(loop, environment.createRandom());
     network.setReceiver(receiver);
+  }
+
+  /** Sets the source of the {@link FormatLevel} of frames for other nodes. */
+  public void setFeatureLevel(IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
   }
 
   public Peer getLocalPeer() {
@@ -260,9 +269,9 @@ public final class Messenger {
     network.send(peer, encodeFrame(peer, typeId, callId, body), isUrgent);
   }
 
-  private static List<Bytes> encodeFrame(Peer peer, int typeId, long callId, Object body) {
+  private List<Bytes> encodeFrame(Peer peer, int typeId, long callId, Object body) {
     // A client may be of any release.
-    int level = peer.isClient() ? FormatLevel.BASE : FormatLevel.getWriteLevel();
+    int level = peer.isClient() ? FormatLevel.BASE : featureLevel.getAsInt();
     List<Bytes> parts =
         WireWriter.collectParts(
             writer -> {
@@ -320,10 +329,15 @@ public final class Messenger {
         int level = FormatLevel.BASE;
         if (typeId == LEVEL_PREFIX) {
           level = reader.readVarInt();
+          if (level > FormatLevel.CURRENT && !sender.isClient() && !getLocalPeer().isClient()) {
+            environment.halt(
+                new IllegalStateException(
+                    "the cluster's upgrade to format level %d was finalized, but this release reads up to level %d; install the release of %s"
+                        .formatted(level, FormatLevel.CURRENT, sender)));
+            return false;
+          }
           if (level < FormatLevel.BASE || level > FormatLevel.CURRENT) {
-            throw new MalformedDataException(
-                "its format level is %d, but this release reads up to %d; was an upgrade finalized?"
-                    .formatted(level, FormatLevel.CURRENT));
+            throw new MalformedDataException("unknown format level " + level);
           }
           typeId = reader.readVarInt();
         }

@@ -38,8 +38,8 @@ public final class JobDefinitions {
     return FORMAT.decode(job.definition(), version);
   }
 
-  public static Bytes encodeDefinition(JobDefinition definition) {
-    int level = FormatLevel.getWriteLevel();
+  /** Omits the components that the {@link FormatLevel} {@code level} lacks. */
+  public static Bytes encodeDefinition(JobDefinition definition, int level) {
     WireReader encoded = new WireReader(FORMAT.encode(definition, level));
     encoded.readSignedVarLong();
     WireWriter writer = new WireWriter();

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.List;
 import java.util.Optional;
 
@@ -117,6 +118,8 @@ public record TaskSpec(
   private static JobInfo applyChange(JobInfo job) {
     JobDefinition changed = JobDefinitions.decodeDefinition(job).commitReconfiguration();
     return job.withContent(
-        JobState.RUNNING, job.groups(), JobDefinitions.encodeDefinition(changed));
+        JobState.RUNNING,
+        job.groups(),
+        JobDefinitions.encodeDefinition(changed, FormatLevel.CURRENT));
   }
 }

@@ -16,6 +16,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.server.artifact.ArtifactClient;
 import dev.gtflow.server.artifact.JobBuilder;
 import dev.gtflow.server.status.StatusCollector;
@@ -47,6 +48,10 @@ public record AdminContext(
 
   ClusterView getCluster() {
     return services.cluster();
+  }
+
+  Bytes encodeDefinition(JobDefinition definition) {
+    return JobDefinitions.encodeDefinition(definition, getCluster().getFeatureLevel());
   }
 
   JobCatalog getJobCatalog() {

@@ -111,7 +111,7 @@ final class Deployment {
         context.getCluster(), plan.countTasks() + countRelays() + addedArtifactCount);
     TaskGroup group = createArtifactGroup(job == null ? 0 : job.version());
     Bytes definition =
-        JobDefinitions.encodeDefinition(
+        context.encodeDefinition(
             new JobDefinition(
                 JobDefinition.FORMAT_VERSION,
                 request.operationId(),

@@ -52,7 +52,7 @@ final class JobRestoration {
     try {
       Names.checkName(request.name());
       definition =
-          JobDefinitions.encodeDefinition(
+          context.encodeDefinition(
               JobDefinitions.decodeDefinition(original)
                   .addOrigin(request.cut().clusterId(), original.id(), request.backupId()));
     } catch (IllegalArgumentException | IllegalStateException e) {

@@ -163,15 +163,14 @@ final class ReconfigurationSteps {
         .updateJob(createSettledJob(job, state, result), restartsTasks || wasStopped);
   }
 
-  private static JobInfo createSettledJob(JobInfo job, JobState state, JobDefinition definition) {
+  private JobInfo createSettledJob(JobInfo job, JobState state, JobDefinition definition) {
     return job.withContent(
-        state, listUsedGroups(job, definition), JobDefinitions.encodeDefinition(definition));
+        state, listUsedGroups(job, definition), context.encodeDefinition(definition));
   }
 
-  private static JobInfo createQuiescingJob(JobInfo job, Reconfiguration change) {
+  private JobInfo createQuiescingJob(JobInfo job, Reconfiguration change) {
     JobDefinition definition = JobDefinitions.decodeDefinition(job).withReconfiguration(change);
-    return job.withContent(
-        JobState.QUIESCING, job.groups(), JobDefinitions.encodeDefinition(definition));
+    return job.withContent(JobState.QUIESCING, job.groups(), context.encodeDefinition(definition));
   }
 
   private static JobInfo createImportingJob(JobInfo job) {

@@ -116,8 +116,7 @@ final class Upgrade {
       return CompletableFuture.completedFuture(job);
     }
     requireUnchanged(job);
-    Bytes definition =
-        JobDefinitions.encodeDefinition(oldDefinition.withRetention(retentionMillis));
+    Bytes definition = context.encodeDefinition(oldDefinition.withRetention(retentionMillis));
     return context
         .getJobCatalog()
         .updateJob(job.withContent(job.state(), job.groups(), definition), false);
