@@ -59,6 +59,7 @@ final class TaskHandle {
       TaskSpec spec,
       NodeServices services,
       StateMemory stateMemory,
+      ReplayLimiter replayLimiter,
       TickSchedule ticks,
       long serialNumber,
       @Nullable LogFollower follower) {
@@ -67,8 +68,9 @@ final class TaskHandle {
     this.services = services;
     phase = TaskPhase.of(services.cluster().findJob(spec.id().jobId()).orElseThrow());
     mailbox = new TaskMailbox(services.getMainLoop(), ticks, spec.settings().wakeUpBytes());
-    resources = new TaskResources(spec, services, mailbox, follower, this::stop);
+    resources = new TaskResources(spec, services, mailbox, replayLimiter, follower, this::stop);
     task = new Task(spec, phase, services, resources, stateMemory, spec.getSpillPath(serialNumber));
+    task.setFeatureLevel(services.cluster().getFeatureLevel());
   }
 
   TaskSpec getSpec() {
@@ -179,8 +181,9 @@ final class TaskHandle {
     stop(TaskResources.describeFencing(id));
   }
 
-  /** Tells the task of a change of its job that took no new epoch. */
+  /** Tells the task of a change of its job or of the feature level that took no new epoch. */
   void updatePhase() {
+    task.setFeatureLevel(services.cluster().getFeatureLevel());
     JobInfo job = services.cluster().findJob(spec.id().jobId()).orElseThrow();
     if (job.version() != phase.jobVersion()) {
       TaskPhase next = TaskPhase.of(job);

@@ -40,6 +40,7 @@ public final class TaskHost {
   private final List<TaskPlugin> plugins;
   private final TaskSettings settings;
   private final StateMemory stateMemory;
+  private final ReplayLimiter replayLimiter;
   private final LocalTasks tasks;
   private final FrameDispatcher frameDispatcher;
   private final JobFlusher flusher;
@@ -62,6 +63,9 @@ public final class TaskHost {
     this.hasHotStandbys = hasHotStandbys;
     tasks = new LocalTasks(services.getMainLoop());
     stateMemory = new StateMemory(settings.stateMemoryBytes());
+    replayLimiter =
+        new ReplayLimiter(
+            services.getMainLoop(), services.environment().getMemoryBudget().getLimitBytes());
     standbys = new StandbyTable(services, stateMemory, this::createSpec, this::createStandby);
     frameDispatcher = new FrameDispatcher(services, tasks);
     flusher = new JobFlusher(services, tasks);
@@ -202,7 +206,8 @@ public final class TaskHost {
             wallClockOffsetNanos - schedule.phaseNanos(),
             () -> tasks.getIntervalLimitNanos(spec.id().jobId()));
     TaskHandle handle =
-        new TaskHandle(spec, services, stateMemory, ticks, startedTaskCount++, follower);
+        new TaskHandle(
+            spec, services, stateMemory, replayLimiter, ticks, startedTaskCount++, follower);
     handle.start(codeLoader, plugins);
     return handle;
   }

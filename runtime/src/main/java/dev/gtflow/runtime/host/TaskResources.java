@@ -30,6 +30,7 @@ final class TaskResources implements HostPort {
   private final NodeServices services;
   private final EventLoop mainLoop;
   private final TaskMailbox mailbox;
+  private final ReplayLimiter replayLimiter;
   private final TaskGauges gauges;
   private final Consumer<String> onOwnershipLost;
   private final List<LogId> logIds = new ArrayList<>();
@@ -40,6 +41,7 @@ final class TaskResources implements HostPort {
 
   private @Nullable Log checkpointLog;
   private Cancellable restoreInput = Cancellable.NONE;
+  private Cancellable replayPermit = Cancellable.NONE;
   private boolean isClosed;
 
   /**
@@ -51,11 +53,13 @@ final class TaskResources implements HostPort {
       TaskSpec spec,
       NodeServices services,
       TaskMailbox mailbox,
+      ReplayLimiter replayLimiter,
       @Nullable LogFollower follower,
       Consumer<String> onOwnershipLost) {
     this.spec = spec;
     this.services = services;
     this.mailbox = mailbox;
+    this.replayLimiter = replayLimiter;
     this.follower = follower;
     this.onOwnershipLost = onOwnershipLost;
     mainLoop = services.getMainLoop();
@@ -72,6 +76,7 @@ final class TaskResources implements HostPort {
 
   void close() {
     isClosed = true;
+    replayPermit.cancel();
     stopExpectingInput();
     openLogs.forEach(Log::close);
     gauges.removeGauges();
@@ -139,6 +144,24 @@ final class TaskResources implements HostPort {
                 source, epoch, /* needsKeyedState= */ true, fromIndex),
             () -> !isClosed)
         .thenApply(page -> page.entries().isEmpty() ? Optional.empty() : Optional.of(page));
+  }
+
+  @Override
+  public CompletableFuture<Void> acquireReplayPermit() {
+    mainLoop.checkCurrentThread();
+    CompletableFuture<Void> acquired = new CompletableFuture<>();
+    LogId logId = new LogId(spec.id(), LogId.Kind.CHECKPOINT);
+    replayPermit =
+        replayLimiter.requestPermit(
+            () -> services.logService().findStallCause(logId).isPresent(),
+            () -> acquired.complete(null));
+    return acquired;
+  }
+
+  @Override
+  public void releaseReplayPermit() {
+    mainLoop.checkCurrentThread();
+    replayPermit.cancel();
   }
 
   @Override

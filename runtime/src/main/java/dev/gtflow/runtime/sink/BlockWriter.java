@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /** Appends a sink's blocks to its log in groups, so that several share each server's sync. */
 final class BlockWriter {
@@ -18,7 +19,7 @@ final class BlockWriter {
 
   private final BlockLog log;
   private final EventLoop loop;
-  private final int capacityBytes;
+  private final IntSupplier capacityBytes;
   private final Runnable onDurable;
   private final Deque<Block> pendingBlocks = new ArrayDeque<>();
   private final List<Block> unsentBlocks = new ArrayList<>();
@@ -29,7 +30,7 @@ final class BlockWriter {
   private Cancellable waitTimer = Cancellable.NONE;
 
   /** {@code capacityBytes} bounds the uncompressed size of the blocks that are not durable. */
-  BlockWriter(BlockLog log, EventLoop loop, int capacityBytes, Runnable onDurable) {
+  BlockWriter(BlockLog log, EventLoop loop, IntSupplier capacityBytes, Runnable onDurable) {
     this.log = log;
     this.loop = loop;
     this.capacityBytes = capacityBytes;
@@ -49,7 +50,7 @@ final class BlockWriter {
   }
 
   boolean hasCapacity() {
-    return pendingBytes < capacityBytes;
+    return pendingBytes < capacityBytes.getAsInt();
   }
 
   List<Block> listPendingBlocksAfter(long offset) {
@@ -61,7 +62,7 @@ final class BlockWriter {
     unsentBlocks.add(block);
     pendingBytes += block.uncompressedBytes();
     unsentBytes += block.uncompressedBytes();
-    if (unsentBytes >= capacityBytes / 2) {
+    if (unsentBytes >= capacityBytes.getAsInt() / 2) {
       sendBlocks();
     }
   }

@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The records that one task emits to one sink. A checkpoint holds the list of durable blocks and
@@ -35,7 +36,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   record Section(
       BlockRanges blocks, long rolledOffset, List<Block> pendingBlocks, List<SinkChunk> chunks) {}
 
-  private final SinkSettings settings;
+  private final Supplier<SinkSettings> settings;
   private final BlockLog blocks;
   private final BlockWriter writer;
   private final SinkHistory history;
@@ -62,7 +63,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
   private boolean isSectionPrepared;
 
   SinkPartition(
-      SinkSettings settings,
+      Supplier<SinkSettings> settings,
       BlockLog blocks,
       EventLoop loop,
       SinkHistory history,
@@ -71,7 +72,9 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     this.blocks = blocks;
     this.history = history;
     this.recordCounter = recordCounter;
-    writer = new BlockWriter(blocks, loop, settings.bufferBytes(), this::evictUncommittedChunks);
+    writer =
+        new BlockWriter(
+            blocks, loop, () -> settings.get().bufferBytes(), this::evictUncommittedChunks);
   }
 
   /** Decodes a section, and applies its trailer to {@code history}. */
@@ -101,7 +104,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     openChunk.writeVarInt(length);
     openChunk.writeRaw(array, offset, length);
     openRecordCount++;
-    if (openChunk.getSize() >= settings.blockBytes()) {
+    if (openChunk.getSize() >= settings.get().blockBytes()) {
       rollOpenChunk();
     }
   }
@@ -116,7 +119,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     // A block can be trimmed only once a checkpoint lists it, also if no more records follow.
     return sealedOffset + openRecordCount > checkpointedOffset
         || writer.getDurableOffset() > checkpointedRolledOffset
-        || unrolledBytes >= settings.getMinBlockBytes()
+        || unrolledBytes >= settings.get().getMinBlockBytes()
         || history.hasChanges();
   }
 
@@ -157,7 +160,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     isSectionPrepared = false;
     checkpointedOffset = sealedOffset;
     checkpointedRolledOffset = rolledOffset;
-    rollSealedChunks(settings.getMinBlockBytes());
+    rollSealedChunks(settings.get().getMinBlockBytes());
     writer.sendBlocks();
     long endOffset = sealedOffset;
     return new CheckpointSection(
@@ -263,7 +266,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   private boolean isBusy() {
     return writer.getEndOffset() > checkpointedOffset
-        || openChunk.getSize() >= settings.getMinBlockBytes();
+        || openChunk.getSize() >= settings.get().getMinBlockBytes();
   }
 
   private void restoreChunk(SinkChunk chunk) {
@@ -310,7 +313,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     Iterator<SinkChunk> unrolled = tail.listChunksAfter(writer.getEndOffset()).iterator();
     while (unrolledBytes >= minBlockBytes) {
       List<SinkChunk> selected = new ArrayList<>();
-      long targetBytes = Math.max(0, unrolledBytes - settings.getMinBlockBytes());
+      long targetBytes = Math.max(0, unrolledBytes - settings.get().getMinBlockBytes());
       while (unrolledBytes > targetBytes) {
         SinkChunk chunk = unrolled.next();
         selected.add(chunk);
@@ -322,7 +325,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   private void commitRecords(long endOffset, long rolledOffset) {
     // This checkpoint's records stay in memory for readers, however many they are.
-    tail.evictChunks(writer.getDurableOffset(), committedOffset, settings.cacheBytes());
+    tail.evictChunks(writer.getDurableOffset(), committedOffset, settings.get().cacheBytes());
     recordCounter.add(endOffset - committedOffset);
     committedOffset = endOffset;
     committedRolledOffset = rolledOffset;
@@ -331,6 +334,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   /** Bounds the tail when blocks become durable but checkpoints do not. */
   private void evictUncommittedChunks() {
-    tail.evictChunks(writer.getDurableOffset(), writer.getDurableOffset(), settings.bufferBytes());
+    tail.evictChunks(
+        writer.getDurableOffset(), writer.getDurableOffset(), settings.get().bufferBytes());
   }
 }

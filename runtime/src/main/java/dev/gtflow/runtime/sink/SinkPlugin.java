@@ -26,7 +26,13 @@ public final class SinkPlugin implements TaskPlugin {
 
   private record Sink(SinkPartition partition, SinkReadService readService) {}
 
-  private record Sinks(Map<String, Sink> sinksByName) implements TaskComponent {
+  private record Sinks(Map<String, Sink> sinksByName, Runnable onPartitionClosed)
+      implements TaskComponent {
+    @Override
+    public void close() {
+      sinksByName.values().forEach(sink -> onPartitionClosed.run());
+    }
+
     void applyRetention(String name, long cutoffMillis) {
       // The epoch before an upgrade lacks the sinks that it adds.
       Optional.ofNullable(sinksByName.get(name))
@@ -61,11 +67,13 @@ public final class SinkPlugin implements TaskPlugin {
 
   private final NodeServices services;
   private final SinkSettings settings;
+  private final SinkMemory memory;
   private final RetentionSchedule retention;
 
   public SinkPlugin(NodeServices services, SinkSettings settings) {
     this.services = services;
     this.settings = settings;
+    memory = new SinkMemory(settings, services.environment().getMemoryBudget().getLimitBytes());
     retention = new RetentionSchedule(services);
   }
 
@@ -142,7 +150,10 @@ public final class SinkPlugin implements TaskPlugin {
             new Sink(partition, new SinkReadService(context, endpoint.name(), partition)));
       }
     }
-    context.addComponent(new Sinks(sinks));
+    context.addComponent(
+        new Sinks(
+            sinks,
+            context.isRetired() ? () -> {} : () -> memory.removePartition(context.getJob().id())));
     JobDefinitions.decodeDefinition(context.getJob()).migrations().stream()
         .flatMap(migration -> migration.removedEndpoints().stream())
         .filter(name -> context.isRetired() && !sinks.containsKey(name))
@@ -193,7 +204,12 @@ public final class SinkPlugin implements TaskPlugin {
         new SinkHistory(
             services.clock()::getSteadyMillis, services.environment().createRandom().nextInt());
     SinkPartition partition =
-        new SinkPartition(settings, blocks, context.getLoop(), history, recordCounter);
+        new SinkPartition(
+            context.isRetired() ? () -> settings : memory.addPartition(context.getJob().id()),
+            blocks,
+            context.getLoop(),
+            history,
+            recordCounter);
     context.addParticipant(getSectionName(sinkName), partition);
     context.setSinkWriter(sinkName, partition);
     return partition;

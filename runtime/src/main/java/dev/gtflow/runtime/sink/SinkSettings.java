@@ -10,6 +10,20 @@ package dev.gtflow.runtime.sink;
 public record SinkSettings(int blockBytes, int bufferBytes, int cacheBytes) {
   public static final SinkSettings DEFAULT = new SinkSettings(1 << 20, 8 << 20, 512 << 10);
 
+  private static final int MIN_BUFFER_BYTES = 32 << 10;
+
+  /**
+   * Returns these settings with a buffer of at most {@code maxBytes}, and blocks and a cache that
+   * fit it.
+   */
+  SinkSettings limitBuffer(long maxBytes) {
+    int limitBytes = (int) Math.min(bufferBytes, Math.max(MIN_BUFFER_BYTES, maxBytes));
+    return limitBytes == bufferBytes
+        ? this
+        : new SinkSettings(
+            Math.min(blockBytes, limitBytes / 2), limitBytes, Math.min(cacheBytes, limitBytes / 2));
+  }
+
   /** Returns the size from which a checkpoint turns records into a block. */
   int getMinBlockBytes() {
     return blockBytes / 4;

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -59,6 +60,7 @@ public final class KeyedStore implements CheckpointParticipant {
   private final List<IdleTimerColumn> idleTimers = new ArrayList<>();
   private int rowLength = KeyTable.KEY_WORD_COUNT;
   private Supplier<@Nullable String> stringKeySource = () -> null;
+  private IntSupplier formatLevelSource = () -> FormatLevel.BASE;
   private KeyTable table;
   private SectionWriter writer;
   private SectionReader reader;
@@ -201,6 +203,11 @@ public final class KeyedStore implements CheckpointParticipant {
     stringKeySource = source;
   }
 
+  /** Supplies the cluster's feature level, at which sections are written. */
+  public void setFormatLevelSource(IntSupplier source) {
+    formatLevelSource = source;
+  }
+
   public byte[] copyCurrentKey() {
     return getCurrentKey().toByteArray();
   }
@@ -265,14 +272,12 @@ public final class KeyedStore implements CheckpointParticipant {
 
   @Override
   public CheckpointSection writeSection() {
-    return writeSection(FormatLevel.getWriteLevel());
-  }
-
-  CheckpointSection writeSection(int formatLevel) {
     if (!reader.isReplayFinished()) {
       throw new IllegalStateException("writeSection was called before finishReplay");
     }
-    Bytes section = writer.writeSection(snapshotSliceBytes, formatLevel);
+    Bytes section = writer.writeSection(snapshotSliceBytes, formatLevelSource.getAsInt());
+    // Hundreds of tasks must not each keep a buffer that is larger than their state.
+    writer.trimBuffer(account.isNodeUnderPressure() ? account.getUsedBytes() / 4 : Long.MAX_VALUE);
     return new CheckpointSection(section, changes.finishSection());
   }
 

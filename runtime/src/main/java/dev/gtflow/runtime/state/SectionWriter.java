@@ -94,10 +94,8 @@ final class SectionWriter {
   }
 
   Bytes writeSection(int sliceBytes, int formatLevel) {
-    writesClears = formatLevel > FormatLevel.V2;
-    if (encoder.getArray().length > MAX_RETAINED_BUFFER_BYTES) {
-      encoder = new Encoder();
-    }
+    writesClears = formatLevel >= FormatLevel.V3;
+
     encoder.reset();
     encoder.writeUnsigned(writesClears ? FORMAT_VERSION : MIN_FORMAT_VERSION);
     encoder.writeUnsigned(writerId);
@@ -123,6 +121,13 @@ final class SectionWriter {
       writeSnapshotSlice((long) encoder.getLength() + Math.max(sliceBytes, encoder.getLength()));
     }
     return new Bytes(encoder.getArray(), 0, encoder.getLength());
+  }
+
+  /** Drops the buffer of the last section if it exceeds {@code maxBytes}. */
+  void trimBuffer(long maxBytes) {
+    if (encoder.getArray().length > Math.min(maxBytes, MAX_RETAINED_BUFFER_BYTES)) {
+      encoder = new Encoder();
+    }
   }
 
   private void writeRowDeltas() {

@@ -31,6 +31,11 @@ public interface HostPort {
    */
   CompletableFuture<Optional<CheckpointPage>> readImportedPage(TaskId source, long fromIndex);
 
+  /** Completes when the node has memory for the pages of one more log replay. */
+  CompletableFuture<Void> acquireReplayPermit();
+
+  void releaseReplayPermit();
+
   /** Starts to deliver input and ticks to {@code taskLoop}, because the restore has ended. */
   void openMailbox(Executor taskLoop, Runnable onTick);
 

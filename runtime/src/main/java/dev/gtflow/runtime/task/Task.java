@@ -10,6 +10,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.channel.ChannelContext;
@@ -73,6 +74,7 @@ public final class Task implements TaskContext, ChannelContext {
   private @Nullable CommitScheduler commits;
   private @Nullable TaskDrain drain;
   private TaskPhase phase;
+  private volatile int featureLevel = FormatLevel.BASE;
 
   /** Called on the main loop. */
   public Task(
@@ -128,6 +130,11 @@ public final class Task implements TaskContext, ChannelContext {
   /** Called on the main loop. */
   public void stop() {
     loop.closeAfter(this::closeComponents);
+  }
+
+  /** Called on the main loop. */
+  public void setFeatureLevel(int level) {
+    featureLevel = level;
   }
 
   public TaskMonitor getMonitor() {
@@ -361,6 +368,7 @@ public final class Task implements TaskContext, ChannelContext {
               new ChainDriver(
                   spec, phase, code.join(), ports, stateMemory, spillFile, loop, services);
           addComponent(driver);
+          driver.getStore().setFormatLevelSource(() -> featureLevel);
           addParticipant(SectionNames.KEYED_STATE, driver.getStore());
           addParticipant(InputBacklog.SECTION_NAME, driver.getInputs().getBacklog());
           chain = driver;
@@ -391,8 +399,16 @@ public final class Task implements TaskContext, ChannelContext {
               checkpointLog = log;
               return chain != null && spec.isImporting()
                   ? importState(chain).thenCompose(imported -> restorer.writeSnapshot(log))
-                  : restorer.replayLog(log);
+                  : replayLog(restorer, log);
             });
+  }
+
+  private CompletableFuture<Committer> replayLog(TaskRestorer restorer, TaskLog log) {
+    return log.getFirstIndex() == log.getEndIndex()
+        ? restorer.replayLog(log)
+        : loop.callMainLoop(host::acquireReplayPermit)
+            .thenCompose(ignored -> restorer.replayLog(log))
+            .whenComplete((committer, failure) -> executeOnMainLoop(host::releaseReplayPermit));
   }
 
   private CompletableFuture<Void> importState(ChainDriver driver) {

@@ -98,7 +98,15 @@ class BlockedTasksTest {
     TaskSpec spec =
         new TaskSpec(job.listTasks().get(partition), epoch, job, group, plan, TaskSettings.DEFAULT);
     TickSchedule ticks = new TickSchedule(ofSeconds(1).toNanos(), 0, () -> 0);
-    TaskHandle handle = new TaskHandle(spec, services, new StateMemory(1 << 20), ticks, 0, null);
+    TaskHandle handle =
+        new TaskHandle(
+            spec,
+            services,
+            new StateMemory(1 << 20),
+            new ReplayLimiter(services.getMainLoop(), 0),
+            ticks,
+            0,
+            null);
     TaskMonitor monitor = handle.getMonitor();
     monitor.publish(
         new TaskMonitor.Progress(

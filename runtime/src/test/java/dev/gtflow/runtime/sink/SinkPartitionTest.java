@@ -152,7 +152,7 @@ class SinkPartitionTest {
   private SinkPartition createPartition() {
     BlockLog blocks = new BlockLog(() -> CompletableFuture.completedFuture(log));
     return new SinkPartition(
-        SETTINGS,
+        () -> SETTINGS,
         blocks,
         loop,
         new SinkHistory(() -> 0, 1),

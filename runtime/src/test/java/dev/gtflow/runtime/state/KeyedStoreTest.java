@@ -58,7 +58,7 @@ class KeyedStoreTest {
     final ValueState<String> value;
     final ListState<String> list;
     final MapState<Long, String> map;
-    int formatLevel = FormatLevel.V2 + 1;
+    int formatLevel = FormatLevel.V3;
 
     States(long seed) {
       memory = new StateMemory(seed % 2 == 0 ? 1 : 200_000);
@@ -67,6 +67,7 @@ class KeyedStoreTest {
       row = store.createRowState("row", Field.class);
       list = store.createListState("list", Codecs.STRING);
       map = store.createMapState("map", Codecs.LONG, Codecs.STRING);
+      store.setFormatLevelSource(() -> formatLevel);
       store.open();
     }
 
@@ -76,7 +77,7 @@ class KeyedStoreTest {
     }
 
     Bytes writeSection() {
-      return Bytes.concatenate(store.writeSection(formatLevel).parts());
+      return Bytes.concatenate(store.writeSection().parts());
     }
   }
 
@@ -198,7 +199,7 @@ class KeyedStoreTest {
         passStart = log.size();
         states.store.beginSnapshot();
       }
-      states.formatLevel = random.nextBoolean() ? FormatLevel.V2 : FormatLevel.V2 + 1;
+      states.formatLevel = random.nextBoolean() ? FormatLevel.V2 : FormatLevel.V3;
       log.add(states.writeSection());
       States restored = new States(3);
       log.forEach(restored.store::restoreSection);
