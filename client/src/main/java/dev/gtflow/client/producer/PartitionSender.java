@@ -119,6 +119,10 @@ final class PartitionSender {
     return acknowledged.recordCount();
   }
 
+  StreamPosition getAcknowledgedPosition() {
+    return acknowledged;
+  }
+
   TaskId getTask() {
     return partition.task();
   }
@@ -127,26 +131,35 @@ final class PartitionSender {
     return grantId != ProducerRequest.NO_GRANT;
   }
 
-  /** Takes a late grant. An earlier instance may have stored some of the batches meanwhile. */
+  /** Takes a late grant. An earlier instance may have stored records meanwhile. */
   void acceptGrant(ProducerRequest.Response grant) {
-    StreamPosition stored = grant.position();
+    adoptStoredPosition(grant.position());
+    grantId = grant.grantId();
+  }
+
+  /**
+   * Acknowledges the batches up to {@code stored} if they are the stored records. A position beyond
+   * all batches is adopted as it is, and the stream must verify it as an overlap.
+   */
+  void adoptStoredPosition(StreamPosition stored) {
     if (stored.recordCount() < acknowledged.recordCount()) {
       throw session.createPositionError(
           getTask(), stored.recordCount(), acknowledged.recordCount());
     }
+    rewindTo(0);
     acknowledgeBatches(unsent, stored.recordCount());
-    int restCount = (int) (stored.recordCount() - acknowledged.recordCount());
+    long restCount = stored.recordCount() - acknowledged.recordCount();
     if (restCount != 0 && unsent.isEmpty()) {
-      throw ProducerErrors.createFencedError(session.producerId);
+      acknowledged = stored;
+    } else {
+      Bytes rest =
+          restCount == 0
+              ? Bytes.EMPTY
+              : RecordCursor.takeRecords(unsent.element().records(), restCount);
+      if (!acknowledged.advance(rest, (int) restCount).equals(stored)) {
+        throw session.createMismatchError("differs from");
+      }
     }
-    Bytes rest =
-        restCount == 0
-            ? Bytes.EMPTY
-            : RecordCursor.takeRecords(unsent.element().records(), restCount);
-    if (!acknowledged.advance(rest, restCount).equals(stored)) {
-      throw session.createMismatchError("differs from");
-    }
-    grantId = grant.grantId();
     unprocessedBytes = unsent.stream().mapToLong(batch -> batch.records().length()).sum();
   }
 

@@ -76,12 +76,19 @@ final class PartitionStream {
     }
   }
 
+  /** Extends the overlap to the position of a late grant, and returns whether it grew. */
+  boolean extendOverlap() {
+    if (sender.getAcknowledgedCount() <= Math.max(stored.recordCount(), getAppendedCount())) {
+      return false;
+    }
+    stored = sender.getAcknowledgedPosition();
+    return true;
+  }
+
   /** Ends the stream at a retired task's final position, and returns the records after it. */
   Bytes truncateTo(StreamPosition finalPosition) {
     long finalCount = finalPosition.recordCount();
-    if (finalCount < sender.getAcknowledgedCount()) {
-      throw session.createPositionError(task, finalCount, sender.getAcknowledgedCount());
-    }
+    sender.adoptStoredPosition(finalPosition);
     WireWriter unstored = new WireWriter();
     for (StreamBatch batch : sender.removeBatches()) {
       if (batch.end().recordCount() > finalCount) {

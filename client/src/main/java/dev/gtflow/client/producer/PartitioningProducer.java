@@ -157,10 +157,8 @@ public abstract class PartitioningProducer {
     if (!opened.isDone()) {
       return opened.thenCompose(unused -> flush());
     }
-    long overlapCount = sequence.getOverlapCount();
-    if (overlapCount > 0) {
-      return CompletableFuture.failedFuture(
-          session.createMismatchError("lacks at least " + overlapCount + " records of"));
+    if (sequence.getOverlapCount() > 0) {
+      return CompletableFuture.failedFuture(createShortInputError());
     }
     Flush flush = new Flush(sequence.getAppendedCount(), new CompletableFuture<>());
     flushes.add(flush);
@@ -268,6 +266,9 @@ public abstract class PartitioningProducer {
             session,
             this::runGuarded,
             sender -> {
+              if (sequence.extendOverlap(sender.getTask())) {
+                requireNonNull(senders).holdBatches();
+              }
               reportAcknowledgments();
               capacityListener.run();
             });
@@ -302,6 +303,15 @@ public abstract class PartitioningProducer {
         && flushes.element().recordCount() <= sequence.getAcknowledgedCount()) {
       flushes.remove().future().complete(null);
     }
+    // The overlap has grown since these began.
+    while (!flushes.isEmpty() && sequence.getOverlapCount() > 0) {
+      flushes.remove().future().completeExceptionally(createShortInputError());
+    }
+  }
+
+  private RequestException createShortInputError() {
+    return session.createMismatchError(
+        "lacks at least " + sequence.getOverlapCount() + " records of");
   }
 
   /** Runs a step of the state machine. A {@link RequestException} ends the producer. */

@@ -14,6 +14,8 @@ import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.ProducerSummary;
 import dev.gtflow.protocol.ingest.RetireProducerRequest;
 import dev.gtflow.protocol.ingest.SourcePartition;
+import dev.gtflow.protocol.net.Futures;
+import dev.gtflow.protocol.net.RequestException;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -73,6 +76,50 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
   }
 
   public CompletableFuture<?> retireProducers(List<String> producerIds) {
+    return repeatAfterRepartition(ids -> ids.retireInCurrentGeneration(producerIds));
+  }
+
+  /**
+   * Runs {@code action}, and again whenever the source gets a new generation before it has ended,
+   * since replaced tasks refuse changes for good. Cancelling the result cancels the action.
+   */
+  public CompletableFuture<Void> repeatAfterRepartition(
+      Function<ProducerIds, CompletableFuture<?>> action) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    startAttempt(action, result);
+    return result;
+  }
+
+  private void startAttempt(
+      Function<ProducerIds, CompletableFuture<?>> action, CompletableFuture<Void> result) {
+    CompletableFuture<?> attempt = action.apply(this);
+    CompletableFuture<?> replacement = routes.whenSatisfied(this::isGenerationReplaced);
+    Futures.onCompletion(
+        CompletableFuture.anyOf(attempt, replacement, result),
+        (unused, cause) -> {
+          boolean isFinished = attempt.isDone() || result.isDone();
+          attempt.cancel(false);
+          replacement.cancel(false);
+          if (cause != null) {
+            result.completeExceptionally(cause);
+          } else if (isFinished) {
+            result.complete(null);
+          } else {
+            new ProducerIds(routes, routes.getSource(source.name())).startAttempt(action, result);
+          }
+        });
+  }
+
+  private boolean isGenerationReplaced() {
+    try {
+      return !routes.getSource(source.name()).generations().equals(source.generations());
+    } catch (RequestException e) {
+      // The job or the source is gone, which the calls report.
+      return false;
+    }
+  }
+
+  private CompletableFuture<?> retireInCurrentGeneration(List<String> producerIds) {
     Map<TaskId, List<String>> idsByTask =
         new TreeMap<>(producerIds.stream().collect(Collectors.groupingBy(this::selectRelay)));
     routes

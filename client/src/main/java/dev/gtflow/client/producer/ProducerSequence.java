@@ -152,6 +152,15 @@ final class ProducerSequence {
     }
   }
 
+  /** Returns whether a late grant shows more stored records than this instance has appended. */
+  boolean extendOverlap(TaskId task) {
+    boolean isExtended = getCurrentStreams().get(task.partition()).extendOverlap();
+    if (isExtended) {
+      generations.get(generations.size() - 1).recountOverlap();
+    }
+    return isExtended;
+  }
+
   void appendRecords(RecordBuffer records) {
     // Spans of overlap cannot be acknowledged one by one, and there may be any number of them.
     Span span = spans.peekLast();
@@ -164,9 +173,9 @@ final class ProducerSequence {
     routeRecords(records, 0, span);
     if (session.batchBytes + spanBytes - maxPinnedBytes > 0 && getOverlapCount() > 0) {
       throw new RequestException(
-          ProducerErrors.INPUT_MISMATCH,
+          ProducerErrors.UNVERIFIABLE_REPEAT,
           ("new records have filled the buffer, but %s that producer \"%s\" already sent were not repeated;"
-                  + " repeat the same input with a buffer as large as before, or use a new producer id")
+                  + " repeat the same input with a buffer and a heap as large as before, or use a new producer id for new input")
               .formatted(getOverlapCount(), session.producerId));
     }
   }
@@ -226,6 +235,7 @@ final class ProducerSequence {
           new RecordCursor(stream.truncateTo(requireNonNull(states.get(stream.task)).position())));
       storedCounts[stream.task.partition()] -= previousCount - stream.getAppendedCount();
     }
+    retired.recountOverlap();
     for (Span span : spans) {
       RecordBuffer records = new RecordBuffer();
       for (int routingHash : span.routingHashes) {

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProduceStatus;
+import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
@@ -35,6 +36,7 @@ final class SenderGroup {
   private Cancellable keepAliveTimer = Cancellable.NONE;
   private boolean isTickScheduled;
   private boolean isSending;
+  private boolean isFenced;
   private long nextBlockReportNanos = Long.MIN_VALUE;
 
   /**
@@ -80,6 +82,11 @@ final class SenderGroup {
     scheduleTick();
   }
 
+  /** Starts no further batch until {@link #sendBatches}. */
+  void holdBatches() {
+    isSending = false;
+  }
+
   /** Moves to the tasks' new owners. The source must still have the same generation. */
   void followRoutes() {
     senders.values().forEach(PartitionSender::followRoutes);
@@ -111,13 +118,39 @@ final class SenderGroup {
 
   private void handleStatus(ProduceStatus status) {
     PartitionSender sender = senders.get(status.task());
-    if (sender != null) {
+    if (sender != null && !isFenced) {
       session.fanIn.recordSenderCount(status.senderCount());
-      sender.handleStatus(status);
+      try {
+        sender.handleStatus(status);
+      } catch (RequestException e) {
+        if (!e.getCode().equals(ProducerErrors.FENCED)) {
+          throw e;
+        }
+        reportFencing(status.task(), e);
+        return;
+      }
 
       session.lingerPolicy.setCheckpointIntervalNanos(status.checkpointIntervalNanos());
       continueSending(sender);
     }
+  }
+
+  /** A status says only that the grant is gone, so a probe finds out whether the id is retired. */
+  private void reportFencing(TaskId task, RequestException fencedError) {
+    isFenced = true;
+    CompletableFuture<?> probe = session.callAll(List.of(task), ProducerRequest.Action.PROBE);
+    subscriptions.add(() -> probe.cancel(false));
+    Futures.onCompletion(
+        probe,
+        (unused, cause) ->
+            guard.execute(
+                () -> {
+                  throw cause != null
+                          && RequestException.from(cause).getCode().equals(ProducerErrors.RETIRED)
+                      ? RequestException.from(cause)
+                      : fencedError;
+                }),
+        loop);
   }
 
   private void continueSending(PartitionSender sender) {

@@ -16,6 +16,10 @@ final class StreamGroup {
             streams.size(),
             (partition, records, recordCount) ->
                 streams.get(partition).appendBatch(records, recordCount));
+    recountOverlap();
+  }
+
+  void recountOverlap() {
     overlapCount = streams.stream().mapToLong(PartitionStream::getOverlapCount).sum();
   }
 

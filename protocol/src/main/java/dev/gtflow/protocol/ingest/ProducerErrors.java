@@ -22,7 +22,10 @@ public final class ProducerErrors {
   /** The records differ from those that the same id sent before, or are fewer. */
   public static final String INPUT_MISMATCH = "input_mismatch";
 
-  /** An HTTP request repeats record numbers whose checksums are no longer known. */
+  /**
+   * A repeat cannot be compared: its checksums are no longer known (HTTP), or it does not fit into
+   * the buffer.
+   */
   public static final String UNVERIFIABLE_REPEAT = "unverifiable_repeat";
 
   /** The cluster has fewer records than a resume token or an acknowledgment states. */

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -152,13 +151,10 @@ final class ProducerTable implements CheckpointParticipant {
     return entry;
   }
 
-  /** The contact is saved with the entry's next change, or as one of its own every hour. */
+  /** The contact is checkpointed, or the producer would look idle after a failover. */
   void recordContact(ProducerEntry entry) {
     if (entry.contactMinute != uptimeMinutes) {
-      if (TimeUnit.MINUTES.toHours(entry.contactMinute)
-          != TimeUnit.MINUTES.toHours(uptimeMinutes)) {
-        markChanged(entry);
-      }
+      markAdvanced(entry);
       entry.contactMinute = uptimeMinutes;
       storeEntry(entry);
     }

@@ -289,7 +289,7 @@ class ProducerProtocolTest {
             RetireProducerRequest.Response.class));
 
     appendLines(producer, createLines(0, 10));
-    assertThat(cluster.awaitErrorCode(producer.flush())).isEqualTo(ProducerErrors.FENCED);
+    assertThat(cluster.awaitErrorCode(producer.flush())).isEqualTo(ProducerErrors.RETIRED);
     cluster.repartitionJob(2);
 
     assertThat(cluster.awaitErrorCode(client.createProducer("keyed", GATEWAY).whenOpen()))
@@ -311,6 +311,25 @@ class ProducerProtocolTest {
             cluster.awaitErrorCode(
                 client.createProducer("keyed", GATEWAY.withProducerId("~relay/0")).whenOpen()))
         .isEqualTo(ProducerErrors.WRONG_PATH);
+  }
+
+  @Test
+  void repeatThatOverflowsTheBufferIsNotReportedAsDifferent() {
+    cluster.sendLines(cluster.openProducer(GATEWAY), List.of("key0,1"));
+    AsyncProducer producer = cluster.openProducer(GATEWAY);
+    String otherPartitionLine =
+        createLines(0, 20).stream()
+            .filter(line -> selectPartition(line) != selectPartition("key0"))
+            .findFirst()
+            .orElseThrow();
+    List<Bytes> records = List.of(Bytes.encodeUtf8(otherPartitionLine + " ".repeat(100_000)));
+
+    while (producer.hasCapacity()) {
+      producer.append(records);
+    }
+
+    assertThat(cluster.awaitErrorCode(producer.flush()))
+        .isEqualTo(ProducerErrors.UNVERIFIABLE_REPEAT);
   }
 
   private static int selectPartition(String line) {

@@ -94,6 +94,20 @@ class ProducerTableTest {
     assertThat(nodeMemory.getUsedBytes()).isZero();
   }
 
+  @Test
+  void keepAliveSurvivesARestore() {
+    storeRecords("connected", OPEN, 1);
+    writeCheckpoint();
+    for (int minute = 0; minute < 10; minute++) {
+      table.advanceUptime();
+    }
+
+    table.recordContact(table.findEntry("connected"));
+    restoreTable(10);
+
+    assertThat(table.getIdleMinutes(table.findEntry("connected"))).isZero();
+  }
+
   private void storeRecords(String producerId, Registration registration, long recordCount) {
     ProducerEntry entry = table.register(producerId, registration);
     entry.received = new StreamPosition(recordCount, -1);

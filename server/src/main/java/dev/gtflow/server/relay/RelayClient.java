@@ -31,8 +31,8 @@ public final class RelayClient {
     CompletableFuture<Long> result = new CompletableFuture<>();
     Supplier<CompletableFuture<RelayRequest.Response>> reserveAndCall =
         () ->
-            cancelAfter(result, ids.probeForHttp(producerId))
-                .thenCompose(probes -> cancelAfter(result, ids.reserveForHttp(producerId, probes)))
+            cancelAfter(
+                    result, ids.repeatAfterRepartition(current -> reserveId(current, producerId)))
                 .thenCompose(
                     unused ->
                         cancelAfter(
@@ -56,6 +56,15 @@ public final class RelayClient {
                             ? reserveAndCall.get()
                             : CompletableFuture.failedFuture(cause));
     call.thenApply(response -> result.complete(response.nextSequence()))
+        .exceptionally(result::completeExceptionally);
+    return result;
+  }
+
+  private static CompletableFuture<Void> reserveId(ProducerIds ids, String producerId) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    cancelAfter(result, ids.probeForHttp(producerId))
+        .thenCompose(probes -> cancelAfter(result, ids.reserveForHttp(producerId, probes)))
+        .thenApply(unused -> result.complete(null))
         .exceptionally(result::completeExceptionally);
     return result;
   }
