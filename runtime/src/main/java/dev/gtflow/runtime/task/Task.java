@@ -233,6 +233,11 @@ public final class Task implements TaskContext, ChannelContext {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  @Override
   public boolean isRetired() {
     return spec.isRetired();
   }
@@ -368,7 +373,7 @@ public final class Task implements TaskContext, ChannelContext {
               new ChainDriver(
                   spec, phase, code.join(), ports, stateMemory, spillFile, loop, services);
           addComponent(driver);
-          driver.getStore().setFormatLevelSource(() -> featureLevel);
+          driver.getStore().setFormatLevelSource(this::getFeatureLevel);
           addParticipant(SectionNames.KEYED_STATE, driver.getStore());
           addParticipant(InputBacklog.SECTION_NAME, driver.getInputs().getBacklog());
           chain = driver;

@@ -36,6 +36,9 @@ public interface TaskContext {
   /** Returns whether a repartitioning has replaced this task for good. It still checkpoints. */
   boolean isRetired();
 
+  /** Returns the cluster's present feature level, at which sections are written. */
+  int getFeatureLevel();
+
   /** Returns whether the task has stopped processing because of a failure. */
   boolean isSuspended();
 
