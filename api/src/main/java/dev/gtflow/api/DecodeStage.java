@@ -6,10 +6,13 @@ import dev.gtflow.api.format.InvalidRecordException;
 import dev.gtflow.api.format.RecordDecoder;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.format.SourceFormat;
+import dev.gtflow.api.internal.eventtime.Event;
+import dev.gtflow.api.internal.eventtime.EventCodec;
 import dev.gtflow.api.internal.eventtime.EventTimes;
 import dev.gtflow.api.internal.eventtime.Report;
 import dev.gtflow.api.internal.graph.KeyExtractor;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
+import dev.gtflow.api.internal.graph.TypedSources;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.MetricCounter;
@@ -22,11 +25,22 @@ import java.util.function.Function;
 
 /** Adds the stage that turns a source's lines into records and dead letters. */
 final class DecodeStage {
+  /** The runtime's limit of an encoded record. */
+  private static final int MAX_RECORD_BYTES = 1 << 20;
+
+  /** An absent field is one byte and a record has at most 255, so shorter lines always fit. */
+  private static final int MIN_CHECKED_LINE_BYTES = 4096;
+
   private DecodeStage() {}
 
   static <T extends Record, O extends Unordered> Flow<T, O, ExactlyOnce> decodeLines(
       String sourceName, Flow<Text, O, ExactlyOnce> lines, RecordFormat<T> format) {
-    return addStage(sourceName, lines, format, format.getCodec(), RecordDecoder::decodeLine);
+    return addStage(
+        sourceName,
+        lines,
+        format,
+        format.getCodec(),
+        (decoder, line) -> checkSize(format.getCodec(), decoder.decodeLine(line), line));
   }
 
   /** Also accepts the marks of a source whose key is the producer. */
@@ -38,15 +52,21 @@ final class DecodeStage {
       Function<T, String> producerSelector) {
     SourceFormat sourceFormat = rule.format().orElseThrow();
     KeyExtractor producerExtractor = rule.createKeyExtractor();
+    Codec<Report<T>> reportCodec = Report.createCodec(format.getCodec());
+    Codec<Event<T>> eventCodec = new EventCodec<>(format.getCodec());
     return addStage(
         sourceName,
         lines,
         format,
-        Report.createCodec(format.getCodec()),
+        reportCodec,
         (decoder, line) -> {
           try {
             T record = decoder.decodeLine(line);
-            return new Report<>(producerSelector.apply(record), Optional.of(record), 0);
+            checkSize(eventCodec, new Event<>(Long.MAX_VALUE, record), line);
+            return checkSize(
+                reportCodec,
+                new Report<>(producerSelector.apply(record), Optional.of(record), 0),
+                line);
           } catch (InvalidRecordException e) {
             Optional<Instant> mark = sourceFormat.findMark(line);
             String producer = producerExtractor.extractKey(line).toString();
@@ -58,6 +78,18 @@ final class DecodeStage {
         });
   }
 
+  private static <T> T checkSize(Codec<T> codec, T record, Text line) {
+    if (line.getLength() >= MIN_CHECKED_LINE_BYTES && codec.checkValue(record) > MAX_RECORD_BYTES) {
+      int byteCount = codec.encode(record).length;
+      if (byteCount > MAX_RECORD_BYTES) {
+        throw new InvalidRecordException(
+            "the encoded record has %d bytes; the limit is %d"
+                .formatted(byteCount, MAX_RECORD_BYTES));
+      }
+    }
+    return record;
+  }
+
   private static <S extends Record, T, O extends Unordered> Flow<T, O, ExactlyOnce> addStage(
       String sourceName,
       Flow<Text, O, ExactlyOnce> lines,
@@ -67,7 +99,8 @@ final class DecodeStage {
     String prefix = DeadLetterSinks.shortenName(sourceName);
     Output<T> records = new Output<>(StageBuilder.DEFAULT_OUTPUT, codec);
     // DeadLetter.OUTPUT would make the runtime buffer each invocation's output for a rollback.
-    Output<DeadLetter> invalidLines = new Output<>("invalid-lines", DeadLetter.OUTPUT.codec());
+    Output<DeadLetter> invalidLines =
+        new Output<>(TypedSources.INVALID_LINES_OUTPUT, DeadLetter.OUTPUT.codec());
     StageOutputs<O, ExactlyOnce> outputs =
         lines.process(
             prefix + "-decode",

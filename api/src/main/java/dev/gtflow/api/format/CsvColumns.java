@@ -21,6 +21,9 @@ public final class CsvColumns {
   private static final byte UNUSED_COLUMN = (byte) 0xFF;
   private static final int LETTER_BITS = ((1 << 26) - 1) << 1;
 
+  /** The only ASCII letters that are in the lower case of other characters. */
+  private static final int NON_ASCII_LETTER_BITS = 1 << ('i' & 31) | 1 << ('k' & 31);
+
   private final SourceFormat format;
   private final List<String> requiredNames;
   private final List<String> knownNames;
@@ -179,12 +182,12 @@ public final class CsvColumns {
     return unquoted.contains((char) delimiter + " ") || unquoted.contains(" " + (char) delimiter);
   }
 
-  /** Returns a bit for each ASCII letter that occurs in either case. */
+  /** Returns a bit for each ASCII letter that the lower case of {@code text} may have. */
   private static int collectLetters(Text text) {
     byte[] array = text.getArray();
     int letters = 0;
     for (int index = text.getOffset(); index < text.getOffset() + text.getLength(); index++) {
-      letters |= ((array[index] >> 6) & 1) << array[index];
+      letters |= array[index] < 0 ? NON_ASCII_LETTER_BITS : (array[index] >> 6) << array[index];
     }
     return letters & LETTER_BITS;
   }

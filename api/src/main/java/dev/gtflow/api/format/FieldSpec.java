@@ -8,13 +8,15 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The name and type of a value as plain data, so that a producer parses a line as the job does.
  *
  * @param scale for INT and LONG, see {@link Decimal}
  * @param children a record's fields, or the element of an optional, a list or a map
- * @param constants an enum's constant names, by ordinal
+ * @param constants an enum's constant names, by ordinal; for a record, the members of which it
+ *     needs exactly one. Only producers get the latter, since stored graphs must not change
  */
 public record FieldSpec(
     String name,
@@ -113,6 +115,37 @@ public record FieldSpec(
         ValueLimits.readAnnotations(component, kind),
         children,
         schema.constants());
+  }
+
+  /** Returns {@code children} of a value of {@code schema}, with the members of each union. */
+  static List<FieldSpec> markUnions(List<FieldSpec> children, Schema schema) {
+    // A map's key has a schema, but no description.
+    int offset = schema.fields().size() - children.size();
+    if (offset < 0) {
+      // A stage of the job's own has decoded the lines into another record.
+      return children;
+    }
+    return IntStream.range(0, children.size())
+        .mapToObj(
+            index ->
+                children.get(index).withUnionMembers(schema.fields().get(offset + index).schema()))
+        .toList();
+  }
+
+  private FieldSpec withUnionMembers(Schema schema) {
+    boolean isUnionMember = isOptional() && schema.kind() != Schema.Kind.OPTIONAL;
+    return new FieldSpec(
+        name,
+        kind,
+        scale,
+        isTruncated,
+        limits,
+        isUnionMember
+            ? List.of(getElement().withUnionMembers(schema))
+            : markUnions(children, schema),
+        !isUnionMember && schema.kind() == Schema.Kind.UNION
+            ? children.stream().map(FieldSpec::name).toList()
+            : constants);
   }
 
   boolean isOptional() {

@@ -9,7 +9,7 @@ public final class InvalidRecordException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
   private static final int MAX_VALUE_BYTES = 64;
 
-  InvalidRecordException(String reason) {
+  public InvalidRecordException(String reason) {
     super(reason);
   }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a JSON object into a record's fields. Unknown members are validated and skipped. */
@@ -156,7 +157,12 @@ final class JsonParser extends RecordParser {
           scanner -> ScalarParser.parseScalar(scanner.readNumber(), field);
       case STRING, BYTES, ENUM, INSTANT, DATE, DURATION, UUID ->
           scanner -> ScalarParser.parseScalar(scanner.readString(), field);
-      case RECORD -> new JsonParser(field.children())::readRecord;
+      case RECORD -> {
+        JsonParser parser = new JsonParser(field.children());
+        yield field.constants().isEmpty()
+            ? parser::readRecord
+            : scanner -> requireOneMember(parser.readRecord(scanner), field.constants());
+      }
       case OPTIONAL -> {
         ValueReader element = createReader(field.getElement());
         yield scanner ->
@@ -171,6 +177,14 @@ final class JsonParser extends RecordParser {
         yield scanner -> readMap(scanner, element);
       }
     };
+  }
+
+  /** Returns the optional {@code values} of a union, or throws unless exactly one is present. */
+  private static Object[] requireOneMember(Object[] values, List<String> memberNames) {
+    if (Stream.of(values).filter(value -> ((Optional<?>) value).isPresent()).count() != 1) {
+      throw new InvalidRecordException("the value needs exactly one of the members " + memberNames);
+    }
+    return values;
   }
 
   private static List<Object> readList(JsonScanner scanner, ValueReader element) {

@@ -2,6 +2,7 @@ package dev.gtflow.api.format;
 
 import dev.gtflow.api.codec.Text;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -11,13 +12,18 @@ import java.util.Optional;
  * @param completeBefore a time, or {@code infinity} if the producer will send no more records
  */
 record MarkLine(String completeBefore) {
+  private static final String TIME_MEMBER = "completeBefore";
   private static final RecordParser PARSER =
       RecordFormat.ofJson(MarkLine.class).getSourceFormat().createParser();
 
   /** Returns the time of a valid mark, which is {@link Instant#MAX} for {@code infinity}. */
-  static Optional<Instant> findTime(Text line) {
+  static Optional<Instant> findTime(Text line, List<FieldSpec> recordFields) {
     try {
       Text time = (Text) PARSER.parseFields(line)[0];
+      // Any field of the record besides the producer's shows that the line is an invalid record.
+      if (countRecordMembers(line, recordFields) != 1) {
+        return Optional.empty();
+      }
       return Optional.of(
           time.toString().equalsIgnoreCase("infinity")
               ? Instant.MAX
@@ -25,5 +31,19 @@ record MarkLine(String completeBefore) {
     } catch (InvalidRecordException e) {
       return Optional.empty();
     }
+  }
+
+  private static int countRecordMembers(Text line, List<FieldSpec> recordFields) {
+    int count = 0;
+    JsonScanner scanner = new JsonScanner(line);
+    for (boolean hasNext = scanner.beginObject(); hasNext; hasNext = scanner.advanceMember()) {
+      String name = scanner.readName().toString();
+      if (!name.equals(TIME_MEMBER)
+          && recordFields.stream().anyMatch(field -> field.name().equalsIgnoreCase(name))) {
+        count++;
+      }
+      scanner.skipValue();
+    }
+    return count;
   }
 }

@@ -31,15 +31,20 @@ final class ScalarParser {
     };
   }
 
-  static void requireUtf8(Text text) {
+  static boolean isAscii(Text text) {
     int end = text.getOffset() + text.getLength();
     int position = text.getOffset();
     long bits = 0;
     for (; position <= end - Long.BYTES; position += Long.BYTES) {
       bits |= Words.getWord(text.getArray(), position);
     }
-    if (((bits | Words.getPartialWord(text.getArray(), position, end - position)) & Words.HIGH_BITS)
-        == 0) {
+    return ((bits | Words.getPartialWord(text.getArray(), position, end - position))
+            & Words.HIGH_BITS)
+        == 0;
+  }
+
+  static void requireUtf8(Text text) {
+    if (isAscii(text)) {
       return;
     }
     String decoded = text.toString();

@@ -1,5 +1,6 @@
 package dev.gtflow.api.format;
 
+import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
 import java.time.Instant;
 import java.util.List;
@@ -49,7 +50,18 @@ public record SourceFormat(
    * Returns the time that a line states, if it is a mark. Ask only about lines that are no record.
    */
   public Optional<Instant> findMark(Text line) {
-    return hasMarks ? MarkLine.findTime(line) : Optional.empty();
+    return hasMarks ? MarkLine.findTime(line, fields) : Optional.empty();
+  }
+
+  /** Returns this format with the rule for each sealed interface of the record's {@code schema}. */
+  public SourceFormat markUnions(Schema schema) {
+    return new SourceFormat(
+        syntax,
+        delimiter,
+        hasHeader,
+        isParsedByProducers,
+        FieldSpec.markUnions(fields, schema),
+        hasMarks);
   }
 
   public RecordParser createParser() {

@@ -36,7 +36,8 @@ final class ValueParser {
 
   static float parseFloat(Text text) {
     double wide = NumberParser.parseDouble(text);
-    float value = (float) wide;
+    // Narrowing the double would round twice.
+    float value = Float.parseFloat(text.toString());
     if (Float.isInfinite(value) != Double.isInfinite(wide) || (value == 0) != (wide == 0)) {
       throw InvalidRecordException.ofValue(text, "is outside the range of float");
     }

@@ -14,6 +14,10 @@ public record Report<T>(String producer, Optional<T> record, long markMillis) {
     return new ReportCodec<>(Codecs.ofOptional(recordCodec));
   }
 
+  public static Schema getRecordSchema(Schema reportSchema) {
+    return reportSchema.fields().get(1).schema().fields().get(0).schema();
+  }
+
   private record ReportCodec<T>(Codec<Optional<T>> recordCodec) implements Codec<Report<T>> {
     private static final int MAX_MARK_BYTES = 10;
 

@@ -5,6 +5,7 @@ import dev.gtflow.api.internal.graph.KeySpec;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
+import dev.gtflow.api.internal.graph.TypedSources;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -81,7 +82,7 @@ public record JobEndpoints(
                     stage.name(),
                     stage.getExternalSchema(),
                     stage.key(),
-                    stage.keyRule(),
+                    TypedSources.describeRule(definition.plan().graph(), stage),
                     listChains(definition, stage, history).stream()
                         .map(chain -> new Generation(chain.groupId(), chain.partitionCount()))
                         .distinct()

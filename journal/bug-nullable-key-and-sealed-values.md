@@ -1,0 +1,11 @@
+# A `@Nullable` key was accepted, and invalid sealed values were not reported
+
+**Found by** an independent model tester of inputs.
+
+**Symptom.** A source with a `@Nullable` key deployed, and every `send` failed. `send` printed nothing for lines with no or two members of a sealed interface.
+
+**Cause.** The key check looked only at the Java type. Producers saw a sealed interface as a record of optional members.
+
+**Fix.** Such a key is refused. The format that producers get names each union's members. It is derived from the decoding stage's schema, because a changed stored graph would not match its jar on the other release during a rolling upgrade.
+
+**Test.** `UnusualLinesTest.refusesANullableKey` and `producersValidateSealedValues`.
