@@ -72,6 +72,11 @@ final class CopyableLog implements Log {
   }
 
   @Override
+  public void useDiskReserve() {
+    log.useDiskReserve();
+  }
+
+  @Override
   public CompletableFuture<Void> confirmOwnership() {
     return log.confirmOwnership();
   }

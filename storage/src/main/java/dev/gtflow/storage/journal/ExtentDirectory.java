@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 record ExtentDirectory(Disk disk, String path) {
   private static final Logger LOG = LoggerFactory.getLogger(ExtentDirectory.class);
   private static final String SUFFIX = ".extent";
+  private static final String COMPACTION_FILE_NAME = "compaction.tmp";
+  private static final int MIN_GARBAGE_BYTES = 1 << 20;
+  private static final int COPY_BYTES = 4 << 20;
 
   List<ExtentGroup> listGroups() throws IOException {
     return disk.listDirectories(path).stream()
@@ -115,12 +118,19 @@ record ExtentDirectory(Disk disk, String path) {
   /** What a group holds after a deletion step. */
   record GroupUsage(long byteCount, boolean isEmpty, boolean hasGarbage) {}
 
-  /** Deletes up to {@code maxFileCount} extents that have no entry within {@code neededRange}. */
+  /**
+   * Deletes up to {@code maxFileCount} extents that have no entry within {@code neededRange}, and
+   * compacts those at its ends.
+   */
   GroupUsage deleteExtents(ExtentGroup group, IndexRange neededRange, int maxFileCount)
       throws IOException {
     long byteCount = 0;
     int garbageCount = 0;
     boolean isEmpty = true;
+    String temporaryPath = getGroupPath(group) + "/" + COMPACTION_FILE_NAME;
+    if (disk.exists(temporaryPath)) {
+      disk.delete(temporaryPath);
+    }
     for (long firstIndex : listExtents(group)) {
       String filePath = getFilePath(group.segment(), firstIndex);
       if (ExtentFile.getRange(firstIndex).intersectWith(neededRange).isEmpty()
@@ -128,6 +138,10 @@ record ExtentDirectory(Disk disk, String path) {
         disk.delete(filePath);
       } else {
         isEmpty = false;
+        IndexRange liveRange = ExtentFile.getRange(firstIndex).intersectWith(neededRange);
+        if (!liveRange.isEmpty() && !liveRange.equals(ExtentFile.getRange(firstIndex))) {
+          compactExtent(group.segment(), liveRange, temporaryPath);
+        }
         try (DiskFile file = disk.openExisting(filePath)) {
           byteCount += file.getSize();
         }
@@ -144,6 +158,46 @@ record ExtentDirectory(Disk disk, String path) {
         + "/"
         + ExtentFile.getRange(index).start()
         + SUFFIX;
+  }
+
+  /** Leaves the extent as it is after a failure, so that a corrupt shard is still reported. */
+  private void compactExtent(SegmentId segment, IndexRange liveRange, String temporaryPath)
+      throws IOException {
+    String filePath = getFilePath(segment, liveRange.start());
+    try (ExtentFile source = openExtent(segment, liveRange.start())) {
+      source.loadTable();
+      long liveBytes = source.sumShardBytes(liveRange);
+      long garbageBytes = source.sumShardBytes(ExtentFile.getRange(liveRange.start())) - liveBytes;
+      if (garbageBytes >= Math.max(liveBytes, MIN_GARBAGE_BYTES)
+          && liveBytes < disk.getFreeBytes() / 2) {
+        try (ExtentFile target = new ExtentFile(disk.open(temporaryPath), segment)) {
+          copyShards(source, target, liveRange);
+        }
+        disk.rename(temporaryPath, filePath);
+      }
+    } catch (IOException e) {
+      LOG.debug("cannot compact {}: {}", filePath, e.toString());
+      disk.delete(temporaryPath);
+    }
+  }
+
+  private static void copyShards(ExtentFile source, ExtentFile target, IndexRange range)
+      throws IOException {
+    NavigableMap<Long, Shard> shards = new TreeMap<>();
+    long byteCount = 0;
+    for (long index = range.start(); index < range.end(); index++) {
+      if (source.isSlotUsed(index)) {
+        Shard shard =
+            source.readShard(index).orElseThrow(() -> new IOException("a shard is corrupt"));
+        shards.put(index, shard);
+        byteCount += shard.data().length();
+      }
+      if (!shards.isEmpty() && (byteCount >= COPY_BYTES || index == range.end() - 1)) {
+        target.writeShards(shards);
+        shards.clear();
+        byteCount = 0;
+      }
+    }
   }
 
   private String getGroupPath(ExtentGroup group) {

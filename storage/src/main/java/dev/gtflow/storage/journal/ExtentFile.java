@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,14 @@ final class ExtentFile implements Closeable {
         new Slot(
             buffer.getLong(), buffer.getInt(), buffer.getInt(), buffer.getInt(), buffer.getInt());
     return slot.length() == 0 || slot.offset() + slot.length() <= size ? slot : null;
+  }
+
+  long sumShardBytes(IndexRange range) {
+    return LongStream.range(range.start(), range.end())
+        .mapToObj(this::findSlot)
+        .filter(Objects::nonNull)
+        .mapToLong(Slot::length)
+        .sum();
   }
 
   /** Returns whether the entry's slot was ever written, intact or not. */

@@ -143,7 +143,8 @@ final class ExtentStore {
   // Each step gets the needed range anew, because a server may become a member again meanwhile.
   private void collectGroups(Map<ExtentGroup, GroupState> remaining) {
     for (Map.Entry<ExtentGroup, GroupState> entry : remaining.entrySet()) {
-      IndexRange needed = getNeededExtents(entry.getKey());
+      IndexRange needed =
+          neededRanges.apply(entry.getKey().segment()).intersectWith(entry.getKey().getRange());
       if (!needed.equals(entry.getValue().collectedRange)) {
         collectGroup(entry.getKey(), entry.getValue(), needed);
         return;
@@ -170,15 +171,5 @@ final class ExtentStore {
           isCollectionDue = true;
           collectGroups(groups.tailMap(group, false));
         });
-  }
-
-  /** Returns the group's needed entries, widened to whole extents. */
-  private IndexRange getNeededExtents(ExtentGroup group) {
-    IndexRange needed = neededRanges.apply(group.segment()).intersectWith(group.getRange());
-    return needed.isEmpty()
-        ? needed
-        : new IndexRange(
-            ExtentFile.getRange(needed.start()).start(),
-            ExtentFile.getRange(needed.end() - 1).end());
   }
 }

@@ -90,6 +90,7 @@ final class LogMaintenance {
 
   // Every publication and the end of every repair lead to the next review.
   private void reviewSegments() {
+    log.notifyMembersOfTrim();
     Segment open = log.findPublishedSegment().orElse(null);
     if (open == null || segmentList.isPublishing()) {
       return;

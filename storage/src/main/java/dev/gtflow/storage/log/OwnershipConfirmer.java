@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a write quorum of the open segment record the owner's marks, which also shows that no higher
- * epoch has sealed the log. Requests that arrive during a poll share the next one.
+ * Has a write quorum of the last published segment record the owner's marks, which also shows that
+ * no higher epoch has sealed the log. Requests that arrive during a poll share the next one.
  */
 final class OwnershipConfirmer {
   private final LogContext context;
@@ -32,12 +32,19 @@ final class OwnershipConfirmer {
   }
 
   Optional<QuorumDelay> findDelay() {
-    return Optional.ofNullable(poll).map(MarksPoll::getDelay);
+    return Optional.ofNullable(poll)
+        .map(MarksPoll::getDelay)
+        .filter(unused -> log.findPublishedSegment().isPresent());
   }
 
-  /** Starts a poll if requests are waiting and the open segment is published. */
+  /** Starts a poll if requests are waiting and the last published segment is known. */
   void startPoll() {
-    Optional<Segment> segment = log.findPublishedSegment();
+    Optional<Segment> segment = log.findFencingSegment();
+    if (poll != null
+        && segment.isPresent()
+        && !segment.get().id().equals(poll.getDelay().segment().id())) {
+      cancelPoll();
+    }
     if (poll == null && !requests.isEmpty() && segment.isPresent()) {
       polledRequestCount = requests.size();
       poll = new MarksPoll(context, segment.get(), log.getMarks(), this::checkQuorum, log::fence);
@@ -56,7 +63,7 @@ final class OwnershipConfirmer {
     MarksPoll current = Objects.requireNonNull(poll);
     QuorumDelay delay = current.getDelay();
     if (Long.bitCount(delay.confirmedMask()) < delay.segment().writeQuorum()) {
-      log.onDelay(delay);
+      findDelay().ifPresent(log::onDelay);
       return;
     }
     cancelPoll();

@@ -35,8 +35,8 @@ final class SegmentWriter {
 
   /** Receives the writer's events. */
   interface Listener {
-    /** Returns whether the entries are the rewritten tail of an earlier owner. */
-    boolean isRecovering();
+    /** Returns whether full disks must accept entry {@code index}. */
+    boolean mayUseReserve(long index);
 
     /** The quorum index has risen. */
     void onProgress();
@@ -225,7 +225,7 @@ final class SegmentWriter {
                 marks.get(),
                 entry.index,
                 shard,
-                listener.isRecovering());
+                listener.mayUseReserve(entry.index));
         if (isRetransmission) {
           context.messenger().send(address, append);
         } else {

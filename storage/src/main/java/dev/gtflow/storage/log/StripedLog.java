@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class StripedLog implements Log, SegmentWriter.Listener {
   private static final long TRIM_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long MAX_RESERVE_BYTES = 64 << 10;
+
   private record PendingEntry(Bytes data, LogMarks marks, CompletableFuture<Void> durable) {}
 
   private final LogContext context;
@@ -40,12 +42,14 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   private final OwnershipConfirmer confirmer;
   private final LogMaintenance maintenance;
   private final LogReader reader;
+  private final TrimNotifier trimNotifier;
   private final CompletableFuture<Log> opened = new CompletableFuture<>();
   private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
   private @Nullable LogRecovery recovery;
   private @Nullable SegmentWriter writer;
   private long segmentStartNanos;
   private long rewriteEndIndex;
+  private long reserveEndIndex;
   private long trimIndex;
   private long durableIndex;
   private LogMarks confirmedMarks = LogMarks.NONE;
@@ -62,6 +66,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     segmentList = new OwnedSegments(context, id, epoch, this::handlePublication, this::fence);
     confirmer = new OwnershipConfirmer(context, this);
     maintenance = new LogMaintenance(context, this, segmentList);
+    trimNotifier = new TrimNotifier(context, maintenance::scheduleReview);
     reader = new LogReader(context.loop(), this, segmentList);
     segmentStartNanos = context.loop().nowNanos();
   }
@@ -164,8 +169,16 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   }
 
   @Override
-  public boolean isRecovering() {
-    return !opened.isDone();
+  public boolean mayUseReserve(long index) {
+    return !opened.isDone() || index < reserveEndIndex;
+  }
+
+  @Override
+  public void useDiskReserve() {
+    if (pendingEntries.stream().mapToLong(entry -> entry.data().length()).sum()
+        <= MAX_RESERVE_BYTES) {
+      reserveEndIndex = getEndIndex();
+    }
   }
 
   @Override
@@ -214,6 +227,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     }
     // Neither appends nor an unpublished segment can carry the trim that would free the disks.
     if (delay.fullMask() != 0) {
+      confirmer.startPoll();
       segmentList.publishTrim(trimIndex);
     }
     // Each attempt writes to the healthy members, so among full disks there is one a second.
@@ -239,6 +253,24 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   /** Records that a write quorum of a published segment has these marks. */
   void recordConfirmedMarks(LogMarks marks) {
     confirmedMarks = confirmedMarks.mergeWith(marks);
+    trimNotifier.raiseDeleteIndex(confirmedMarks.trimIndex(), getEndIndex());
+  }
+
+  void notifyMembersOfTrim() {
+    if (!isClosed && opened.isDone()) {
+      trimNotifier.notifyMembers(segmentList.getSegments().get(0), epoch);
+    }
+  }
+
+  /**
+   * Returns the segment that any successor so far has had to seal. While full disks keep a new
+   * segment from being published, that is the previous one.
+   */
+  Optional<Segment> findFencingSegment() {
+    List<Segment> segments = segmentList.getSegments();
+    return !isClosed && opened.isDone() && !segmentList.isPublishing()
+        ? Optional.of(segments.get(segments.size() - 1))
+        : findPublishedSegment();
   }
 
   /** Returns the segment that is being written, if it is published. */
@@ -252,6 +284,9 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     if (result.status() == AppendStatus.FENCED) {
       fence();
     } else if (writer != null) {
+      if (result.status() == AppendStatus.DURABLE) {
+        trimNotifier.recordDurableEntry(sender, result.index());
+      }
       writer.handleResult(sender, result);
       maintenance.handleAppendResult();
     }
@@ -392,6 +427,7 @@ final class StripedLog implements Log, SegmentWriter.Listener {
       confirmOwnership().thenRun(() -> flushTrim(targetIndex));
     } else {
       isTrimFlushScheduled = false;
+      maintenance.scheduleReview();
       scheduleTrimFlush();
     }
   }

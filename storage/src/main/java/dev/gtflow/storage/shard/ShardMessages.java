@@ -18,8 +18,8 @@ public final class ShardMessages {
   /**
    * Stores a shard at the member that has {@code incarnation}.
    *
-   * @param isRecovered whether a takeover rewrites the entry. That may use a full disk's reserve,
-   *     since only an open log can be trimmed
+   * @param isRecovered whether the entry may use a full disk's reserve, because a takeover or a
+   *     trim needs it
    */
   @MessageType(id = 200)
   public record AppendShard(
