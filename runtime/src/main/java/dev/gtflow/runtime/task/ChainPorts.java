@@ -21,7 +21,7 @@ final class ChainPorts implements ChainEnvironment {
   private final Map<String, SinkWriter> sinkWriters = new HashMap<>();
   private final NodeServices services;
   private final String jobName;
-  private final long deploymentId;
+  private final TaskSpec spec;
   private final TaskChannels channels;
   private final InputWatermark watermark;
   private final Map<String, SourceQueue> sourceQueues = new HashMap<>();
@@ -31,7 +31,7 @@ final class ChainPorts implements ChainEnvironment {
     this.watermark = watermark;
     this.services = services;
     jobName = spec.job().name();
-    deploymentId = JobDefinitions.decodeDefinition(spec.getJobWithCode()).deploymentId();
+    this.spec = spec;
     channels = new TaskChannels(spec, services, context, this::getChannelQueue);
   }
 
@@ -100,7 +100,7 @@ final class ChainPorts implements ChainEnvironment {
 
   @Override
   public long getDeploymentId() {
-    return deploymentId;
+    return JobDefinitions.decodeDefinition(spec.getJobWithCode()).deploymentId();
   }
 
   @Override
