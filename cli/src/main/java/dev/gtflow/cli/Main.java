@@ -5,6 +5,7 @@ import dev.gtflow.cli.records.ReadCommand;
 import dev.gtflow.cli.records.RetireProducerCommand;
 import dev.gtflow.cli.records.SalvageCommand;
 import dev.gtflow.cli.records.SendCommand;
+import dev.gtflow.cli.records.SendExit;
 import dev.gtflow.cli.records.TrimCommand;
 import dev.gtflow.client.config.CommandArguments;
 import dev.gtflow.protocol.admin.AdminErrors;
@@ -77,6 +78,7 @@ public final class Main {
 
   public static void main(String[] arguments) {
     CommandArguments.exitIfUndecodable(arguments);
+    SendExit.installShutdownHook();
     System.exit(createCommandLine().execute(arguments));
   }
 

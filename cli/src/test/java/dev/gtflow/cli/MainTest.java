@@ -32,6 +32,8 @@ class MainTest {
           cluster start --data-dir DIR --nodes 2 --machines 3 | 2 | machines must be from 1 to 2, got 3
           cluster stop --data-dir DIR                        | 1 | holds no cluster
           cluster init --output-dir DIR --servers a          | 1 | is not of the form HOST:PORT
+          producers a b --idle 2d --config DIR/missing       | 1 | no such file
+          producers a b --idle 2                             | 2 | is not an age such as
           status --config DIR/missing                        | 1 | no such file
           status --config DIR/text                           | 1 | servers is required
           node --config DIR/text                             | 1 | node.id is required

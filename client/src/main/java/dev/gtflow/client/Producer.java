@@ -206,6 +206,15 @@ public final class Producer implements AutoCloseable {
     bridge.await(loop, producer::flush);
   }
 
+  /** Throws the producer's permanent failure, if any, for a caller that has nothing to send. */
+  public void throwIfFailed() {
+    synchronized (lock) {
+      if (failure != null) {
+        throw failure;
+      }
+    }
+  }
+
   /** Returns the length of the acknowledged prefix, counted from the producer id's first record. */
   public long getAcknowledgedCount() {
     return bridge.compute(loop, producer::getAcknowledgedCount);

@@ -1,5 +1,7 @@
 package dev.gtflow.client;
 
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -25,12 +27,25 @@ public final class UnsupportedInputException extends IllegalArgumentException {
           new Signature("bzip2", "BZh[1-9]1AY&SY"),
           new Signature("lz4", "\\x04\\x22\\x4D\\x18"),
           new Signature("7z", "7z\\xBC\\xAF\\x27\\x1C"),
+          new Signature("lzma", "\\x5D\\x00\\x00"),
+          new Signature("lzip", "LZIP\\x01"),
+          new Signature("compress", "\\x1F\\x9D"),
+          new Signature("snappy", "\\xFF\\x06\\x00\\x00sNaPpY"),
+          new Signature("rar", "Rar!\\x1A\\x07"),
           new Signature("tar", ".{256}\\x00ustar"),
           new Signature("an Office document", "\\xD0\\xCF\\x11\\xE0"),
           new Signature(
               "UTF-32",
               "\\xFF\\xFE\\x00\\x00|\\x00\\x00\\xFE\\xFF|(\\x00{3})?([ -\\xFF]\\x00{3}){2}"),
-          new Signature("UTF-16", "\\xFF\\xFE|\\xFE\\xFF|\\x00?([ -\\xFF]\\x00){3}"));
+          // Without a mark: ASCII anywhere, a start in Latin, Cyrillic, Hebrew or Arabic, or a
+          // short line.
+          new Signature(
+              "UTF-16",
+              "\\xFF\\xFE|\\xFE\\xFF|.*?([\\t\\r -\\xFF]\\x00){3}|.?([^\\x00][\\x00\\x04-\\x06]){3}"
+                  + "|\\x00?([^\\x00]\\x00){1,2}\\z"));
+
+  /** Text can start with these too. */
+  private static final Pattern ZLIB_HEADER = Pattern.compile("\\x78[\\x01\\x5E\\x9C\\xDA]");
 
   private final String formatName;
 
@@ -47,6 +62,13 @@ public final class UnsupportedInputException extends IllegalArgumentException {
       if (signature.pattern().matcher(prefix).lookingAt()) {
         throw new UnsupportedInputException(signature.formatName());
       }
+    }
+    if (ZLIB_HEADER.matcher(prefix).lookingAt()
+        && StandardCharsets.UTF_8
+            .newDecoder()
+            .decode(ByteBuffer.wrap(array, start, length), CharBuffer.allocate(length), false)
+            .isError()) {
+      throw new UnsupportedInputException("zlib");
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.gtflow.client;
 
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,9 +14,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -81,6 +85,25 @@ class LineSplitterTest {
 
     assertRefused(gzip.toByteArray(), "gzip");
     assertRefused(zip.toByteArray(), "zip");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"17\t2\n18\t3\n", "груз\nгруз,1\n", "Łódź,12\n", "東京,125\n", "7\n8\n"})
+  void refusesUtf16ThatDoesNotStartWithThreeLetters(String text) {
+    assertRefused(text.getBytes(UTF_16LE), "UTF-16");
+    assertRefused(text.getBytes(UTF_16BE), "UTF-16");
+  }
+
+  @Test
+  void refusesZlibAndLzmaButNotSimilarText() throws IOException {
+    assertRefused(
+        new DeflaterInputStream(new ByteArrayInputStream("a,1\n".getBytes(UTF_8))).readAllBytes(),
+        "zlib");
+    assertRefused(HexFormat.of().parseHex("5d00008000ffffffffffffffff00308b"), "lzma");
+
+    for (String line : List.of("x^2,4", "x\1y\1z\1", "truck\0001\000café")) {
+      assertThat(splitStream(line, 100)).containsExactly(line);
+    }
   }
 
   private static void assertRefused(byte[] input, String formatName) {

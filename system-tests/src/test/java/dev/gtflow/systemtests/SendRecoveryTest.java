@@ -8,9 +8,14 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -56,6 +61,52 @@ class SendRecoveryTest {
     runCommand("send fleet plans plans.txt");
     runCommand("flush fleet");
     input.assertExactOutput(sinkName -> runCommand("read fleet " + sinkName));
+  }
+
+  @Test
+  void signalAfterTheStateIsDeletedIsASuccess() throws Exception {
+    scenario.startCluster(1);
+    scenario.deployFleetJob(true);
+    Files.writeString(directory.resolve("input"), "invalid\n");
+    try (WatchService watcher = directory.getFileSystem().newWatchService()) {
+      Files.createDirectory(directory.resolve("gtflow"))
+          .register(watcher, StandardWatchEventKinds.ENTRY_DELETE);
+      Process send = startCommand("send fleet telemetry input");
+
+      assertThat(watcher.poll(2, TimeUnit.MINUTES)).isNotNull();
+      send.toHandle().destroy();
+
+      assertThat(send.waitFor()).isZero();
+    }
+  }
+
+  @Test
+  void idleFollowerFailsIfItsLinkIsRotatedOrItsIdIsRetired() throws Exception {
+    scenario.startCluster(1);
+    scenario.deployFleetJob(true);
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolve("current"),
+            Files.writeString(directory.resolve("monday"), "invalid\n"));
+    Process rotated = startCommand("send fleet telemetry current --follow");
+    Process retired = startCommand("send fleet telemetry monday --follow --producer gateway");
+    scenario.waitUntil("both lines", Scenario.PROGRESS_LIMIT, () -> countArchivedLines() == 2);
+
+    Files.move(
+        Files.createSymbolicLink(
+            directory.resolve("next"), Files.createFile(directory.resolve("tuesday"))),
+        link,
+        StandardCopyOption.ATOMIC_MOVE);
+    assertFailure(rotated, "was truncated or replaced");
+    runCommand("retire-producer fleet telemetry gateway");
+    Files.writeString(directory.resolve("monday"), "later\n", StandardOpenOption.APPEND);
+    assertFailure(retired, "is retired");
+  }
+
+  private static void assertFailure(Process process, String expectedMessage) throws Exception {
+    assertThat(process.waitFor(1, TimeUnit.MINUTES)).isTrue();
+    assertThat(process.exitValue()).isOne();
+    assertThat(process.errorReader().lines()).anyMatch(line -> line.contains(expectedMessage));
   }
 
   private void waitForMoreInput() throws Exception {

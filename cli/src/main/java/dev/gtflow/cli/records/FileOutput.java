@@ -6,6 +6,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.protocol.wire.WireReader;
+import dev.gtflow.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.Channels;
@@ -20,11 +21,12 @@ import java.util.OptionalInt;
  * cursor file, from which the next run completes an interrupted append.
  */
 final class FileOutput implements RecordOutput {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final WireFormat<Append> FORMAT = WireFormat.of(Append.class);
 
   /**
-   * The journal's header, which the lines follow.
+   * The journal's header. From version 2 on, {@link #describeFile} of the output follows it; then
+   * the lines.
    *
    * @param startCursor the cursor file's text before the append, to which alone the journal applies
    */
@@ -57,14 +59,16 @@ final class FileOutput implements RecordOutput {
     }
     WireReader reader = new WireReader(Bytes.wrap(Files.readAllBytes(journal)));
     Append append = FORMAT.read(reader);
-    FormatVersions.requireVersion(journal.toString(), append.formatVersion(), FORMAT_VERSION);
+    FormatVersions.requireVersion(journal.toString(), append.formatVersion(), 1, FORMAT_VERSION);
     if (!append.startCursor().equals(readCursorText(cursorFile))) {
       Files.delete(journal);
       return Optional.empty();
     }
+    Optional<String> description =
+        append.formatVersion() == 1 ? Optional.empty() : Optional.of(reader.readString());
     Bytes lines = reader.readRaw(reader.getRemaining());
     int writtenBytes =
-        truncateToWholeLines(append, lines)
+        truncateToWholeLines(append, description, lines)
             .orElseThrow(
                 () ->
                     new IOException(
@@ -88,7 +92,10 @@ final class FileOutput implements RecordOutput {
               cursor.encode(),
               outputPath.toString(),
               output.position());
-      DurableFiles.replaceFile(journal, FORMAT.encode(append).toArray(), lines);
+      WireWriter header = new WireWriter();
+      header.writeRaw(FORMAT.encode(append));
+      header.writeString(append.offset() == 0 ? describeFile(outputPath) : "");
+      DurableFiles.replaceFile(journal, header.toBytes().toArray(), lines);
       Channels.newOutputStream(output).write(lines);
       output.force(true);
     }
@@ -100,9 +107,16 @@ final class FileOutput implements RecordOutput {
    * Removes a cut last line, and returns how many bytes of {@code lines} the file then holds. The
    * result is empty if it holds neither all of them nor, at its end, a prefix.
    */
-  private static OptionalInt truncateToWholeLines(Append append, Bytes lines) throws IOException {
+  private static OptionalInt truncateToWholeLines(
+      Append append, Optional<String> description, Bytes lines) throws IOException {
     Path path = Path.of(append.outputPath());
     if (!Files.isRegularFile(path) || Files.size(path) < append.offset()) {
+      return OptionalInt.empty();
+    }
+    // An empty file has no content to compare, and may be what a rotation has left.
+    if (Files.size(path) == 0
+        && description.isPresent()
+        && !description.get().equals(describeFile(path))) {
       return OptionalInt.empty();
     }
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
@@ -122,6 +136,14 @@ final class FileOutput implements RecordOutput {
       file.getFD().sync();
       return OptionalInt.of(length);
     }
+  }
+
+  /** Returns text that changes if the file is replaced or written. */
+  private static String describeFile(Path path) throws IOException {
+    // A file key would include the device number, which a reboot can change.
+    return Files.exists(path)
+        ? Files.getAttribute(path, "unix:ino") + " " + Files.getLastModifiedTime(path)
+        : "";
   }
 
   private static String readCursorText(CursorFile cursorFile) throws IOException {

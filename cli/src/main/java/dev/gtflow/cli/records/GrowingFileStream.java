@@ -24,11 +24,15 @@ final class GrowingFileStream extends InputStream {
   private static final long POLL_MILLIS = 50;
   private static final int MAX_TAIL_BYTES = 4096;
 
+  /** How many quiet periods an unterminated line waits for a writer that keeps the file open. */
+  private static final int MAX_OPEN_PERIOD_COUNT = 6;
+
   private final FileInputStream input;
   private final Path path;
   private final Object fileKey;
   private final Optional<Duration> quietPeriod;
   private Runnable endAction = () -> {};
+  private Runnable pollAction = () -> {};
   private long offset;
 
   /** The last bytes read, which end at {@code offset}. */
@@ -38,7 +42,7 @@ final class GrowingFileStream extends InputStream {
    * Wraps {@code input}, which is at the start of a line of the file at {@code path}.
    *
    * @param quietPeriod how long a file with an unterminated last line must be unchanged before the
-   *     stream ends; without it, the stream never ends
+   *     stream ends, unless a process has it open for writing; without it, the stream never ends
    */
   GrowingFileStream(FileInputStream input, Path path, Optional<Duration> quietPeriod)
       throws IOException {
@@ -52,6 +56,11 @@ final class GrowingFileStream extends InputStream {
   /** Runs {@code action} once, before the stream first waits for the file to grow. */
   void runAtFirstEnd(Runnable action) {
     endAction = action;
+  }
+
+  /** Runs {@code action}, which may throw, repeatedly while the stream waits. */
+  void runWhileWaiting(Runnable action) {
+    pollAction = action;
   }
 
   @Override
@@ -71,6 +80,7 @@ final class GrowingFileStream extends InputStream {
       }
       endAction.run();
       endAction = () -> {};
+      pollAction.run();
       requireSameFile();
       LockSupport.parkNanos(MILLISECONDS.toNanos(POLL_MILLIS));
     }
@@ -91,9 +101,21 @@ final class GrowingFileStream extends InputStream {
   /** The monotonic clock bounds the wait if the modification time is in the future. */
   private boolean isQuiet(Duration period, long waitStartNanos) throws IOException {
     Instant modificationTime = readAttributes().lastModifiedTime().toInstant();
-    return (modificationTime.plus(period).isBefore(Instant.now())
-            || System.nanoTime() - waitStartNanos >= period.toNanos())
-        && input.available() == 0;
+    long waitNanos = System.nanoTime() - waitStartNanos;
+    if (!modificationTime.plus(period).isBefore(Instant.now()) && waitNanos < period.toNanos()) {
+      return false;
+    }
+    Optional<Long> writerId = FileWriters.findProcessId(path);
+    if (input.available() > 0) {
+      return false;
+    }
+    if (writerId.isPresent() && waitNanos >= MAX_OPEN_PERIOD_COUNT * period.toNanos()) {
+      throw new IOException(
+          ("the last line of %s was not sent, because it has no line end and process %s has the file open"
+                  + " for writing; end the line or close the file, then repeat this command")
+              .formatted(path, writerId.get()));
+    }
+    return writerId.isEmpty();
   }
 
   /** A file that was truncated and has grown again keeps its key, so only its content tells. */

@@ -90,7 +90,7 @@ public final class SendCommand implements Callable<Integer> {
           && isRegularFile
           && Files.isRegularFile(
               path.toFile().getCanonicalFile().toPath(), LinkOption.NOFOLLOW_LINKS)) {
-        sendUnnamedFile(client, input, path.toRealPath());
+        sendUnnamedFile(client, input, isStandardInput ? path.toRealPath() : path);
       } else {
         sendLines(
             client, producerId, isRegularFile ? watchFile(input, path) : input, producer -> {});
@@ -102,12 +102,13 @@ public final class SendCommand implements Callable<Integer> {
   /** Resumes an unfinished run of this file, unless the lines that it stored have changed. */
   private void sendUnnamedFile(GtflowClient client, FileInputStream input, Path path)
       throws IOException {
-    String inputName = String.join("\n", client.identifyJob(jobName), sourceName, path.toString());
+    String inputName =
+        String.join("\n", client.identifyJob(jobName), sourceName, path.toRealPath().toString());
     try (UnfinishedSend state =
         UnfinishedSend.lockState(UnfinishedSend.findStateDirectory(), inputName)) {
       Completion completion =
           producer -> {
-            state.markFinished();
+            SendExit.markFinished(state);
             producer.releaseId();
           };
       Optional<String> earlierId = state.findProducerId();
@@ -158,6 +159,7 @@ public final class SendCommand implements Callable<Integer> {
       if (isFollowing && input instanceof GrowingFileStream followed) {
         // Fails if the file is shorter than what the id already sent.
         followed.runAtFirstEnd(producer::flush);
+        followed.runWhileWaiting(producer::throwIfFailed);
       }
       // Lines that an earlier run stored are only compared, so they need no pacing.
       RateLimiter limiter = new RateLimiter(linesPerSecond, producer.getPreviouslyStoredCount());

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gtflow.client.RecordSplitter;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +45,22 @@ class GrowingFileStreamTest {
     splitFile(path, Optional.of(Duration.ofMillis(100)), "", StandardOpenOption.APPEND);
 
     assertThat(lines).containsExactly("bob,12");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void unterminatedLineOfAFileThatIsOpenForWritingIsNotARecord() throws IOException {
+    Path path = directory.resolve("input");
+    try (Writer writer = Files.newBufferedWriter(path)) {
+      writer.append("alice,1\nbob,12").flush();
+
+      assertThatThrownBy(
+              () ->
+                  splitFile(
+                      path, Optional.of(Duration.ofMillis(10)), "", StandardOpenOption.APPEND))
+          .hasMessageContaining("process " + ProcessHandle.current().pid() + " has the file open");
+    }
+    assertThat(lines).containsExactly("alice,1");
   }
 
   @Test

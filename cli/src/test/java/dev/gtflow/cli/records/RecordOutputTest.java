@@ -8,9 +8,11 @@ import dev.gtflow.client.Cursor;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.NonWritableChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +49,47 @@ class RecordOutputTest {
             () -> FileOutput.completeInterruptedAppend(getCursorFile(), (lines, cursor) -> {}))
         .hasMessageContaining("has changed since");
     assertThat(path).content().isEqualTo("11\n2other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rotationAfterAnInterruptedFirstAppendIsAnError(boolean isRenamed) throws IOException {
+    Path path = Files.createFile(directory.resolve("output"));
+    Files.setLastModifiedTime(path, FileTime.fromMillis(0));
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.APPEND)) {
+      Files.createDirectory(directory.resolve("cursor.tmp"));
+      assertThatThrownBy(
+              () ->
+                  new FileOutput(getCursorFile(), path, channel)
+                      .writeLines("11\n".getBytes(UTF_8), FIRST))
+          .isInstanceOf(IOException.class);
+    }
+    if (isRenamed) {
+      Files.move(path, directory.resolve("output.1"));
+    }
+    Files.writeString(path, "");
+
+    assertThatThrownBy(
+            () -> FileOutput.completeInterruptedAppend(getCursorFile(), (lines, cursor) -> {}))
+        .hasMessageContaining("has changed since");
+  }
+
+  @Test
+  void firstAppendThatWroteNothingIsCompleted() throws IOException {
+    Path path = Files.createFile(directory.resolve("output"));
+    try (FileChannel readOnly = FileChannel.open(path);
+        FileChannel channel = FileChannel.open(path, StandardOpenOption.APPEND)) {
+      assertThatThrownBy(
+              () ->
+                  new FileOutput(getCursorFile(), path, readOnly)
+                      .writeLines("11\n".getBytes(UTF_8), FIRST))
+          .isInstanceOf(NonWritableChannelException.class);
+
+      FileOutput.completeInterruptedAppend(
+          getCursorFile(), new FileOutput(getCursorFile(), path, channel));
+    }
+
+    assertThat(path).content().isEqualTo("11\n");
   }
 
   @Test
