@@ -36,6 +36,7 @@ import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.RaftPositionWitness;
 import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.identity.Incarnations;
@@ -45,6 +46,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.rpc.Messenger;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -233,6 +235,20 @@ public final class ControlPlane {
   /** Sets how the leader finds the groups of a job that will never hold keyed state again. */
   public void setRetiredGroupFinder(Function<JobInfo, List<TaskGroup>> finder) {
     retiredGroupFinder = finder;
+  }
+
+  /**
+   * Records the local tasks that are suspected of ending this process. They are suspended if that
+   * {@code isCertain}, or if one of them has recently failed on another owner too.
+   */
+  public CompletableFuture<Void> reportFatalTasks(
+      Set<TaskId> tasks, boolean isCertain, String cause) {
+    return faultPublisher.reportFatalTasks(tasks, isCertain, cause);
+  }
+
+  /** Completes once the controller has registered this run of the node. */
+  public CompletableFuture<Void> whenRegistered() {
+    return replica.waitUntil(replica::isRegistered);
   }
 
   public VoterSummary getVoters() {

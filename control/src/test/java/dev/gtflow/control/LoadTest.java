@@ -131,6 +131,29 @@ class LoadTest {
   }
 
   @Test
+  void rebalancingLeavesTasksThatHaveStoppedRunning() {
+    TestNode restarted = cluster.listFollowers().get(0);
+    restarted.getProcess().kill();
+    cluster.waitUntilOwned(job, cluster.listNodesExcept(restarted));
+    reportLoads(cluster, owner -> createLoad(owner, 300, 100, 0));
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    cluster.nodes.forEach(
+        node ->
+            node.getControl()
+                .setHealthSources(() -> CompletableFuture.completedFuture(true), List::of));
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    List<Long> epochs = cluster.listEpochs(job);
+
+    restarted.startProcess();
+    cluster.simulator.runFor(Duration.ofMinutes(2));
+
+    assertThat(cluster.listEpochs(job)).isEqualTo(epochs);
+    reportLoads(cluster, owner -> createLoad(owner, 300, 100, 0));
+    cluster.simulator.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.listTaskCounts()).containsOnly(2);
+  }
+
+  @Test
   void heavyTaskIsNoEvidenceAgainstItsNode() {
     reportLoads(
         cluster,

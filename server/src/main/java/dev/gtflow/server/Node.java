@@ -157,8 +157,13 @@ public final class Node {
         settings.control().role() == NodeRole.WORKER
             ? identity.startWorker()
             : identity.startServer(storage);
+    // Other nodes may need this one for the cluster time, even if its journals never start.
+    CompletableFuture<Void> timeKnown =
+        control
+            .whenRegistered()
+            .thenComposeAsync(registered -> clockService.start(), services.getMainLoop());
     return registration
-        .thenComposeAsync(registered -> clockService.start(), services.getMainLoop())
+        .thenCompose(registered -> timeKnown)
         .thenRunAsync(
             () -> {
               selfCheck.start(settings.control().role());

@@ -2,11 +2,20 @@ package dev.gtflow.server;
 
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.Compression;
+import dev.gtflow.runtime.guard.ExitSuspects;
 import dev.gtflow.runtime.guard.HeapWatchdog;
+import dev.gtflow.runtime.guard.JobThread;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +27,22 @@ final class NodeJvm {
   private static final NonBlockingOutput OUTPUT = new NonBlockingOutput(System.out);
   private static final NonBlockingOutput ERRORS = new NonBlockingOutput(System.err);
 
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+  private static final long RESERVE_BYTES =
+      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
+
+  /** Released when the heap is full, so that the suspects can still be reported. */
+  private static final AtomicReference<byte[]> RESERVE = new AtomicReference<>();
+
+  private static volatile BiFunction<ExitSuspects, String, CompletableFuture<Void>>
+      suspectReporter = (suspects, cause) -> CompletableFuture.completedFuture(null);
+
   private NodeJvm() {}
+
+  static void setSuspectReporter(
+      BiFunction<ExitSuspects, String, CompletableFuture<Void>> reporter) {
+    suspectReporter = reporter;
+  }
 
   static void prepareJvm() throws IOException {
     System.setOut(new PrintStream(OUTPUT, true, StandardCharsets.UTF_8));
@@ -26,13 +50,18 @@ final class NodeJvm {
     Runtime.getRuntime().addShutdownHook(new Thread(NodeJvm::flushLogs, "gtflow-flush"));
     loadCompression();
     HeapPretoucher.touchHeap();
+    RESERVE.set(new byte[(int) RESERVE_BYTES]);
     HeapWatchdog.startWatching(NodeJvm::haltJvm);
   }
 
   /** Logs {@code cause}, and exits with status 1 without running shutdown hooks. */
   static void haltJvm(Throwable cause) {
     try {
+      RESERVE.set(null);
       LOG.error("stopping the node: {}", cause.getMessage(), cause);
+      if (cause instanceof OutOfMemoryError || cause.getCause() instanceof OutOfMemoryError) {
+        reportSuspects(ExitSuspects.ofFullHeap(), "the heap was full");
+      }
       ERRORS.awaitWritten(LOG_TIMEOUT);
     } finally {
       Runtime.getRuntime().halt(1);
@@ -44,7 +73,8 @@ final class NodeJvm {
    * restarts the node. Job code can still reach {@link System#exit} by reflection.
    */
   static void haltUnlessSignaled() {
-    for (StackTraceElement[] stack : Thread.getAllStackTraces().values()) {
+    for (Map.Entry<Thread, StackTraceElement[]> thread : Thread.getAllStackTraces().entrySet()) {
+      StackTraceElement[] stack = thread.getValue();
       if (Stream.of(stack)
           .anyMatch(
               frame ->
@@ -52,6 +82,7 @@ final class NodeJvm {
                       && frame.getMethodName().equals("exit"))) {
         Throwable cause = new IllegalStateException("job code called System.exit");
         cause.setStackTrace(stack);
+        reportSuspects(ExitSuspects.ofThread(thread.getKey()), "it called System.exit");
         haltJvm(cause);
       }
     }
@@ -60,6 +91,18 @@ final class NodeJvm {
   static void flushLogs() {
     OUTPUT.awaitWritten(LOG_TIMEOUT);
     ERRORS.awaitWritten(LOG_TIMEOUT);
+  }
+
+  /** Blocks the failed thread, so a main loop that has failed itself does nothing more. */
+  private static void reportSuspects(ExitSuspects suspects, String cause) {
+    JobThread.blockAllTasks();
+    try {
+      suspectReporter.apply(suspects, cause).get(REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.warn("cannot report the suspected tasks {}: {}", suspects.tasks(), e.toString());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** The JVM never repeats a failed class initialization, so it must not wait for the first use. */

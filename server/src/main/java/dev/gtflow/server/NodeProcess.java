@@ -12,6 +12,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.TlsSettings;
+import dev.gtflow.runtime.guard.ExitSuspects;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.server.artifact.JobClassLoader;
 import dev.gtflow.server.http.DashboardFiles;
@@ -92,6 +93,7 @@ public final class NodeProcess {
   private void serveRequests(Runnable onReady) throws IOException {
     LOG.info("{} is starting, and waits for a majority of the servers", config);
     CompletableFuture<Void> started = callOnMainLoop(node::start);
+    NodeJvm.setSuspectReporter(this::reportSuspects);
     registerProcessMetrics();
     try (HttpServer http = createHttpServer()) {
       http.bind(new Peer(config.listenHost(), config.httpPort()), environment.getSocketLoop());
@@ -118,6 +120,19 @@ public final class NodeProcess {
       ended.join();
       Runtime.getRuntime().removeShutdownHook(drainOnTermination);
     }
+  }
+
+  private CompletableFuture<Void> reportSuspects(ExitSuspects suspects, String exitCause) {
+    String cause =
+        "job code %s node %s: %s"
+            .formatted(
+                suspects.isCertain()
+                    ? "has ended"
+                    : "is suspected of ending an earlier owner, and then",
+                config.nodeId(),
+                exitCause);
+    return callOnMainLoop(
+        () -> node.getControl().reportFatalTasks(suspects.tasks(), suspects.isCertain(), cause));
   }
 
   private void haltNode(Throwable cause) {

@@ -149,6 +149,11 @@ public final class ReachabilityTracker implements FailureReporter {
   }
 
   @Override
+  public void reportSuspension(TaskId task, long epoch, String cause) {
+    Futures.reportFailure(faults.reportSuspension(task, epoch, cause));
+  }
+
+  @Override
   public void requestNewEpoch(TaskId task, long epoch) {
     jobs.restartTask(task, epoch);
   }

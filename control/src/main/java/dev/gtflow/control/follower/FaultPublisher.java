@@ -5,6 +5,8 @@ import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Futures;
+import dev.gtflow.protocol.wire.FormatLevel;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -58,6 +60,40 @@ public final class FaultPublisher {
             onRecurrence.run();
           }
         });
+  }
+
+  /** See {@code FailureReporter.reportSuspension}. */
+  public CompletableFuture<?> reportSuspension(TaskId task, long epoch, String cause) {
+    return replica.getFeatureLevel() < FormatLevel.V3
+        ? CompletableFuture.completedFuture(null)
+        : client.submitChange(new Change.SuspendTask(task, epoch, cause));
+  }
+
+  /** See {@code ControlPlane.reportFatalTasks}. */
+  public CompletableFuture<Void> reportFatalTasks(
+      Set<TaskId> tasks, boolean isCertain, String cause) {
+    long nowMillis = context.environment().getWallClockMillis();
+    boolean mustSuspend =
+        isCertain
+            || tasks.stream()
+                .anyMatch(
+                    task ->
+                        replica.getMetadata().getHealthTable().hasRecentFailure(task, nowMillis));
+    return CompletableFuture.allOf(
+        replica.getLocalAssignments().stream()
+            .filter(owner -> tasks.contains(owner.task()))
+            .map(
+                owner ->
+                    mustSuspend
+                        ? reportSuspension(owner.task(), owner.epoch(), cause)
+                        : client.submitChange(
+                            new Change.FailTask(
+                                owner.task(),
+                                owner.epoch(),
+                                owner.nodeId(),
+                                /* isNodeFault= */ false,
+                                nowMillis)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private void publishFault() {

@@ -157,6 +157,11 @@ final class HealthMonitor {
     return slowNodes.getCapacity(nodeId);
   }
 
+  /** A move would make the task run its failing or blocking code again. */
+  boolean isInterrupted(Metadata draft, TaskId task) {
+    return draft.getJobTable().findAssignment(task).filter(loads::isInterrupted).isPresent();
+  }
+
   int getBusyPermille(TaskId task) {
     return loads.getBusyPermille(task);
   }

@@ -5,6 +5,7 @@ import dev.gtflow.control.follower.LeaderInput;
 import dev.gtflow.control.metadata.HealthTable;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import java.util.Collection;
@@ -159,6 +160,16 @@ final class LoadTable {
   boolean isHeavy(TaskLoad load) {
     return load.busyPermille() > Tuning.HEAVY_TASK_PERMILLE
         || load.inputBytesPerSecond() > 2 * getGroupLoad(load).inputBytesPerSecond();
+  }
+
+  /** Returns whether the task ran on its owner, but is now suspended, blocked or restoring. */
+  boolean isInterrupted(TaskAssignment owner) {
+    TaskEntry entry = tasks.get(owner.task());
+    LeaderInput.Load report = nodeLoads.get(owner.nodeId());
+    return entry != null
+        && report != null
+        && entry.nodeId().equals(owner.nodeId())
+        && report.tasks().stream().noneMatch(load -> load.task().equals(owner.task()));
   }
 
   int getBusyPermille(TaskId task) {

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 
@@ -121,7 +122,7 @@ final class Placement {
   }
 
   /** Makes up to {@code maxMoveCount} moves to healthy nodes, each of which evens the load. */
-  void rebalanceTasks(int maxMoveCount) {
+  void rebalanceTasks(int maxMoveCount, Predicate<TaskId> isPinned) {
     List<NodeLoad> targets =
         loads.values().stream().filter(load -> load.condition == Condition.HEALTHY).toList();
     int remainingCount = targets.isEmpty() ? 0 : maxMoveCount;
@@ -130,7 +131,7 @@ final class Placement {
       Group group = groups.get(index);
       countGroupTasks(group);
       while (remainingCount > 0
-          && rebalanceTask(group, Collections.min(targets, NodeLoad.BEST_TARGET_FIRST))) {
+          && rebalanceTask(group, Collections.min(targets, NodeLoad.BEST_TARGET_FIRST), isPinned)) {
         remainingCount--;
       }
     }
@@ -234,14 +235,15 @@ final class Placement {
     return Tuning.MAX_FAILOVER_SHARES * ((taskCount + loads.size() - 1) / loads.size());
   }
 
-  private boolean rebalanceTask(Group group, NodeLoad target) {
+  private boolean rebalanceTask(Group group, NodeLoad target, Predicate<TaskId> isPinned) {
     Optional<TaskId> heaviest =
         group.tasks().stream()
             .filter(
                 task ->
                     owners.containsKey(task)
                         && target.staysLighterThan(owners.get(task), group.kind())
-                        && target.hasRoomFor(getStateBytes(task)))
+                        && target.hasRoomFor(getStateBytes(task))
+                        && !isPinned.test(task))
             .max(
                 Comparator.comparing(
                         (TaskId task) -> requireNonNull(owners.get(task)), NodeLoad.LIGHTEST_FIRST)

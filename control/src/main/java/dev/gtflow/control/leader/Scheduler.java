@@ -48,7 +48,8 @@ final class Scheduler {
       rebalanceDeadlineNanos = Long.MAX_VALUE;
       boolean isSparse = context.replica().getServers().size() >= Timeouts.MIN_SPARSE_SERVER_COUNT;
       placement.rebalanceTasks(
-          isSparse ? Math.min(stepMoveCount, Tuning.MAX_SPARSE_MOVE_COUNT) : stepMoveCount);
+          isSparse ? Math.min(stepMoveCount, Tuning.MAX_SPARSE_MOVE_COUNT) : stepMoveCount,
+          task -> health.isInterrupted(draft, task));
     }
     Map<TaskId, String> moves =
         preparer.selectDueMoves(

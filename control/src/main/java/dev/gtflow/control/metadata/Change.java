@@ -61,4 +61,8 @@ public sealed interface Change {
   @Tag(30)
   record FailTask(TaskId task, long epoch, String nodeId, boolean isNodeFault, long timeMillis)
       implements Change {}
+
+  /** See {@code FailureReporter.reportSuspension}. It needs format level 3. */
+  @Tag(31)
+  record SuspendTask(TaskId task, long epoch, String cause) implements Change {}
 }

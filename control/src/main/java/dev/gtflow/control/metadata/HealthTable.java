@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,23 +19,33 @@ public final class HealthTable {
 
   private static final long RECURRENCE_MILLIS = MINUTES.toMillis(10);
 
+  /** Further causes are shortened, so that a snapshot fits in one frame. */
+  private static final int MAX_FULL_CAUSE_COUNT = 256;
+
+  private static final int SHORT_CAUSE_LENGTH = 80;
+
   record Snapshot(
-      Map<String, String> slowNodes, Map<TaskId, Long> stateBytes, List<Change.FailTask> failures) {
-    static final Snapshot EMPTY = new Snapshot(Map.of(), Map.of(), List.of());
+      Map<String, String> slowNodes,
+      Map<TaskId, Long> stateBytes,
+      List<Change.FailTask> failures,
+      @Since(FormatLevel.V3) Map<TaskId, String> suspensionCauses) {
+    static final Snapshot EMPTY = new Snapshot(Map.of(), Map.of(), List.of(), Map.of());
   }
 
   private final Map<String, String> slowNodes;
   private final Map<TaskId, Long> stateBytes;
+  private final Map<TaskId, String> suspensionCauses;
   private final Map<TaskId, Change.FailTask> failures = new LinkedHashMap<>();
 
   HealthTable(Snapshot snapshot) {
     slowNodes = new LinkedHashMap<>(snapshot.slowNodes());
     stateBytes = new LinkedHashMap<>(snapshot.stateBytes());
+    suspensionCauses = new LinkedHashMap<>(snapshot.suspensionCauses());
     snapshot.failures().forEach(failure -> failures.put(failure.task(), failure));
   }
 
   Snapshot toSnapshot() {
-    return new Snapshot(slowNodes, stateBytes, List.copyOf(failures.values()));
+    return new Snapshot(slowNodes, stateBytes, List.copyOf(failures.values()), suspensionCauses);
   }
 
   /** Returns the cause for each node that was slow, and has not passed a test since. */
@@ -52,6 +64,31 @@ public final class HealthTable {
         .filter(failure -> failure.epoch() == owner.epoch());
   }
 
+  /** Returns whether the task has failed on a healthy node shortly before {@code timeMillis}. */
+  public boolean hasRecentFailure(TaskId task, long timeMillis) {
+    Change.FailTask failure = failures.get(task);
+    return failure != null
+        && !failure.isNodeFault()
+        && timeMillis - failure.timeMillis() <= RECURRENCE_MILLIS;
+  }
+
+  Optional<String> findSuspensionCause(TaskId task) {
+    return Optional.ofNullable(suspensionCauses.get(task));
+  }
+
+  Outcome suspendTask(Change.SuspendTask suspension) {
+    String cause = suspension.cause();
+    boolean isShortened =
+        suspensionCauses.size() >= MAX_FULL_CAUSE_COUNT && cause.length() > SHORT_CAUSE_LENGTH;
+    suspensionCauses.putIfAbsent(
+        suspension.task(), isShortened ? cause.substring(0, SHORT_CAUSE_LENGTH) + "..." : cause);
+    return Outcome.SUCCESS;
+  }
+
+  void resumeTask(TaskId task) {
+    suspensionCauses.remove(task);
+  }
+
   void setSlowness(Command.SetSlowness command) {
     if (command.cause().isEmpty()) {
       slowNodes.remove(command.nodeId());
@@ -66,12 +103,12 @@ public final class HealthTable {
 
   /** Refuses a failure that has recurred on a second healthy node, or on the only one. */
   Outcome failTask(Change.FailTask failure) {
+    boolean isRecent = hasRecentFailure(failure.task(), failure.timeMillis());
     Change.FailTask previous = failures.put(failure.task(), failure);
     // The next epoch runs on the same node only if no other can take it.
     if (previous == null
-        || previous.isNodeFault()
+        || !isRecent
         || failure.isNodeFault()
-        || failure.timeMillis() - previous.timeMillis() > RECURRENCE_MILLIS
         || (previous.nodeId().equals(failure.nodeId()) && previous.epoch() + 1 < failure.epoch())) {
       return Outcome.SUCCESS;
     }
@@ -86,5 +123,6 @@ public final class HealthTable {
     slowNodes.keySet().removeIf(nodeId -> nodes.findNode(nodeId).isEmpty());
     stateBytes.keySet().removeIf(jobs::isDeleted);
     failures.keySet().removeIf(jobs::isDeleted);
+    suspensionCauses.keySet().removeIf(jobs::isDeleted);
   }
 }

@@ -289,7 +289,15 @@ public final class Metadata {
     } else if (change instanceof Change.CreateJob create) {
       return jobs.createJob(create);
     } else if (change instanceof Change.UpdateJob update) {
-      return jobs.updateJob(update);
+      Outcome outcome = jobs.updateJob(update);
+      if (outcome.isSuccess() && update.restartTasks()) {
+        update.job().listTasks().forEach(health::resumeTask);
+      }
+      return outcome;
+    } else if (change instanceof Change.SuspendTask suspension) {
+      return jobs.isCurrentEpoch(suspension.task(), suspension.epoch())
+          ? health.suspendTask(suspension)
+          : Outcome.SUCCESS;
     } else if (change instanceof Change.DeleteJob delete) {
       return jobs.deleteJob(delete);
     } else if (change instanceof Change.FailTask failure) {
@@ -299,6 +307,9 @@ public final class Metadata {
     } else if (change instanceof Change.SetFault fault) {
       return nodes.setFault(fault);
     } else if (change instanceof Change.RestartTask restart) {
+      if (jobs.isCurrentEpoch(restart.task(), restart.epoch())) {
+        health.resumeTask(restart.task());
+      }
       return jobs.restartTask(restart);
     } else if (change instanceof Change.RaiseEpochs raise) {
       return jobs.raiseEpochs(raise);

@@ -249,6 +249,11 @@ public final class Replica implements ClusterView {
   }
 
   @Override
+  public Optional<String> findSuspensionCause(TaskId task) {
+    return metadata.getHealthTable().findSuspensionCause(task);
+  }
+
+  @Override
   public StripeGroups getStripeGroups() {
     return metadata.getStripeGroups();
   }

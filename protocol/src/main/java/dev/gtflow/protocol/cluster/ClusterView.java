@@ -59,6 +59,11 @@ public interface ClusterView {
     return 0;
   }
 
+  /** Returns why no owner may run the task's job code until the task is restarted. */
+  default Optional<String> findSuspensionCause(TaskId task) {
+    return Optional.empty();
+  }
+
   default StripeGroups getStripeGroups() {
     return StripeGroups.EMPTY;
   }

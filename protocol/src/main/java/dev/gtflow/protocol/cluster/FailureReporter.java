@@ -19,6 +19,9 @@ public interface FailureReporter {
     onRecurrence.run();
   }
 
+  /** Records that job code has suspended a local task, so that later owners keep it suspended. */
+  default void reportSuspension(TaskId task, long epoch, String cause) {}
+
   /** Restarts a local task on this node, if {@code epoch} is still its current one. */
   void requestNewEpoch(TaskId task, long epoch);
 

@@ -23,6 +23,7 @@ public final class HeapWatchdog {
   /** One call may retain this part of the heap that was free when it was first seen. */
   private static final double MAX_RETAINED_FRACTION = 0.25;
 
+  private static final double MAX_DEFINITION_FRACTION = 0.5;
   private static final double EXHAUSTED_FRACTION = 0.97;
 
   /** The heap in use and the thread's allocated bytes, at the first collection during a call. */
@@ -44,13 +45,10 @@ public final class HeapWatchdog {
    * @param haltHandler runs if a full collection frees too little. Any thread may then have lost an
    *     {@link OutOfMemoryError} in a future
    */
-  @SuppressWarnings("deprecation") // Thread.threadId needs Java 19.
   public static void startWatching(Consumer<Throwable> haltHandler) {
-    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
     HeapWatchdog watchdog =
-        new HeapWatchdog(
-            Runtime.getRuntime().maxMemory(),
-            thread -> threads.getThreadAllocatedBytes(thread.getId()));
+        new HeapWatchdog(Runtime.getRuntime().maxMemory(), HeapWatchdog::getAllocatedBytes);
     List<String> heapPools =
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP)
@@ -66,12 +64,22 @@ public final class HeapWatchdog {
     }
   }
 
+  @SuppressWarnings("deprecation") // Thread.threadId needs Java 19.
+  static long getAllocatedBytes(Thread thread) {
+    return ((ThreadMXBean) ManagementFactory.getThreadMXBean())
+        .getThreadAllocatedBytes(thread.getId());
+  }
+
   /**
    * A thread is blamed only for growth that its own allocations during the same call can explain.
    */
   void checkThreads(long usedBytes) {
     Map<JobThread, Baseline> current = new HashMap<>();
     for (JobThread thread : JobThread.listThreads()) {
+      if (usedBytes < maxHeapBytes / 2) {
+        thread.settledAllocatedBytes = allocatedBytesOf.applyAsLong(thread.getThread());
+        thread.wasAborted = thread.findAbortReason().isPresent();
+      }
       long callId = thread.getCallId();
       if (callId == 0) {
         continue;
@@ -86,7 +94,8 @@ public final class HeapWatchdog {
           Math.min(usedBytes - baseline.usedBytes(), allocatedBytes - baseline.allocatedBytes());
       // Old garbage counts as used, so the free part alone can be arbitrarily small.
       long freeBytes = Math.max(maxHeapBytes - baseline.usedBytes(), maxHeapBytes / 2);
-      if (retainedBytes > MAX_RETAINED_FRACTION * (double) freeBytes) {
+      double maxFraction = thread.isDefiningJob ? MAX_DEFINITION_FRACTION : MAX_RETAINED_FRACTION;
+      if (retainedBytes > maxFraction * (double) freeBytes) {
         thread.abortCall(
             callId,
             "job code has filled %d MiB of the heap of %d MiB without returning"
@@ -117,6 +126,7 @@ public final class HeapWatchdog {
             .sum();
     boolean isFullCollection = collection.getGcAction().contains("major");
     if (isFullCollection && usedBytes > EXHAUSTED_FRACTION * (double) maxHeapBytes) {
+      checkThreads(usedBytes);
       haltHandler.accept(
           new OutOfMemoryError("the heap of " + (maxHeapBytes >> 20) + " MiB is full"));
     } else if (usedBytes > 0) {

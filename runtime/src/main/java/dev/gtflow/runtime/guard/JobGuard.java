@@ -4,6 +4,7 @@ import java.util.Optional;
 
 /** The checks that a node inserts into a job's classes. They catch mistakes, and are no sandbox. */
 public final class JobGuard {
+  private static final int ARRAY_HEADER_BYTES = 16;
   private static final long MAX_ARRAY_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   private JobGuard() {}
@@ -21,6 +22,25 @@ public final class JobGuard {
       throw createArrayError((long) length * elementBytes);
     }
     return length;
+  }
+
+  /** Runs before a multidimensional array is created, and returns {@code lengths}. */
+  public static int[] checkArrayLengths(int[] lengths, int elementBytes) {
+    // The product can exceed a long.
+    double arrayCount = 1;
+    double byteCount = 0;
+    for (int index = 0; index < lengths.length; index++) {
+      double length = Math.max(0, lengths[index]);
+      byteCount +=
+          arrayCount
+              * (ARRAY_HEADER_BYTES
+                  + length * (index == lengths.length - 1 ? elementBytes : Integer.BYTES));
+      arrayCount *= length;
+    }
+    if (byteCount > (double) MAX_ARRAY_BYTES) {
+      throw createArrayError((long) byteCount);
+    }
+    return lengths;
   }
 
   /** Replaces {@link System#exit}. */

@@ -1,9 +1,11 @@
 package dev.gtflow.runtime.guard;
 
+import dev.gtflow.protocol.cluster.TaskId;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link HeapWatchdog} knows of one thread that runs job code. */
@@ -13,7 +15,20 @@ public final class JobThread {
 
   private static final Map<Thread, JobThread> THREADS = new ConcurrentHashMap<>();
 
+  private static volatile boolean isProcessEnding;
+
   private final Thread thread;
+
+  /** Null if the thread runs no task. */
+  volatile @Nullable TaskId task;
+
+  volatile boolean isDefiningJob;
+
+  /** The thread's allocated bytes at the last collection that left half of the heap free. */
+  volatile long settledAllocatedBytes;
+
+  /** Whether a call was aborted since that collection. */
+  volatile boolean wasAborted;
 
   /** Counts entries into and exits from job code, so it is odd inside. */
   private long transitionCount;
@@ -30,6 +45,26 @@ public final class JobThread {
       THREADS.keySet().removeIf(other -> !other.isAlive());
     }
     THREADS.computeIfAbsent(Thread.currentThread(), JobThread::new).setInside(true);
+  }
+
+  /** Like {@link #enterJobCode}, for code that builds a job and may load large tables. */
+  public static void enterJobDefinition() {
+    enterJobCode();
+    findCurrent().orElseThrow().isDefiningJob = true;
+  }
+
+  /** Like {@link #enterJobCode}, on the thread of {@code task}. */
+  public static void enterTaskCode(TaskId task) {
+    while (isProcessEnding) {
+      LockSupport.park();
+    }
+    enterJobCode();
+    findCurrent().orElseThrow().task = task;
+  }
+
+  /** Blocks every task at its next call, so that the rest of the heap remains for the main loop. */
+  public static void blockAllTasks() {
+    isProcessEnding = true;
   }
 
   public static void leaveJobCode() {
@@ -61,6 +96,7 @@ public final class JobThread {
   synchronized void abortCall(long callId, String reason) {
     if (callId == transitionCount && abortReason == null) {
       abortReason = reason;
+      wasAborted = true;
       addAbortCount(1);
     }
   }

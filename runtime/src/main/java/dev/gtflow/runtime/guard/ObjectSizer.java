@@ -1,8 +1,12 @@
 package dev.gtflow.runtime.guard;
 
+import java.io.ByteArrayOutputStream;
+import java.io.StringWriter;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.math.BigInteger;
+import java.nio.Buffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +17,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,23 +40,28 @@ final class ObjectSizer {
   private final Map<Class<?>, List<Field>> fieldsByClass = new HashMap<>();
   private final Deque<Iterator<?>> pending = new ArrayDeque<>();
 
-  private ObjectSizer(long limitBytes) {
+  /** Creates a sizer that counts each object once, over all its measurements. */
+  ObjectSizer(long limitBytes) {
     hashCount = (int) Math.min(MAX_HASH_COUNT, 1 + limitBytes / Byte.SIZE);
     visitedHashes = new BitSet(hashCount);
   }
 
-  static boolean exceedsLimit(Object root, long limitBytes) {
-    ObjectSizer sizer = new ObjectSizer(limitBytes);
-    long byteCount = sizer.visitObject(root);
-    while (byteCount <= limitBytes && !sizer.pending.isEmpty()) {
-      Iterator<?> references = sizer.pending.getFirst();
+  /**
+   * Returns the size of the objects that are new to this sizer, and stops beyond {@code
+   * limitBytes}.
+   */
+  long measureBytes(Object root, long limitBytes) {
+    long byteCount = visitObject(root);
+    while (byteCount <= limitBytes && !pending.isEmpty()) {
+      Iterator<?> references = pending.getFirst();
       Object next = references.next();
       if (!references.hasNext()) {
-        sizer.pending.pop();
+        pending.pop();
       }
-      byteCount += sizer.visitObject(next);
+      byteCount += visitObject(next);
     }
-    return byteCount > limitBytes;
+    pending.clear();
+    return byteCount;
   }
 
   /** Queues the object's references, and returns its own size, or 0 if it has been visited. */
@@ -84,6 +96,29 @@ final class ObjectSizer {
       return (long) map.size() * MAP_ENTRY_BYTES
           + queueReferences(map.keySet().toArray())
           + queueReferences(map.values().toArray());
+    }
+    return visitJdkObject(object);
+  }
+
+  private long visitJdkObject(Object object) {
+    if (object instanceof StringBuilder text) {
+      return text.capacity();
+    } else if (object instanceof StringBuffer text) {
+      return text.capacity();
+    } else if (object instanceof ByteArrayOutputStream stream) {
+      return stream.size();
+    } else if (object instanceof BitSet bits) {
+      return bits.size() / Byte.SIZE;
+    } else if (object instanceof BigInteger number) {
+      return number.bitLength() / Byte.SIZE;
+    } else if (object instanceof StringWriter writer) {
+      return visitObject(writer.getBuffer());
+    } else if (object instanceof Buffer buffer && buffer.hasArray()) {
+      return visitObject(buffer.array());
+    } else if (object instanceof AtomicReference<?> reference) {
+      return queueReferences(Stream.ofNullable(reference.get()).toArray());
+    } else if (object instanceof Optional<?> optional) {
+      return queueReferences(optional.stream().toArray());
     }
     return object instanceof CharSequence text ? text.length() : 0;
   }

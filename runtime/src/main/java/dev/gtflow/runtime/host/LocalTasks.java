@@ -39,6 +39,11 @@ final class LocalTasks implements TaskRouter {
     handles.put(handle.getSpec().id(), handle);
     backlogsByJob.computeIfAbsent(
         handle.getSpec().id().jobId(), jobId -> new ProducerBacklog(mainLoop::nowNanos));
+    handle
+        .getServices()
+        .cluster()
+        .findSuspensionCause(handle.getSpec().id())
+        .ifPresent(handle::suspend);
     blockedTasks.suspendIfReplacement(handle);
   }
 

@@ -214,6 +214,12 @@ final class TaskResources implements HostPort {
     }
   }
 
+  @Override
+  public void reportSuspension(String cause) {
+    mainLoop.checkCurrentThread();
+    services.failureReporter().reportSuspension(spec.id(), spec.epoch(), cause);
+  }
+
   /** Completes when the task may open logs. */
   private CompletableFuture<?> whenOwner() {
     return follower == null ? CompletableFuture.completedFuture(null) : follower.getOwnedLog();

@@ -91,7 +91,7 @@ public final class TaskMonitor {
   }
 
   public void enterUserCode(long nowNanos) {
-    JobThread.enterJobCode();
+    JobThread.enterTaskCode(spec.id());
     userCodeStartNanos = nowNanos;
   }
 

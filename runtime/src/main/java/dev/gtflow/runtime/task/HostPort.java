@@ -57,4 +57,7 @@ public interface HostPort {
    * Has the task restarted on another node, or runs {@code onRecurrence} if it failed there too.
    */
   void reportFailure(boolean isNodeFault, Runnable onRecurrence);
+
+  /** Keeps the task suspended if it moves to another node. */
+  void reportSuspension(String cause);
 }

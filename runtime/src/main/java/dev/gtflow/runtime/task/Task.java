@@ -60,6 +60,7 @@ public final class Task implements TaskContext, ChannelContext {
   private final HostPort host;
   private final TaskLifecycle lifecycle = new TaskLifecycle();
   private final TaskLoop loop;
+  private final TaskFailureHandler failures;
   private final SpillFile spillFile;
   private final TaskMonitor monitor;
   private final ChainPorts ports;
@@ -91,6 +92,7 @@ public final class Task implements TaskContext, ChannelContext {
     this.phase = phase;
     EventLoop thread = services.environment().createLoop(spec.getLoopName());
     loop = new TaskLoop(thread, services.getMainLoop(), this::makeProgress);
+    failures = new TaskFailureHandler(spec.id(), lifecycle, loop, host, this::reportSuspension);
     spillFile = new SpillFile(services.environment().getDisk(), spillPath);
     monitor = new TaskMonitor(spec, spillFile, loop.nowNanos());
     ports =
@@ -119,7 +121,7 @@ public final class Task implements TaskContext, ChannelContext {
         .whenComplete(
             (ignored, failure) -> {
               if (failure != null) {
-                handleFailure("restore failed", failure);
+                failures.handleFailure("restore failed", failure);
                 // A partly restored task would show readers and peers less than was committed.
                 closeComponents();
               }
@@ -536,32 +538,11 @@ public final class Task implements TaskContext, ChannelContext {
       // Any loop of this process may have been affected.
       throw e;
     } catch (StageFailure e) {
-      handleFailure("job code failed", e);
+      failures.handleFailure("job code failed", e);
     } catch (Throwable e) {
-      handleFailure("the task failed outside its stages", e);
+      failures.handleFailure("the task failed outside its stages", e);
     }
     monitor.leaveUserCode();
-  }
-
-  private void handleFailure(String summary, Throwable failure) {
-    LOG.error("task {}: {}", spec.id(), summary, failure);
-    String cause =
-        summary
-            + ": "
-            + (failure instanceof StageFailure ? failure : RequestException.from(failure))
-                .getMessage();
-    FailureOrigin origin = FailureOrigin.classifyFailure(failure);
-    if (origin == FailureOrigin.JOB) {
-      suspend(cause);
-    } else if (lifecycle.tryStartMove(cause)) {
-      Runnable onRecurrence =
-          () -> {
-            lifecycle.suspendInsteadOfMoving(cause);
-            reportSuspension(cause);
-          };
-      executeOnMainLoop(
-          () -> host.reportFailure(origin == FailureOrigin.NODE, () -> loop.execute(onRecurrence)));
-    }
   }
 
   private Optional<String> findStallCause() {

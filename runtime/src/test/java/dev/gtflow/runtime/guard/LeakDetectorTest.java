@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -21,7 +25,8 @@ class LeakDetectorTest {
   private static final List<String> STATIC_TEXTS = new ArrayList<>();
 
   private final HeapWatchdog watchdog = new HeapWatchdog(10 << 20, thread -> 0);
-  private final LeakDetector detector = new LeakDetector(() -> 0);
+  private final ClassLoader jobClassLoader = new ClassLoader() {};
+  private final LeakDetector detector = new LeakDetector(() -> 0, jobClassLoader);
 
   @AfterEach
   void clearLimit() {
@@ -64,6 +69,38 @@ class LeakDetectorTest {
     watchdog.publishLimit(9 << 20, /* isFullCollection= */ true);
 
     assertThatCode(() -> checkOperator(operator)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void sumsTheTasksOfOneJobAndCountsTheirSharedTableOnce() {
+    byte[] sharedTable = new byte[1 << 20];
+    watchdog.publishLimit(8 << 20, /* isFullCollection= */ true);
+    Consumer<ClassLoader> taskChecker =
+        loader ->
+            new LeakDetector(() -> 0, loader)
+                .checkOperators(
+                    Map.of("apply", List.of(sharedTable, new byte[900_000])),
+                    IllegalStateException::new);
+
+    IntStream.range(0, 3).forEach(index -> taskChecker.accept(jobClassLoader));
+    taskChecker.accept(new ClassLoader() {});
+
+    assertThatThrownBy(() -> taskChecker.accept(jobClassLoader))
+        .hasCauseInstanceOf(JobLimitError.class);
+    assertThatThrownBy(() -> checkOperator("small")).hasCauseInstanceOf(JobLimitError.class);
+    assertThatCode(() -> taskChecker.accept(jobClassLoader)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void countsTheBuffersOfJdkObjects() {
+    List<Object> operator =
+        List.of(
+            new StringBuilder(1 << 20),
+            ByteBuffer.allocate(1 << 20),
+            new AtomicReference<>(Optional.of(new byte[1 << 20])));
+    watchdog.publishLimit(7 << 20, /* isFullCollection= */ true);
+
+    assertThatThrownBy(() -> checkOperator(operator)).hasCauseInstanceOf(JobLimitError.class);
   }
 
   private void checkOperator(Object operator) {

@@ -5,6 +5,7 @@ import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.FindJob;
+import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
@@ -61,7 +62,8 @@ final class JobLifecycle {
   private CompletableFuture<JobInfo> setState(FindJob.JobVersion expected, JobState state) {
     JobInfo job = context.getJob(expected);
     if (job.state() == state) {
-      return restartStalledTasks(job).thenApply(restarted -> job);
+      return CompletableFuture.allOf(restartStalledTasks(job), restartSuspendedTasks(job))
+          .thenApply(restarted -> job);
     }
     if (job.version() != expected.version() || !AdminContext.isSettled(job)) {
       throw AdminContext.createConcurrentChangeError(job);
@@ -72,6 +74,17 @@ final class JobLifecycle {
     return context
         .getJobCatalog()
         .updateJob(job.withContent(state, job.groups(), job.definition()), true);
+  }
+
+  /** Also reaches those that are between two owners, and have no status. */
+  private CompletableFuture<Void> restartSuspendedTasks(JobInfo job) {
+    ClusterView cluster = context.getCluster();
+    return CompletableFuture.allOf(
+        job.listTasks().stream()
+            .filter(task -> cluster.findSuspensionCause(task).isPresent())
+            .flatMap(task -> cluster.findAssignment(task).stream())
+            .map(owner -> context.getJobCatalog().restartTask(owner.task(), owner.epoch()))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<Void> restartStalledTasks(JobInfo job) {

@@ -9,6 +9,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.guard.JobThread;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,12 +43,15 @@ public final class JobBuilder {
     EventLoop loop = environment.createLoop("job-builder");
     loop.execute(
         () -> {
+          JobThread.enterJobDefinition();
           try {
             T value = analysis.apply(loader.loadJob(jar, parameters));
             mainLoop.execute(() -> result.complete(value));
           } catch (Exception | Error e) {
             RequestException failure = convertFailure(e);
             mainLoop.execute(() -> result.completeExceptionally(failure));
+          } finally {
+            JobThread.leaveJobCode();
           }
         });
     loop.close();

@@ -128,6 +128,38 @@ final class JobCodeInstrumenter extends MethodVisitor {
     super.visitTypeInsn(opcode, type);
   }
 
+  /** Moves the lengths from the stack into an array and back, which needs no local variable. */
+  @Override
+  public void visitMultiANewArrayInsn(String descriptor, int dimensionCount) {
+    allocationCount++;
+    super.visitLdcInsn(dimensionCount);
+    super.visitIntInsn(Opcodes.NEWARRAY, Opcodes.T_INT);
+    for (int index = dimensionCount - 1; index >= 0; index--) {
+      super.visitInsn(Opcodes.DUP_X1);
+      super.visitInsn(Opcodes.SWAP);
+      super.visitLdcInsn(index);
+      super.visitInsn(Opcodes.SWAP);
+      super.visitInsn(Opcodes.IASTORE);
+    }
+    super.visitIntInsn(
+        Opcodes.BIPUSH,
+        switch (descriptor.charAt(dimensionCount)) {
+          case 'Z', 'B' -> Byte.BYTES;
+          case 'C', 'S' -> Short.BYTES;
+          case 'J', 'D' -> Long.BYTES;
+          default -> Integer.BYTES;
+        });
+    callGuard("checkArrayLengths", "([II)[I");
+    for (int index = 0; index < dimensionCount; index++) {
+      super.visitInsn(Opcodes.DUP);
+      super.visitLdcInsn(index);
+      super.visitInsn(Opcodes.IALOAD);
+      super.visitInsn(Opcodes.SWAP);
+    }
+    super.visitInsn(Opcodes.POP);
+    super.visitMultiANewArrayInsn(descriptor, dimensionCount);
+  }
+
   private static Object replaceExitReference(Object argument) {
     String replacement =
         argument instanceof Handle method

@@ -2,17 +2,25 @@ package dev.gtflow.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.Job;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.StripeGroups;
+import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fault of a node moves its tasks, and only a fault of the job suspends them. */
 class NodeFaultTest {
@@ -48,6 +56,58 @@ class NodeFaultTest {
         .extracting(TaskSummary::epoch)
         .isEqualTo(tasks.stream().map(TaskSummary::epoch).toList());
     assertThat(cluster.getJob().stallCause()).contains("example/Missing");
+  }
+
+  @Test
+  void suspendedTaskKeepsItsCauseAndRunsNoJobCodeOnItsNextOwners() {
+    AtomicInteger callCount = new AtomicInteger();
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("lines")
+                .map(
+                    "parse",
+                    Codecs.ofRecord(SumJob.Sum.class),
+                    line -> {
+                      if (callCount.incrementAndGet() == 1) {
+                        throw new IllegalStateException("injected failure");
+                      }
+                      return new SumJob.Sum(line.toString(), 1);
+                    })
+                .writeTo("sums", Guarantee.unordered().exactlyOnce());
+    AdminCluster failing = new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> job);
+    failing.awaitResult(failing.admin.finalizeUpgrade());
+    failing.awaitResult(failing.deployJob(Map.of()));
+    CompletableFuture<Void> sent = failing.sendLines("key\u001b");
+    failing.simulator.runFor(Duration.ofSeconds(5));
+
+    for (String nodeId : List.of("a", "b", "c")) {
+      failing.restartNode(nodeId);
+      failing.simulator.runFor(Duration.ofSeconds(30));
+      assertThat(failing.getJob().stallCause()).contains("injected failure on record key\\u001b");
+    }
+
+    assertThat(callCount).hasValue(1);
+    failing.awaitResult(failing.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.RESUME));
+    failing.awaitResult(sent);
+    failing.restartNode("a");
+    assertThat(failing.flushAndReadTotals()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void majorityRestartsBesideAServerWithAnUnwritableJournal(String faultyId) {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    cluster.awaitResult(cluster.sendLines(LINES));
+
+    cluster
+        .getProcess(faultyId)
+        .getDisk()
+        .failWritesIf(path -> path.startsWith("journal/checkpoint/"));
+    List.of("a", "b", "c").forEach(cluster::restartNode);
+
+    cluster.simulator.await(cluster.sendLines(LINES), Duration.ofSeconds(30));
+    assertThat(cluster.flushAndReadTotals().values()).hasSize(LINES.length).containsOnly(2L);
   }
 
   @Test

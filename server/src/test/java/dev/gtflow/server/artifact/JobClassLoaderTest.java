@@ -32,6 +32,10 @@ class JobClassLoaderTest {
     @Override
     public void define(Pipeline pipeline, JobParameters parameters) {
       try (InputStream input = ResourceJob.class.getResourceAsStream("/sink name")) {
+        int[][][] cube = new int[2][3][];
+        if (cube.length != 2 || cube[1].length != 3) {
+          throw new IllegalStateException("the guard has changed an array's lengths");
+        }
         String name =
             input == null ? "default" : new String(input.readAllBytes(), StandardCharsets.UTF_8);
         pipeline.readLines("in").writeTo(name, Guarantee.unordered().exactlyOnce());
@@ -50,6 +54,7 @@ class JobClassLoaderTest {
         case "halt" -> Runtime.getRuntime().halt(7);
         case "reference" -> IntStream.of(7).forEach(System::exit);
         case "bound-reference" -> IntStream.of(7).forEach(Runtime.getRuntime()::exit);
+        case "matrix" -> Arrays.fill(new double[2][Integer.MAX_VALUE], null);
         default -> Arrays.fill(new long[Integer.MAX_VALUE], 1);
       }
     }
@@ -61,6 +66,7 @@ class JobClassLoaderTest {
     "halt, status 7",
     "reference, status 7",
     "bound-reference, status 7",
+    "matrix, an array of 34359738408 bytes",
     "array, an array of 17179869176 bytes"
   })
   void harmfulCodeThrows(String action, String expectedMessage) throws IOException {

@@ -1,0 +1,21 @@
+# Job code still ended nodes in turn
+
+**Found by** independent model testers of inputs and of the documented limits.
+
+**Symptom.** Up to 18 node exits in a minute, from `new double[20000][20000]`, a loop in `define`, a cache in each of 24 tasks, or a static list of `StringBuilder`s.
+
+**Cause.** The checks missed multidimensional arrays and the thread that runs `define`. The leak detector measured each task alone, and few JDK classes.
+
+**Fix.** All four are checked. `define` may retain half of the free heap, since it may load a table. A stage's tasks on one node may together hold twice what is free.
+
+No check sees everything, so a node that stops with a full heap, or after a reflective `System.exit`, first blocks its tasks, releases a reserve and takes up to 2 s to report suspects.
+A task that exited, or whose call was filling the heap, is suspended at that first exit. Otherwise the job that allocated most is suspected, and is suspended if one of its tasks loses
+a second owner in this way within 10 minutes.
+
+Two designs were rejected. Counting owners' exits in the controller cannot tell a fatal task from a series of kills. Suspending the busiest job at the first full heap would stop an
+innocent job whenever another has a slow leak.
+
+**What remains.** An unmeasurable leak, as in a `ThreadLocal`, still costs two exits, or one on every node that it fills at the same time. Nothing is reported if the main loop itself runs out of memory,
+or after a native crash or a reflective `Runtime.halt`.
+
+**Test.** `FatalJobCodeTest`, `LeakDetectorTest`, `JobClassLoaderTest.harmfulCodeThrows`.

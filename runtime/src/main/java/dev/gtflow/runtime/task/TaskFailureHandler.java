@@ -1,0 +1,65 @@
+package dev.gtflow.runtime.task;
+
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.chain.StageFailure;
+import dev.gtflow.runtime.guard.LeakDetector;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Suspends a failed task, or has it moved if its node may be the cause. Task loop only. */
+final class TaskFailureHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskFailureHandler.class);
+
+  private final TaskId task;
+  private final TaskLifecycle lifecycle;
+  private final TaskLoop loop;
+  private final HostPort host;
+  private final Consumer<String> onSuspended;
+
+  TaskFailureHandler(
+      TaskId task,
+      TaskLifecycle lifecycle,
+      TaskLoop loop,
+      HostPort host,
+      Consumer<String> onSuspended) {
+    this.task = task;
+    this.lifecycle = lifecycle;
+    this.loop = loop;
+    this.host = host;
+    this.onSuspended = onSuspended;
+  }
+
+  void handleFailure(String summary, Throwable failure) {
+    LOG.error("task {}: {}", task, summary, StageFailure.escapeMessages(failure));
+    String cause =
+        summary
+            + ": "
+            + (failure instanceof StageFailure ? failure : RequestException.from(failure))
+                .getMessage();
+    FailureOrigin origin = FailureOrigin.classifyFailure(failure);
+    if (origin == FailureOrigin.JOB) {
+      suspendTask(cause, failure);
+    } else if (lifecycle.tryStartMove(cause)) {
+      Runnable onRecurrence =
+          () -> {
+            lifecycle.suspendInsteadOfMoving(cause);
+            onSuspended.accept(cause);
+          };
+      loop.executeOnMainLoop(
+          () -> host.reportFailure(origin == FailureOrigin.NODE, () -> loop.execute(onRecurrence)));
+    }
+  }
+
+  private void suspendTask(String cause, Throwable failure) {
+    if (!lifecycle.trySuspend(cause)) {
+      return;
+    }
+    // A full heap may be another job's fault, and then the next owner can run the stage.
+    if (!(failure.getCause() instanceof OutOfMemoryError && LeakDetector.isHeapScarce())) {
+      loop.executeOnMainLoop(() -> host.reportSuspension(cause));
+    }
+    onSuspended.accept(cause);
+  }
+}
