@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StateSpec;
+import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
@@ -27,7 +28,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs an operator's factory without a runtime, to record the state that it declares. */
-final class DeclarationContext implements KeyedContext<Object> {
+final class DeclarationContext implements KeyedContext<Object>, InternalStates {
   private final String stageName;
   private final List<Stage.OutputPort> outputs;
   private final List<StateSpec> states = new ArrayList<>();
@@ -85,6 +86,23 @@ final class DeclarationContext implements KeyedContext<Object> {
   @SuppressWarnings("unchecked")
   public <F extends Enum<F>> RowState<F> getRowState(String name, Class<F> fields) {
     return declareState(RowState.class, name, StateSpec.Kind.ROW, Codecs.ofEnum(fields));
+  }
+
+  @Override
+  public boolean mayWriteInternalState() {
+    return false;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <T> ValueState<T> getInternalValue(String name, Codec<T> codec) {
+    return createHandle(ValueState.class);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <T> ListState<T> getInternalList(String name, Codec<T> elementCodec) {
+    return createHandle(ListState.class);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainInput;
 import dev.gtflow.runtime.chain.OperatorChain;
@@ -116,8 +117,13 @@ final class RestartingTask {
   }
 
   private KeyedStore createStore() {
-    return new KeyedStore(
-        new StateMemory(Long.MAX_VALUE), new SpillFile(new FullDisk(), "spill"), random.nextLong());
+    KeyedStore created =
+        new KeyedStore(
+            new StateMemory(Long.MAX_VALUE),
+            new SpillFile(new FullDisk(), "spill"),
+            random.nextLong());
+    created.setFormatLevelSource(() -> FormatLevel.CURRENT);
+    return created;
   }
 
   private void finishStep() {

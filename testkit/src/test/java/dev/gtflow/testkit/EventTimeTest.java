@@ -29,6 +29,8 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EventTimeTest {
   record Reading(String gateway, String device, long seconds, @Nullable Long value) {}
@@ -66,6 +68,60 @@ class EventTimeTest {
                     };
                   })
               .writeTo("out", Guarantee.orderedBy(DEVICE).exactlyOnce());
+
+  @ParameterizedTest
+  @CsvSource({"100,2,1 10 11 20", "5,12,1 11"})
+  void deduplicateAppliesAChangedHorizonToStoredIds(
+      int oldSeconds, int newSeconds, String expected) {
+    JobTester.forEachSeed(
+        createDeduplicatingJob(oldSeconds),
+        tester -> {
+          sendReadings(tester, new Reading("g", "d", 1, 1L), new Reading("g", "", 2, null));
+          tester.upgradeJob(createDeduplicatingJob(newSeconds), Map.of());
+          sendReadings(
+              tester,
+              new Reading("g", "d", 10, 1L),
+              new Reading("g", "d", 11, 2L),
+              new Reading("g", "d", 13, 2L),
+              new Reading("g", "d", 20, 2L),
+              new Reading("g", "", 1000, null));
+
+          assertThat(tester.readSink("out", READINGS))
+              .map(reading -> Long.toString(reading.seconds))
+              .containsExactly(expected.split(" ", -1));
+        });
+  }
+
+  @Test
+  void aFailingBroadcastRowIsOneDeadLetter() {
+    Job job =
+        (pipeline, parameters) -> {
+          EventFlow<Reading, ?> readings =
+              completeReadings(pipeline.readRecords("in", READINGS, GATEWAY));
+          readings
+              .keyBy(DEVICE, Reading::device)
+              .joinBroadcast(
+                  "join",
+                  readings.keyBy(Key.ofString("ratio"), row -> "r" + 1 / row.value),
+                  reading -> "r1",
+                  Codecs.LONG,
+                  (reading, row) -> row.orElseThrow().seconds)
+              .writeTo("out", Guarantee.orderedBy(DEVICE).exactlyOnce());
+        };
+    JobTester.forEachSeed(
+        job,
+        Map.of(DeadLetter.PARAMETER_PREFIX + "join", "true"),
+        tester -> {
+          sendReadings(
+              tester,
+              new Reading("g", "d", 1, 1L),
+              new Reading("g", "d", 2, 0L),
+              new Reading("g", "", 3, null));
+
+          assertThat(tester.readSink("out", Codecs.LONG)).containsExactly(1L, 1L);
+          assertThat(tester.readSink("join-dead-letters", DeadLetter.class)).hasSize(1);
+        });
+  }
 
   @Test
   void interleavesTimersAndIsolatesAFailedRecord() {
@@ -224,5 +280,13 @@ class EventTimeTest {
       tester.sendRecord("in", GATEWAY, reading.gateway, READINGS, reading);
     }
     tester.flush();
+  }
+
+  private static Job createDeduplicatingJob(int horizonSeconds) {
+    return (pipeline, parameters) ->
+        completeReadings(pipeline.readRecords("in", READINGS, GATEWAY))
+            .keyBy(DEVICE, Reading::device)
+            .deduplicate("unique", Codecs.LONG, Reading::value, Duration.ofSeconds(horizonSeconds))
+            .writeTo("out", Guarantee.orderedBy(DEVICE).exactlyOnce());
   }
 }

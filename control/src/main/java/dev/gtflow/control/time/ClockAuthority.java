@@ -61,6 +61,7 @@ final class ClockAuthority {
     long timeMillis = baseMillis + offsetMillis;
     long steadyMillis =
         recorded.map(last -> continueSteadyTime(last, timeMillis)).orElse(timeMillis);
+    clock.setProvisional(range.getWidthMillis() > ClockService.MAX_CLOCK_ERROR_MILLIS);
     clock.setReading(new ClockReading(timeMillis, steadyMillis));
     clearDisagreement();
     recordTimeIfDue();
@@ -72,6 +73,9 @@ final class ClockAuthority {
     long offsetMillis = range.clampMillis(clock.getOffsetMillis());
     long stepMillis = offsetMillis - clock.getOffsetMillis();
     if (Math.abs(stepMillis) < MIN_STEP_MILLIS) {
+      if (range.getWidthMillis() <= ClockService.MAX_CLOCK_ERROR_MILLIS) {
+        clock.setProvisional(false);
+      }
       clearDisagreement();
     } else if (hasDisagreementLasted()) {
       LOG.warn("the cluster time follows a majority of the servers' clocks by {} ms", stepMillis);

@@ -17,6 +17,8 @@ import dev.gtflow.protocol.net.MessageType;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.rpc.Messenger;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -50,7 +52,8 @@ public final class ClockService {
   record ExchangeTime(boolean hasTime, long steadyMillis, Map<String, Long> wallOffsetsMillis)
       implements Message {}
 
-  record TimeResponse(Optional<ClockReading> reading) {}
+  record TimeResponse(
+      Optional<ClockReading> reading, @Since(FormatLevel.V3) boolean isProvisional) {}
 
   /** One caller's offsets, relative to the local steady time. */
   private record Report(long receiveNanos, Map<String, Long> wallOffsetsMillis) {}
@@ -127,7 +130,8 @@ public final class ClockService {
     } else if (!hasTime) {
       Futures.reportFailure(exchangeTime(peer, Map.of()));
     }
-    return new TimeResponse(hasTime ? Optional.of(clock.getReading()) : Optional.empty());
+    return new TimeResponse(
+        hasTime ? Optional.of(clock.getReading()) : Optional.empty(), clock.isProvisional());
   }
 
   private void pollTime(boolean hasParentFailed) {
@@ -177,15 +181,21 @@ public final class ClockService {
     return messenger
         .call(peer, request, TimeResponse.class, POLL_INTERVAL_NANOS)
         .thenAccept(
-            response -> response.reading().ifPresent(reading -> adoptReading(reading, sendNanos)));
+            response ->
+                response
+                    .reading()
+                    .ifPresent(
+                        reading -> adoptReading(reading, response.isProvisional(), sendNanos)));
   }
 
-  private void adoptReading(ClockReading reading, long sendNanos) {
+  private void adoptReading(ClockReading reading, boolean isProvisional, long sendNanos) {
     long roundTripNanos = loop.nowNanos() - sendNanos;
     if (timeKnown.isDone()) {
       clock.followReading(reading, NANOSECONDS.toMillis(roundTripNanos));
+      clock.setProvisional(isProvisional);
     } else if (roundTripNanos <= POLL_INTERVAL_NANOS) {
       clock.setReading(reading);
+      clock.setProvisional(isProvisional);
       publishTime();
     }
   }

@@ -16,6 +16,8 @@ final class LocalClock implements ClusterClock {
   /** The reading at monotonic time 0. */
   private volatile ClockReading origin;
 
+  private volatile boolean isProvisional;
+
   LocalClock(EventLoop loop, long wallClockMillis) {
     this.loop = loop;
     long originMillis = wallClockMillis - getMonotonicMillis();
@@ -32,8 +34,17 @@ final class LocalClock implements ClusterClock {
     return origin.steadyMillis() + getMonotonicMillis();
   }
 
-  /** Returns the time of day minus the steady time. */
-  long getOffsetMillis() {
+  @Override
+  public boolean isProvisional() {
+    return isProvisional;
+  }
+
+  void setProvisional(boolean isProvisional) {
+    this.isProvisional = isProvisional;
+  }
+
+  @Override
+  public long getOffsetMillis() {
     ClockReading current = origin;
     return current.timeMillis() - current.steadyMillis();
   }

@@ -13,4 +13,17 @@ public interface ClusterClock {
   default long getSteadyMillis() {
     return getTimeMillis();
   }
+
+  /** Returns the time of day minus the steady time, which a step changes. */
+  default long getOffsetMillis() {
+    return 0;
+  }
+
+  /**
+   * Returns whether the time was chosen among clocks that disagreed, and no majority has confirmed
+   * it since. It may then be that of one wrong clock.
+   */
+  default boolean isProvisional() {
+    return false;
+  }
 }

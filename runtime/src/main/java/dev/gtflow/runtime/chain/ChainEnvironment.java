@@ -2,6 +2,7 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.protocol.env.ClusterClock;
 
 /** What an operator chain needs from the task or the test that runs it. */
 public interface ChainEnvironment {
@@ -25,5 +26,14 @@ public interface ChainEnvironment {
   /** Identifies the deploy or upgrade that supplied the chain's code and parameters. */
   default long getDeploymentId() {
     return 0;
+  }
+
+  /** Returns when an idle timer with this deadline is due, since interruptions do not count. */
+  default long postponeIdleDeadline(long deadlineMillis, long timeoutMillis) {
+    return deadlineMillis;
+  }
+
+  default ClusterClock getClock() {
+    return this::getCurrentTimeMillis;
   }
 }

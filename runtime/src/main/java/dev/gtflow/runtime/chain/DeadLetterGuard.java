@@ -78,15 +78,20 @@ final class DeadLetterGuard {
       try {
         invocation.checkKey(keySelector.apply(record), keyCodec);
       } catch (Exception e) {
-        // This dead letter bypasses the buffer before the operator, and may enter a later one.
-        invocation.flushInputsUnlessKeyed();
-        deadLetters.emit(
-            createDeadLetter(e, Encodings.formatValue(code.inputCodecs().get(inputIndex), record)));
-        invocation.flushInputsUnlessKeyed();
+        emitUnkeyedDeadLetter(invocation, e, code.inputCodecs().get(inputIndex), record);
         return;
       }
       input.emit(record);
     };
+  }
+
+  /** Emits the dead letter of a record that failed before its key was selected. */
+  void emitUnkeyedDeadLetter(
+      Invocation invocation, Exception failure, Codec<Object> codec, Object record) {
+    // This dead letter bypasses the buffer before the operator, and may enter a later one.
+    invocation.flushInputsUnlessKeyed();
+    deadLetters.emit(createDeadLetter(failure, Encodings.formatValue(codec, record)));
+    invocation.flushInputsUnlessKeyed();
   }
 
   Emitter<Object> wrapEmitter(Emitter<Object> target, Codec<Object> codec) {

@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StateSpec;
+import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.Retries;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 
 /** All states and timers that one stage has for one key, as a single value with a schema. */
 public final class KeyImage {
-  private static final int MAX_BYTES = 1 << 20;
+  private static final int MAX_BYTES = StateEditHandler.MAX_STATE_BYTES;
   private static final String DEFAULT_TIMER_NAME = "(default)";
 
   /** Reads an image, after replacing it if {@code replacement} is present. */
@@ -60,6 +61,8 @@ public final class KeyImage {
     List<StateSpec> states = new ArrayList<>(listStates(stage, /* areTimers= */ false));
     states.addAll(listStates(stage, /* areTimers= */ true));
     store.selectKey(request.key().array(), request.key().offset(), request.key().length());
+    StateEditHandler handler = store.getEditHandler(stage.name());
+    handler.exposeState();
     if (request
         .expectedChecksum()
         .filter(expected -> expected != readImage(store, stage, states).computeChecksum())
@@ -69,7 +72,12 @@ public final class KeyImage {
     }
     store.beginTransaction();
     try {
-      request.replacement().ifPresent(image -> writeImage(store, stage, states, image));
+      request
+          .replacement()
+          .ifPresent(
+              image ->
+                  handler.editState(
+                      request.key().toArray(), () -> writeImage(store, stage, states, image)));
       Response response = new Response(readImage(store, stage, states));
       store.commitTransaction();
       return response;

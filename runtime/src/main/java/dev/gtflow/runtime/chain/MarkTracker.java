@@ -7,6 +7,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.eventtime.BroadcastJoinOperator;
 import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.internal.eventtime.EventTimers;
 import dev.gtflow.api.internal.eventtime.ProgressOperator;
@@ -20,11 +21,11 @@ import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.api.operator.Emitter;
-import dev.gtflow.api.operator.TwoInputOperator;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.runtime.chain.EventTimeEntry.Kind;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SharedColumn;
+import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,20 +47,40 @@ final class MarkTracker {
   private static final class Vertex {
     final Stage stage;
     final StageRunner runner;
+    final boolean hasCompleteOutput;
     final List<Vertex> fusedSenders = new ArrayList<>();
     final List<SenderMarks> marksByChannel = new ArrayList<>();
     final List<LongConsumer> markWriters = new ArrayList<>();
     long inputMillis = Long.MIN_VALUE;
     long outputMillis = Long.MIN_VALUE;
+    long sentMillis = Long.MIN_VALUE;
+
+    /** The event-time stages of this task that get this stage's marks, directly or not. */
+    final Set<Vertex> fusedSuccessors = new LinkedHashSet<>();
+
+    int receiverCount;
+
+    /** Whether this stage or a fused one before it has a due timer. */
+    boolean isAdvancing;
+
+    /** The task's {@link #firedTimerCount} when the last mark was sent. */
+    long sentTimerCount;
 
     /** Each epoch sends its first mark even if unchanged, since its receivers may be new. */
     boolean hasSentMark;
 
-    Vertex(Stage stage, StageRunner runner) {
+    Vertex(Stage stage, StageRunner runner, boolean hasCompleteOutput) {
+      this.hasCompleteOutput = hasCompleteOutput;
       this.stage = stage;
       this.runner = runner;
     }
   }
+
+  /** While a stage works through a backlog, each mark on a link follows this many timers. */
+  private static final int TIMERS_PER_MARK = 8;
+
+  /** Above the node's limit, records that pass between stages may still add this fraction. */
+  private static final int STATE_RESERVE_DIVISOR = 32;
 
   private final ExecutionPlan plan;
   private final ChainPlan chain;
@@ -78,6 +99,11 @@ final class MarkTracker {
   private final Map<String, UpstreamProducers> producersByStage = new LinkedHashMap<>();
 
   private final Set<String> producerSubjects = new LinkedHashSet<>();
+  private long firedTimerCount;
+
+  /** The state's size when the due work began or the node last had room; -1 without such work. */
+  private long bytesBelowLimit = -1;
+
   private boolean isLoaded;
   private boolean hasWork = true;
   private volatile List<EventTimeProgress> progress = List.of();
@@ -101,7 +127,13 @@ final class MarkTracker {
     for (Stage stage : chain.stages()) {
       if (stage.kind() == StageKind.PROGRESS
           || stage.inputs().stream().anyMatch(input -> input.requiredType().isComplete())) {
-        vertices.put(stage.name(), new Vertex(stage, requireNonNull(runners.get(stage.name()))));
+        vertices.put(
+            stage.name(),
+            new Vertex(
+                stage,
+                requireNonNull(runners.get(stage.name())),
+                plan.graph().getChannelsFrom(stage.name()).stream()
+                    .anyMatch(channel -> channel.type().isComplete())));
       }
       if (partition == 0 && stage.kind().usesEventTime()) {
         UpstreamProducers producers = new UpstreamProducers(job, stage.name());
@@ -119,6 +151,13 @@ final class MarkTracker {
         getVertex(outbound.channel().fromStage())
             .markWriters
             .add(createMarkWriter(outbound, requireNonNull(outputsByChannelId.get(outbound.id()))));
+        getVertex(outbound.channel().fromStage()).receiverCount +=
+            plan.getChain(outbound.toGroupId()).partitionCount();
+      }
+    }
+    for (Vertex vertex : vertices.values()) {
+      if (vertex.stage.kind().usesEventTime()) {
+        addSuccessor(vertex.fusedSenders, vertex);
       }
     }
   }
@@ -181,27 +220,79 @@ final class MarkTracker {
   /** Fires one timer of a stage if its input is complete before the deadline. */
   boolean tryFireTimer(String stageName) {
     Vertex vertex = vertices.get(stageName);
-    return vertex != null && vertex.runner.tryFireEventTimer(vertex.inputMillis);
+    if (vertex == null || !mayFireTimer(vertex) || exceedsStateLimit(vertex)) {
+      return false;
+    }
+    firedTimerCount++;
+    // A later stage can finish a time only when all keys have passed it.
+    return vertex.runner.tryFireEventTimer(vertex.inputMillis, vertex.hasCompleteOutput);
   }
 
-  /** Advances every stage that has no due timer. No record may be buffered in the chain. */
+  /** Returns whether the state memory limit pauses a stage. Other tasks may end that silently. */
+  boolean isBlockedByState() {
+    return vertices.values().stream()
+        .anyMatch(vertex -> mayFireTimer(vertex) && exceedsStateLimit(vertex));
+  }
+
+  /**
+   * Advances every stage as far as its timers have fired. No record may be buffered in the chain.
+   */
   void advanceMarks() {
     loadState();
     hasWork = false;
     List<EventTimeProgress> slowestProducers = new ArrayList<>();
     for (Vertex vertex : vertices.values()) {
-      // A stage finishes one time before it takes the next, so a backfill cannot starve its mark.
-      if (!vertex.runner.hasEventTimer(vertex.inputMillis)) {
-        long finishedMillis = vertex.inputMillis;
-        vertex.inputMillis = computeInputMillis(vertex, slowestProducers);
-        raiseFinalTime(vertex, vertex.inputMillis);
-        sendMark(
-            vertex,
-            vertex.runner.hasEventTimer(vertex.inputMillis) ? finishedMillis : vertex.inputMillis);
+      vertex.inputMillis = computeInputMillis(vertex, slowestProducers);
+      raiseFinalTime(vertex, vertex.inputMillis);
+      boolean hasDueTimer = vertex.runner.hasEventTimer(vertex.inputMillis);
+      // A timer's output has the time 1 ms before its deadline.
+      vertex.outputMillis =
+          hasDueTimer
+              ? Math.max(vertex.runner.getNextEventTimerMillis(), Long.MIN_VALUE + 1) - 1
+              : vertex.inputMillis;
+      hasWork |= hasDueTimer;
+      vertex.isAdvancing =
+          hasDueTimer || vertex.fusedSenders.stream().anyMatch(sender -> sender.isAdvancing);
+      if (!vertex.isAdvancing
+          || firedTimerCount - vertex.sentTimerCount
+              >= (long) TIMERS_PER_MARK * vertex.receiverCount) {
+        sendMark(vertex);
       }
-      hasWork |= vertex.runner.hasEventTimer(vertex.inputMillis);
+    }
+    if (!hasWork) {
+      bytesBelowLimit = -1;
     }
     progress = slowestProducers;
+  }
+
+  private static void addSuccessor(List<Vertex> senders, Vertex successor) {
+    for (Vertex sender : senders) {
+      if (sender.fusedSuccessors.add(successor)) {
+        addSuccessor(sender.fusedSenders, successor);
+      }
+    }
+  }
+
+  /** Later stages go first, since they free the state that this one's output adds. */
+  private static boolean mayFireTimer(Vertex vertex) {
+    for (Vertex successor : vertex.fusedSuccessors) {
+      if (successor.runner.hasEventTimer(successor.inputMillis)) {
+        return false;
+      }
+    }
+    return vertex.runner.hasEventTimer(vertex.inputMillis);
+  }
+
+  /** A stage's output is input for its fused successors, which no {@link ChainInput} limits. */
+  private boolean exceedsStateLimit(Vertex vertex) {
+    if (vertex.fusedSuccessors.isEmpty()) {
+      return false;
+    }
+    StateMemory memory = store.getNodeMemory();
+    if (bytesBelowLimit < 0 || !memory.isShareExhausted()) {
+      bytesBelowLimit = store.getUsedBytes();
+    }
+    return store.getUsedBytes() - bytesBelowLimit > memory.getLimitBytes() / STATE_RESERVE_DIVISOR;
   }
 
   /** Reads the restored entries once, and removes those that a repartitioning has made obsolete. */
@@ -214,7 +305,7 @@ final class MarkTracker {
         .copyEntries()
         .forEach(
             (name, value) -> {
-              if (!loadEntry(EventTimeEntry.decodeName(name), value)) {
+              if (!loadEntry(name, value)) {
                 entries.setEntry(name, null);
               }
             });
@@ -234,7 +325,8 @@ final class MarkTracker {
   }
 
   /** Returns whether the entry is to be kept. */
-  private boolean loadEntry(EventTimeEntry entry, long value) {
+  private boolean loadEntry(Text name, long value) {
+    EventTimeEntry entry = EventTimeEntry.decodeName(name);
     boolean isOwn = entry.groupId() == chain.groupId() && entry.partition() == partition;
     if (entry.kind() == Kind.MARK) {
       SenderMarks marks = marksBySubject.get(entry.subject());
@@ -248,8 +340,11 @@ final class MarkTracker {
       return false;
     }
     if (entry.kind() == Kind.ROW) {
-      indexRow(vertex, entry.row());
-      return true;
+      // After an upgrade, the table's key selector may fail on a stored row.
+      return vertex.runner.tryProcessRow(
+          getRowCodec(vertex).decode(entry.row(), 0, entry.row().length),
+          () -> indexRow(vertex, name, entry.row().length),
+          partition == 0);
     }
     raiseFinalTime(vertex, value);
     return isOwn;
@@ -280,12 +375,14 @@ final class MarkTracker {
     }
   }
 
-  private void sendMark(Vertex vertex, long millis) {
+  private void sendMark(Vertex vertex) {
+    long millis = vertex.outputMillis;
     if (!vertex.hasSentMark) {
       vertex.markWriters.forEach(writer -> writer.accept(SenderMarks.computeTag(deploymentId)));
     }
-    if (millis != vertex.outputMillis || !vertex.hasSentMark) {
-      vertex.outputMillis = millis;
+    if (millis != vertex.sentMillis || !vertex.hasSentMark) {
+      vertex.sentMillis = millis;
+      vertex.sentTimerCount = firedTimerCount;
       vertex.hasSentMark = true;
       vertex.markWriters.forEach(writer -> writer.accept(millis));
     }
@@ -307,17 +404,23 @@ final class MarkTracker {
   }
 
   private void storeRow(Vertex vertex, Event<?> version) {
-    EventTimers.requireIncompleteTime(vertex.runner, version);
     byte[] row = getRowCodec(vertex).encode(version);
-    entries.setEntry(
-        new EventTimeEntry(Kind.ROW, vertex.stage.name(), 0, 0, 0, row).encodeName(), 0L);
-    indexRow(vertex, row);
+    Text name = new EventTimeEntry(Kind.ROW, vertex.stage.name(), 0, 0, 0, row).encodeName();
+    Runnable addRow =
+        () -> {
+          EventTimers.requireIncompleteTime(vertex.runner, version);
+          indexRow(vertex, name, row.length);
+        };
+    if (vertex.runner.tryProcessRow(version, addRow, partition == 0)) {
+      entries.setEntry(name, 0L);
+    }
   }
 
-  @SuppressWarnings("unchecked") // The type checker has matched the element types.
-  private void indexRow(Vertex vertex, byte[] row) {
-    ((TwoInputOperator<Object, Object>) vertex.runner.getOperator())
-        .processSecond(getRowCodec(vertex).decode(row, 0, row.length));
+  /** A row is the end of its entry's name. */
+  private void indexRow(Vertex vertex, Text name, int rowLength) {
+    entries.addIndexBytes(
+        ((BroadcastJoinOperator<?, ?, ?, ?, ?>) vertex.runner.getOperator())
+            .indexRow(name.slice(name.getLength() - rowLength, name.getLength())));
   }
 
   private Codec<Object> getRowCodec(Vertex vertex) {

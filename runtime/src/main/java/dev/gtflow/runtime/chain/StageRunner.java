@@ -5,6 +5,8 @@ import dev.gtflow.api.internal.compile.ClassCopier;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
+import dev.gtflow.api.internal.operator.InternalStates;
+import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
@@ -32,7 +34,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One stage in one task: its operator, the context that the operator sees, and its timers. */
-final class StageRunner implements KeyedContext<Object> {
+final class StageRunner implements KeyedContext<Object>, InternalStates {
   private static final ClassCopier<BufferedEmitter> INPUTS =
       new ClassCopier<>(MethodHandles.lookup(), StageInput.class);
   private static final ClassCopier<OneInputOperator<Object>> ADAPTERS =
@@ -84,6 +86,9 @@ final class StageRunner implements KeyedContext<Object> {
       operator = Objects.requireNonNull(code.operatorFactory()).apply(this);
     } catch (Exception | Error e) {
       throw invocation.recordFailure(stage.name(), "(none, in its factory)", e);
+    }
+    if (operator instanceof StateEditHandler handler) {
+      invocation.store.setEditHandler(stage.name(), handler);
     }
     if (stage.kind() == StageKind.REORDER) {
       String stateName = StateNames.ofState(stage, StateSpec.HELD_RECORDS_NAME);
@@ -137,12 +142,20 @@ final class StageRunner implements KeyedContext<Object> {
         && eventTimers.getNextDeadline() <= Math.min(limitMillis, Long.MAX_VALUE - 1);
   }
 
-  boolean tryFireEventTimer(long limitMillis) {
+  /** Returns the earliest deadline in event time, or {@link Long#MAX_VALUE}. */
+  long getNextEventTimerMillis() {
+    return eventTimers == null ? Long.MAX_VALUE : eventTimers.getNextDeadline();
+  }
+
+  /** With {@code keepsTimeOrder}, the key works only until the next key is due. */
+  boolean tryFireEventTimer(long limitMillis, boolean keepsTimeOrder) {
     boolean isDue =
         hasEventTimer(limitMillis)
             && Objects.requireNonNull(eventTimers).trySelectDueKey(limitMillis);
     if (isDue) {
-      runCallback(() -> operator.onTimer(limitMillis));
+      long endMillis =
+          keepsTimeOrder ? Math.min(limitMillis, getNextEventTimerMillis()) : limitMillis;
+      runCallback(() -> operator.onTimer(endMillis));
     }
     return isDue;
   }
@@ -193,6 +206,27 @@ final class StageRunner implements KeyedContext<Object> {
   @Override
   public <F extends Enum<F>> RowState<F> getRowState(String name, Class<F> fields) {
     return invocation.store.createRowState(StateNames.ofState(stage, name), fields);
+  }
+
+  @Override
+  public boolean mayWriteInternalState() {
+    return invocation.store.getInternalColumns().isWritable();
+  }
+
+  @Override
+  public <T> ValueState<T> getInternalValue(String name, Codec<T> codec) {
+    return invocation
+        .store
+        .getInternalColumns()
+        .createValue(StateNames.ofState(stage, name), codec);
+  }
+
+  @Override
+  public <T> ListState<T> getInternalList(String name, Codec<T> elementCodec) {
+    return invocation
+        .store
+        .getInternalColumns()
+        .createList(StateNames.ofState(stage, name), elementCodec);
   }
 
   @Override
@@ -257,9 +291,14 @@ final class StageRunner implements KeyedContext<Object> {
   }
 
   private KeyedTimer createTimer(String columnName, LongConsumer onTimer) {
-    return timers.addTimer(
-        invocation.store.createTimers(columnName),
-        timeMillis -> runCallback(() -> onTimer.accept(timeMillis)));
+    ClockTimer timer =
+        new ClockTimer(
+            invocation.store,
+            columnName,
+            environment.getClock(),
+            timeMillis -> runCallback(() -> onTimer.accept(timeMillis)));
+    timers.addTimer(timer.getColumn(), timer::fireOrPostpone);
+    return timer;
   }
 
   private void fireDefaultTimer(long timeMillis) {
@@ -277,6 +316,25 @@ final class StageRunner implements KeyedContext<Object> {
     }
     invocation.deactivateKeys();
     invocation.throwIfFailed();
+  }
+
+  /**
+   * Runs {@code action} for a row of a broadcast table, and returns false if that is a dead letter.
+   * Every task gets the row, so only one {@code emitsDeadLetter}.
+   */
+  boolean tryProcessRow(Object row, Runnable action, boolean emitsDeadLetter) {
+    try {
+      action.run();
+      return true;
+    } catch (Exception | Error e) {
+      if (guard == null || !(e instanceof Exception failure)) {
+        throw invocation.recordFailure(stage.name(), row, e);
+      }
+      if (emitsDeadLetter) {
+        guard.emitUnkeyedDeadLetter(invocation, failure, code.inputCodecs().get(1), row);
+      }
+      return false;
+    }
   }
 
   private Object decodeKey() {

@@ -28,9 +28,8 @@ final class StageTimers {
     this.environment = environment;
   }
 
-  TimerColumn addTimer(TimerColumn column, LongConsumer callback) {
+  void addTimer(TimerColumn column, LongConsumer callback) {
     timers.add(new Entry<>(column, callback));
-    return column;
   }
 
   IdleTimerColumn addIdleTimer(IdleTimerColumn column, Runnable callback) {
@@ -39,11 +38,19 @@ final class StageTimers {
   }
 
   long getNextTimerMillis() {
-    return getNextDeadline(timers);
+    long earliest = Long.MAX_VALUE;
+    for (Entry<TimerColumn> timer : timers) {
+      earliest = Math.min(earliest, timer.queue().getNextDeadline());
+    }
+    return earliest;
   }
 
   long getNextIdleTimerMillis() {
-    return getNextDeadline(idleTimers);
+    long earliest = Long.MAX_VALUE;
+    for (Entry<IdleTimerColumn> timer : idleTimers) {
+      earliest = Math.min(earliest, getPostponedDeadline(timer.queue()));
+    }
+    return earliest;
   }
 
   /**
@@ -74,21 +81,17 @@ final class StageTimers {
     long dueMillis = Math.min(nowMillis, otherMillis - 1);
     Entry<IdleTimerColumn> earliest = null;
     for (Entry<IdleTimerColumn> timer : idleTimers) {
-      if (timer.queue().hasDueKey(dueMillis)) {
+      if (timer.queue().hasDueKey(dueMillis) && getPostponedDeadline(timer.queue()) <= dueMillis) {
         earliest = timer;
-        dueMillis = timer.queue().getNextDeadline() - 1;
+        dueMillis = getPostponedDeadline(timer.queue()) - 1;
       }
     }
     return earliest != null
-        && earliest.tryFire(
-            environment.requestIdleLimitMillis(earliest.queue().getTimeoutMillis()));
+        && dueMillis < environment.requestIdleLimitMillis(earliest.queue().getTimeoutMillis())
+        && earliest.tryFire(nowMillis);
   }
 
-  private static long getNextDeadline(List<? extends Entry<?>> entries) {
-    long earliest = Long.MAX_VALUE;
-    for (Entry<?> entry : entries) {
-      earliest = Math.min(earliest, entry.queue().getNextDeadline());
-    }
-    return earliest;
+  private long getPostponedDeadline(IdleTimerColumn queue) {
+    return environment.postponeIdleDeadline(queue.getNextDeadline(), queue.getTimeoutMillis());
   }
 }

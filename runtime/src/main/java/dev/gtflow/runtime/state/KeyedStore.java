@@ -5,6 +5,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.graph.StateSpec;
+import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
@@ -53,6 +54,8 @@ public final class KeyedStore implements CheckpointParticipant {
   private final long hashSeed;
   private final int snapshotSliceBytes;
   private final ColumnSet columns = new ColumnSet();
+  private final InternalColumns internalColumns = new InternalColumns(this, columns);
+  private final Map<String, StateEditHandler> editHandlersByStage = new HashMap<>();
   private final Map<String, StateAccessor> accessorsByName = new HashMap<>();
 
   private final ArrayDeque<Runnable> undoActions = new ArrayDeque<>();
@@ -160,6 +163,22 @@ public final class KeyedStore implements CheckpointParticipant {
             column::add,
             () -> {}));
     return column;
+  }
+
+  public InternalColumns getInternalColumns() {
+    return internalColumns;
+  }
+
+  public List<IdleTimerColumn> getIdleTimers() {
+    return idleTimers;
+  }
+
+  public void setEditHandler(String stageName, StateEditHandler handler) {
+    editHandlersByStage.put(stageName, handler);
+  }
+
+  public StateEditHandler getEditHandler(String stageName) {
+    return editHandlersByStage.getOrDefault(stageName, (key, edit) -> edit.run());
   }
 
   public StateAccessor getAccessor(String name) {
@@ -378,6 +397,10 @@ public final class KeyedStore implements CheckpointParticipant {
 
   int getRowOffset(int slot) {
     return slot * rowLength;
+  }
+
+  int getFormatLevel() {
+    return formatLevelSource.getAsInt();
   }
 
   void markCellChanged(int slot) {

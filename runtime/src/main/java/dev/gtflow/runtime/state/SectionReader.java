@@ -48,10 +48,10 @@ final class SectionReader {
       writerId = sectionWriterId;
       finishReplay();
     }
+    List<String> names = SectionWriter.NAMES_CODEC.read(decoder);
+    names.forEach(store.getInternalColumns()::activateColumn);
     List<Column> sectionColumns =
-        SectionWriter.NAMES_CODEC.read(decoder).stream()
-            .map(isImport ? this::getImportedColumn : columns::getColumn)
-            .toList();
+        names.stream().map(isImport ? this::getImportedColumn : columns::getColumn).toList();
     int keyCount = readRowDeltas(decoder, sectionColumns);
     while (decoder.getRemaining() > 0) {
       readKeyUpdate(decoder, sectionColumns, isLocalKey);
@@ -71,7 +71,9 @@ final class SectionReader {
   }
 
   private Column getImportedColumn(String name) {
-    Column skipped = skippedColumnsByName.get(name);
+    Column skipped =
+        skippedColumnsByName.computeIfAbsent(
+            name, store.getInternalColumns()::createSkippingColumn);
     return skipped == null ? columns.getColumn(name) : skipped;
   }
 

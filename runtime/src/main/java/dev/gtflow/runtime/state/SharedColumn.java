@@ -4,11 +4,13 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
+import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,10 @@ public final class SharedColumn extends UpdatedColumn {
 
   private final Map<Text, Long> entries = new LinkedHashMap<>();
   private final Set<Text> changedNames = new LinkedHashSet<>();
+
+  /** The entries that the present snapshot still lacks. */
+  private final Queue<Text> snapshotNames = new ArrayDeque<>();
+
   private int ownSlot = -1;
 
   SharedColumn(KeyedStore store) {
@@ -40,9 +46,16 @@ public final class SharedColumn extends UpdatedColumn {
     if (!Objects.equals(entries.get(name), value)) {
       store.selectKey(KEY.getArray(), 0, KEY.getLength());
       applyEntry(store.currentSlot, name, value);
-      changedNames.add(name);
+      if (changedNames.add(name)) {
+        store.countChangedBytes(name.getLength());
+      }
       markChanged(ownSlot);
     }
+  }
+
+  /** Counts memory that the task keeps for its entries, until the store is closed. */
+  public void addIndexBytes(int byteCount) {
+    store.account.addBytes(byteCount);
   }
 
   @Override
@@ -57,7 +70,19 @@ public final class SharedColumn extends UpdatedColumn {
       return;
     }
     if (isFull) {
-      changedNames.addAll(entries.keySet());
+      snapshotNames.clear();
+      snapshotNames.addAll(entries.keySet());
+    }
+    for (int remaining = store.getSnapshotSliceBytes();
+        remaining > 0 && !snapshotNames.isEmpty(); ) {
+      Text name = snapshotNames.remove();
+      changedNames.add(name);
+      remaining -= name.getLength();
+    }
+    if (entries.isEmpty()) {
+      snapshotNames.clear();
+    } else if (!snapshotNames.isEmpty()) {
+      store.continueSnapshotWith(() -> markChanged(slot));
     }
     encoder.writeUnsigned(changedNames.size());
     for (Text name : changedNames) {

@@ -1,11 +1,14 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /** A column outside the key's row. It tracks its changed slots, and writes an update for each. */
 abstract class UpdatedColumn implements Column {
   final KeyedStore store;
   private final SlotSet changedSlots = new SlotSet();
+
+  private @Nullable Runnable activation;
 
   UpdatedColumn(KeyedStore store) {
     this.store = store;
@@ -26,7 +29,20 @@ abstract class UpdatedColumn implements Column {
     return false;
   }
 
+  /** Keeps this column out of its store until {@link #activate} runs {@code action}. */
+  final void deferActivation(Runnable action) {
+    activation = action;
+  }
+
+  final void activate() {
+    if (activation != null) {
+      activation.run();
+      activation = null;
+    }
+  }
+
   final void markChanged(int slot) {
+    activate();
     changedSlots.add(slot);
     store.markCellChanged(slot);
   }

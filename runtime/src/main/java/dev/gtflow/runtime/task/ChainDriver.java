@@ -52,6 +52,9 @@ final class ChainDriver implements TaskComponent {
   private final Counter recordCounter;
   private final InputSelector selector;
 
+  /** Null unless an idle timer has a long timeout. */
+  private final @Nullable InterruptionHistory interruptions;
+
   private @Nullable CompletableFuture<Void> deferredWorkDone;
   private boolean isContinuationScheduled;
   private long lastInputTurnNanos;
@@ -89,6 +92,11 @@ final class ChainDriver implements TaskComponent {
             .counter(
                 "gtflow_task_records_total", "Input records processed.", spec.getMetricLabels());
     selector = new InputSelector(spec, phase, chain, ports, memory);
+    interruptions =
+        store.getIdleTimers().stream()
+                .anyMatch(timers -> timers.getTimeoutMillis() > InputWatermark.MAX_GRACE_MILLIS)
+            ? new InterruptionHistory(store)
+            : null;
   }
 
   InputSelector getInputs() {
@@ -123,6 +131,19 @@ final class ChainDriver implements TaskComponent {
       return;
     }
     chain.checkOperatorMemory();
+    if (interruptions != null) {
+      interruptions.resetIfUnused(ports.getCurrentTimeMillis());
+      if (interruptions.tryBeginPoll(ports.getCurrentTimeMillis())) {
+        ports.getWatermark().pollIfDue();
+      }
+    }
+    runTimeSlice();
+    if (interruptions != null) {
+      interruptions.storeIfDue();
+    }
+  }
+
+  private void runTimeSlice() {
     long deadlineNanos = loop.nowNanos() + TIME_SLICE_NANOS;
     // The completion of the checkpoint is an action on the loop, so it resumes the work.
     for (int round = 1; !store.isCheckpointNeeded(); round++) {
@@ -149,6 +170,10 @@ final class ChainDriver implements TaskComponent {
   public CompletableFuture<Void> finishRestore() {
     store.finishReplay();
     selector.finishRestore();
+    if (interruptions != null) {
+      interruptions.finishRestore();
+      ports.getWatermark().setHistory(interruptions);
+    }
     if (!selector.getPhase().mayCommit()) {
       // A failure in this phase abandons the upgrade.
       chain.checkAddedProducers();
@@ -261,7 +286,10 @@ final class ChainDriver implements TaskComponent {
   private long getNextTimerMillis(long nowMillis) {
     long pollMillis =
         nowMillis + TimeUnit.NANOSECONDS.toMillis(ports.getWatermark().getPollIntervalNanos());
-    return Math.min(
-        chain.getNextTimerMillis(), Math.max(chain.getNextIdleTimerMillis(), pollMillis));
+    long timerMillis =
+        Math.min(chain.getNextTimerMillis(), Math.max(chain.getNextIdleTimerMillis(), pollMillis));
+    return interruptions == null
+        ? timerMillis
+        : Math.min(timerMillis, interruptions.getNextPollMillis());
   }
 }

@@ -2,6 +2,7 @@ package dev.gtflow.runtime.task;
 
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.operator.MetricCounter;
+import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.channel.ChannelContext;
@@ -101,6 +102,16 @@ final class ChainPorts implements ChainEnvironment {
   @Override
   public long getDeploymentId() {
     return JobDefinitions.decodeDefinition(spec.getJobWithCode()).deploymentId();
+  }
+
+  @Override
+  public long postponeIdleDeadline(long deadlineMillis, long timeoutMillis) {
+    return watermark.postponeIdleDeadline(deadlineMillis, timeoutMillis);
+  }
+
+  @Override
+  public ClusterClock getClock() {
+    return services.clock();
   }
 
   @Override

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a time before which all input sent to the job has reached this task's stages, so that idle
  * timers can tell a silent key from one whose records wait. It polls the task's senders, and they
- * theirs, but only while an idle timer is due. See journal/timers.md.
+ * theirs, but only while an idle timer is due or an {@link InterruptionHistory} asks. See
+ * journal/timers.md.
  */
 public final class InputWatermark implements TaskComponent {
   private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -32,7 +33,11 @@ public final class InputWatermark implements TaskComponent {
   /** After an interruption, producers get the timeout to send again, within these bounds. */
   private static final long MIN_GRACE_MILLIS = 2_000;
 
-  private static final long MAX_GRACE_MILLIS = 30_000;
+  /** A longer timeout needs an {@link InterruptionHistory}, or rare failures would stop it. */
+  static final long MAX_GRACE_MILLIS = 30_000;
+
+  /** Idle timers fire at least this late, so a smaller step makes none early. */
+  private static final long MIN_CLOCK_STEP_MILLIS = 1_000;
 
   /**
    * @param watermarkNanos the input that producers could send before this time has been processed
@@ -59,6 +64,8 @@ public final class InputWatermark implements TaskComponent {
   private final Set<Integer> awaitedChannelIds = new HashSet<>();
   private @Nullable Watermark confirmed;
   private CompletableFuture<Void> poll = CompletableFuture.completedFuture(null);
+  private @Nullable InterruptionHistory history;
+  private long clockOffsetMillis;
   private long interruptionNanos;
   private long nextPollNanos = Long.MIN_VALUE;
 
@@ -68,6 +75,17 @@ public final class InputWatermark implements TaskComponent {
     this.host = host;
     this.clock = clock;
     requests = GetWatermark.listRequests(spec);
+    clockOffsetMillis = clock.getOffsetMillis();
+  }
+
+  void setHistory(InterruptionHistory history) {
+    this.history = history;
+  }
+
+  long postponeIdleDeadline(long deadlineMillis, long timeoutMillis) {
+    return history == null
+        ? deadlineMillis
+        : history.postponeDeadline(deadlineMillis, timeoutMillis);
   }
 
   SourceQueue createSourceQueue() {
@@ -94,6 +112,7 @@ public final class InputWatermark implements TaskComponent {
 
   /** Returns the age of the latest deadline that may fire with this timeout, if any, and polls. */
   OptionalLong requestIdleLimitAgeNanos(long timeoutMillis) {
+    checkClockStep();
     pollIfDue();
     long graceMillis = Math.min(Math.max(timeoutMillis, MIN_GRACE_MILLIS), MAX_GRACE_MILLIS);
     return confirmed == null
@@ -119,7 +138,17 @@ public final class InputWatermark implements TaskComponent {
             nowNanos() - delivered.watermarkNanos(), nowNanos() - delivered.interruptionNanos());
   }
 
-  private void pollIfDue() {
+  /** Keys had no chance to send in the time that a step of the clock skips. */
+  private void checkClockStep() {
+    long offsetMillis = clock.getOffsetMillis();
+    if (offsetMillis - clockOffsetMillis >= MIN_CLOCK_STEP_MILLIS) {
+      recordInterruption();
+      confirmed = null;
+    }
+    clockOffsetMillis = offsetMillis;
+  }
+
+  void pollIfDue() {
     long startNanos = nowNanos();
     if (startNanos < nextPollNanos || !poll.isDone() || !task.isProcessing()) {
       return;
@@ -134,6 +163,7 @@ public final class InputWatermark implements TaskComponent {
 
   private void finishPoll(long startNanos, List<WatermarkAges> answers) {
     checkDelay(startNanos);
+    checkClockStep();
     if (answers.size() < requests.size() || task.isInputDelayed()) {
       recordInterruption();
     }
@@ -147,6 +177,13 @@ public final class InputWatermark implements TaskComponent {
       watermark = watermark.merge(queue.getWatermarkNanos(), queue.getLastStallEndNanos());
     }
     confirmed = watermark;
+    if (history != null) {
+      long nowMillis = clock.getTimeMillis();
+      history.recordPoll(
+          nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos() - watermark.interruptionNanos()),
+          nowMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos() - watermark.watermarkNanos()),
+          nowMillis);
+    }
     Optional<ChainDriver> chain = task.findComponent(ChainDriver.class);
     if (chain.isPresent() && !chain.get().hasDeferredWork()) {
       for (OutboundChannel channel : task.getChannels().getOutboundChannels()) {

@@ -3,18 +3,21 @@ package dev.gtflow.api.internal.eventtime;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.internal.operator.InternalStates;
+import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.RowState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Each key's events, sorted by time and then by encoding. They wait in two lists, which spill to
  * disk: one for those that arrive in order, and one that is sorted when its earliest event is
- * needed.
+ * needed. What one step cannot sort goes to {@link SortedRuns}, which spill too.
  */
 final class EventQueue<T> {
   private enum Field {
@@ -22,12 +25,15 @@ final class EventQueue<T> {
     FIRST_UNSORTED_MILLIS
   }
 
-  /** Bounds the decoded events that one sort holds. */
+  /** Bounds the events that one step takes from a list. */
+  private static final int STEP_BYTES = 1 << 20;
+
+  private static final int DECODED_OVERHEAD_BYTES = 32;
+
+  /** Bounds the decoded events of {@link #sortRun}. */
   private static final int MAX_RUN_LENGTH = 1 << 16;
 
-  /**
-   * A merge rewrites the sorted list, so a run that is shorter by more than this goes to the heap.
-   */
+  /** A merge rewrites the sorted list, so a run that is shorter by more than this is kept apart. */
   private static final int MAX_MERGE_RATIO = 16;
 
   /** An event that is encoded at most once, however often it is compared. */
@@ -52,10 +58,25 @@ final class EventQueue<T> {
     }
   }
 
+  /** Counts the bytes of one step's events, and tells whether it may take another. */
+  private final class StepBudget implements Predicate<Event<T>> {
+    private long byteCount;
+
+    @Override
+    public boolean test(Event<T> event) {
+      byteCount += DECODED_OVERHEAD_BYTES + codec.checkValue(event.value());
+      return byteCount < STEP_BYTES;
+    }
+  }
+
+  private final InternalStates states;
   private final Codec<T> codec;
   private final RowState<Field> row;
   private final ListState<Event<T>> sorted;
   private final ListState<Event<T>> unsorted;
+  private final SortedRuns<T> runs;
+
+  /** Takes the place of {@link #runs} until the cluster is finalized. */
   private final StateHeap<Event<T>> heap;
 
   EventQueue(KeyedContext<?> context, String name, Codec<T> codec) {
@@ -64,35 +85,71 @@ final class EventQueue<T> {
     sorted = context.getListState(name, new EventCodec<>(codec));
     unsorted = context.getListState(name + "-unsorted", new EventCodec<>(codec));
     heap = new StateHeap<>(context, name + "-heap", new EventCodec<>(codec), this::compareEvents);
+    states = (InternalStates) context;
+    runs = new SortedRuns<>(states, name, new EventCodec<>(codec), this::compareEvents);
   }
 
   void addEvent(Event<T> event) {
     if (sorted.isEmpty() || event.timeMillis() > row.get(Field.LAST_SORTED_MILLIS)) {
       appendSorted(event);
     } else {
-      row.set(Field.FIRST_UNSORTED_MILLIS, Math.min(getFirstUnsortedMillis(), event.timeMillis()));
-      unsorted.add(event);
+      appendUnsorted(event);
     }
   }
 
   /** Returns the earliest time, or {@link Long#MAX_VALUE} if the queue is empty. */
   long getFirstTimeMillis() {
-    return Math.min(
-        getFirstUnsortedMillis(),
-        Math.min(getTimeMillis(sorted.peekFirst()), getTimeMillis(heap.peekFirst())));
+    return Math.min(getFirstUnsortedMillis(), getFirstSortedMillis());
+  }
+
+  /** Returns false if {@link #removeFirst} may be called, and otherwise sorts for one step. */
+  boolean trySortStep() {
+    if (unsorted.isEmpty() || getFirstUnsortedMillis() > getFirstSortedMillis()) {
+      return false;
+    }
+    if (!states.mayWriteInternalState()) {
+      sortRun();
+    } else if (!runs.tryMergeRuns(new StepBudget())) {
+      List<Entry> run = new ArrayList<>();
+      takeEntries(unsorted, run);
+      if (unsorted.isEmpty() && sorted.size() <= (long) MAX_MERGE_RATIO * run.size()) {
+        takeEntries(sorted, run);
+      }
+      run.sort(Entry::compareWith);
+      if (sorted.isEmpty()) {
+        run.forEach(entry -> appendSorted(entry.event));
+      } else {
+        runs.addEvents(run.stream().map(entry -> entry.event).toList());
+      }
+    }
+    return true;
+  }
+
+  /** Empties the runs into a declared list, or fills that beyond what the state tools accept. */
+  void exposeEvents() {
+    long byteCount = 0;
+    for (Event<T> event = runs.peekFirst();
+        event != null && byteCount <= StateEditHandler.MAX_STATE_BYTES;
+        event = runs.peekFirst()) {
+      runs.removeFirst();
+      appendUnsorted(event);
+      byteCount += 1 + codec.encode(event.value()).length;
+    }
+  }
+
+  long countExposedEvents() {
+    return sorted.size() + unsorted.size() + heap.getSize();
   }
 
   Event<T> removeFirst() {
     Event<T> listed = sorted.peekFirst();
     Event<T> other = heap.peekFirst();
-    if (getFirstUnsortedMillis() <= Math.min(getTimeMillis(listed), getTimeMillis(other))) {
-      while (!unsorted.isEmpty()) {
-        sortRun();
-      }
-      listed = sorted.peekFirst();
-      other = heap.peekFirst();
+    Event<T> merged = runs.peekFirst();
+    if (merged != null && isBefore(merged, listed) && isBefore(merged, other)) {
+      runs.removeFirst();
+      return merged;
     }
-    if (other != null && (listed == null || compareEvents(other, listed) < 0)) {
+    if (other != null && isBefore(other, listed)) {
       heap.removeFirst();
       return other;
     }
@@ -103,6 +160,20 @@ final class EventQueue<T> {
     return requireNonNull(listed);
   }
 
+  private boolean isBefore(Event<T> event, @Nullable Event<T> other) {
+    return other == null || compareEvents(event, other) < 0;
+  }
+
+  private void takeEntries(ListState<Event<T>> list, List<Entry> target) {
+    StepBudget budget = new StepBudget();
+    for (boolean continues = true; continues && !list.isEmpty(); ) {
+      Entry entry = takeEntry(list);
+      target.add(entry);
+      continues = budget.test(entry.event);
+    }
+  }
+
+  /** Sorts with only the declared states, which needs memory for all events of the key. */
   private void sortRun() {
     List<Entry> run = new ArrayList<>();
     while (!unsorted.isEmpty() && run.size() < MAX_RUN_LENGTH) {
@@ -133,6 +204,17 @@ final class EventQueue<T> {
   private void appendSorted(Event<T> event) {
     row.set(Field.LAST_SORTED_MILLIS, event.timeMillis());
     sorted.add(event);
+  }
+
+  private void appendUnsorted(Event<T> event) {
+    row.set(Field.FIRST_UNSORTED_MILLIS, Math.min(getFirstUnsortedMillis(), event.timeMillis()));
+    unsorted.add(event);
+  }
+
+  private long getFirstSortedMillis() {
+    return Math.min(
+        getTimeMillis(runs.peekFirst()),
+        Math.min(getTimeMillis(sorted.peekFirst()), getTimeMillis(heap.peekFirst())));
   }
 
   private int compareEvents(Event<T> first, Event<T> second) {

@@ -1,6 +1,7 @@
 package dev.gtflow.api.internal.eventtime;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
@@ -75,6 +76,10 @@ final class EventTimeContext<K> implements KeyedContext<K> {
   EventTimeContext(KeyedContext<K> stage, LongConsumer onDefaultTimer) {
     this.stage = stage;
     addTimer("default-event-timer", 0, onDefaultTimer);
+  }
+
+  InternalStates getInternalStates() {
+    return (InternalStates) stage;
   }
 
   void beginEvent(long timeMillis) {

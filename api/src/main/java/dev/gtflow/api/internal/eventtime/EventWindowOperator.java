@@ -63,6 +63,10 @@ public final class EventWindowOperator<K, T, A, R> implements OneInputOperator<E
   @Override
   public void onTimer(long timeMillis) {
     while (EventTimers.continueOrWait(stage, openWindows.getFirstTimeMillis(), timeMillis)) {
+      if (openWindows.trySortStep()) {
+        stage.setTimer(openWindows.getFirstTimeMillis());
+        return;
+      }
       Event<Long> entry = openWindows.removeFirst();
       Window window = new Window(entry.value(), entry.timeMillis(), Window.Trigger.COMPLETE);
       A accumulator = requireNonNull(accumulators.get(window));

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.internal.operator.InternalStates;
+import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.library.Window;
 import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.api.operator.Emitter;
@@ -13,6 +15,7 @@ import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.ValueState;
+import java.util.LongSummaryStatistics;
 import java.util.function.Function;
 
 /** The built-in operators that a {@link SortingOperator} runs in event-time order. */
@@ -22,7 +25,7 @@ public final class OrderedOperators {
   /**
    * Emits an event unless one with its identifier was emitted at most {@code horizonMillis} before.
    */
-  public static final class Deduplicator<T, I> implements OneInputOperator<T> {
+  public static final class Deduplicator<T, I> implements OneInputOperator<T>, StateEditHandler {
     private final KeyedContext<?> context;
     private final Emitter<T> emitter;
     private final Function<? super T, I> idSelector;
@@ -30,6 +33,10 @@ public final class OrderedOperators {
     private final MapState<I, Boolean> emittedIds;
     private final ListState<Event<I>> expiries;
     private final MetricCounter droppedCount;
+    private final InternalStates states;
+
+    /** The horizon that the times in {@link #expiries} include. An upgrade may set another. */
+    private final ValueState<Long> storedHorizon;
 
     public Deduplicator(
         KeyedContext<?> context,
@@ -44,31 +51,81 @@ public final class OrderedOperators {
       emittedIds = context.getMapState("emitted-ids", idCodec, Codecs.BOOLEAN);
       expiries = context.getListState("expiries", new EventCodec<>(idCodec));
       droppedCount = context.getRecordCount("dropped");
+      states = ((EventTimeContext<?>) context).getInternalStates();
+      storedHorizon = states.getInternalValue("horizon", Codecs.LONG);
     }
 
     @Override
     public void process(T record) {
       I id = idSelector.apply(record);
+      recordHorizon();
+      // The timer may have been set for a longer horizon.
+      while (getNextExpiryMillis() <= context.getCurrentTimeMillis()) {
+        removeFirstId();
+      }
       if (emittedIds.get(id) != null) {
         droppedCount.add(1);
         return;
       }
-      long expiryMillis = context.getCurrentTimeMillis() + horizonMillis + 1;
       emittedIds.put(id, true);
-      expiries.add(new Event<>(expiryMillis, id));
-      if (!context.hasTimer()) {
-        context.setTimer(expiryMillis);
-      }
+      expiries.add(new Event<>(context.getCurrentTimeMillis() + getStoredHorizonMillis() + 1, id));
+      scheduleExpiry();
       emitter.emit(record);
     }
 
     @Override
     public void onTimer(long timeMillis) {
+      if (getNextExpiryMillis() <= timeMillis) {
+        removeFirstId();
+      }
+      scheduleExpiry();
+    }
+
+    @Override
+    public void editState(byte[] key, Runnable edit) {
+      edit.run();
+      if (expiries.isEmpty()) {
+        storedHorizon.clear();
+      }
+    }
+
+    /** An earlier release stored no horizon, so its expiries are limited to the present one. */
+    private void recordHorizon() {
+      if (storedHorizon.get() != null || !states.mayWriteInternalState()) {
+        return;
+      }
+      storedHorizon.set(horizonMillis);
+      long limitMillis = context.getCurrentTimeMillis() + horizonMillis + 1;
+      LongSummaryStatistics times = new LongSummaryStatistics();
+      expiries.forEach(expiry -> times.accept(expiry.timeMillis()));
+      for (long count = times.getMax() > limitMillis ? times.getCount() : 0; count > 0; count--) {
+        Event<I> expiry = requireNonNull(expiries.peekFirst());
+        expiries.removeFirst();
+        expiries.add(new Event<>(Math.min(expiry.timeMillis(), limitMillis), expiry.value()));
+      }
+    }
+
+    private long getStoredHorizonMillis() {
+      return storedHorizon.getOrDefault(horizonMillis);
+    }
+
+    private long getNextExpiryMillis() {
+      Event<I> next = expiries.peekFirst();
+      return next == null
+          ? Long.MAX_VALUE
+          : next.timeMillis() - getStoredHorizonMillis() + horizonMillis;
+    }
+
+    private void removeFirstId() {
       emittedIds.remove(requireNonNull(expiries.peekFirst()).value());
       expiries.removeFirst();
-      Event<I> next = expiries.peekFirst();
-      if (next != null) {
-        context.setTimer(next.timeMillis());
+    }
+
+    private void scheduleExpiry() {
+      if (expiries.isEmpty()) {
+        storedHorizon.clear();
+      } else {
+        context.setTimer(getNextExpiryMillis());
       }
     }
   }

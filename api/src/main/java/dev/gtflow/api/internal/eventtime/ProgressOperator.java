@@ -3,6 +3,7 @@ package dev.gtflow.api.internal.eventtime;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.MetricCounter;
@@ -27,7 +28,7 @@ import java.util.function.Function;
  * Follows each producer's mark, and separates its late records. It sees a producer's whole sequence
  * in order, so both depend on that sequence alone.
  */
-public final class ProgressOperator<T> implements OneInputOperator<Report<T>> {
+public final class ProgressOperator<T> implements OneInputOperator<Report<T>>, StateEditHandler {
   /** Exposes the rule to the tasks that do not run this operator. */
   public record Factory<T>(ProgressRule<T> rule, Output<Event<T>> events, Output<T> late)
       implements Function<KeyedContext<String>, Operator> {
@@ -119,6 +120,21 @@ public final class ProgressOperator<T> implements OneInputOperator<Report<T>> {
     if (getProducers().contains(context.getKey())) {
       loadProducer();
     }
+  }
+
+  /** Other tasks may already have acted on the mark of a declared producer. */
+  @Override
+  public void editState(byte[] key, Runnable edit) {
+    String producer = Codecs.STRING.decode(key, 0, key.length);
+    long startMillis = rule.startMillisByProducer().getOrDefault(producer, Long.MAX_VALUE);
+    long previousMillis = getMarkMillis(startMillis);
+    edit.run();
+    if (getMarkMillis(startMillis) < previousMillis) {
+      throw new IllegalArgumentException(
+          "the mark of producer \"%s\" cannot go back; remove the producer by an upgrade, delete its state, and add it again as \"%s from TIME\""
+              .formatted(producer, producer));
+    }
+    context.resumeLater();
   }
 
   /** Returns the producer's mark after {@code record}. */

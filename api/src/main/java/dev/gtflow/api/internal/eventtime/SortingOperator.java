@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Encodings;
+import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * is complete. At one time, timers go first, then the second input, then the first.
  */
 public final class SortingOperator<K, A, B>
-    implements OneInputOperator<Event<A>>, TwoInputOperator<Event<A>, Event<B>> {
+    implements OneInputOperator<Event<A>>, TwoInputOperator<Event<A>, Event<B>>, StateEditHandler {
   private record Input<T>(Codec<T> codec, EventQueue<T> queue, Consumer<T> consumer) {}
 
   private final KeyedContext<K> stage;
@@ -75,14 +76,41 @@ public final class SortingOperator<K, A, B>
       if (!EventTimers.continueOrWait(stage, dueMillis, timeMillis)) {
         return;
       }
+      Input<?> input = second == null || firstMillis < secondMillis ? first : second;
       if (timerMillis <= eventMillis) {
         context.fireNextTimer();
-      } else if (firstMillis < secondMillis) {
-        releaseEvent(first);
+      } else if (input.queue.trySortStep()) {
+        // Yields, so that a checkpoint can take the step's changes.
+        stage.setTimer(dueMillis);
+        return;
       } else {
-        releaseEvent(requireNonNull(second));
+        releaseEvent(input);
       }
     }
+  }
+
+  @Override
+  public void exposeState() {
+    first.queue.exposeEvents();
+    if (second != null) {
+      second.queue.exposeEvents();
+    }
+  }
+
+  @Override
+  public void editState(byte[] key, Runnable edit) {
+    long previousCount = countExposedEvents();
+    if (operator instanceof StateEditHandler handler) {
+      handler.editState(key, edit);
+    } else {
+      edit.run();
+    }
+    waitingCount.add(countExposedEvents() - previousCount);
+  }
+
+  private long countExposedEvents() {
+    return first.queue.countExposedEvents()
+        + (second == null ? 0 : second.queue.countExposedEvents());
   }
 
   private <T> Input<T> createInput(String name, Codec<T> codec, Consumer<T> consumer) {

@@ -26,6 +26,10 @@ final class StateHeap<E> {
     this.order = order;
   }
 
+  long getSize() {
+    return row.get(Field.SIZE);
+  }
+
   @Nullable E peekFirst() {
     return row.get(Field.SIZE) == 0 ? null : getElement(0);
   }

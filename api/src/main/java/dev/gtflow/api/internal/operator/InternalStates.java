@@ -1,0 +1,19 @@
+package dev.gtflow.api.internal.operator;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.state.ListState;
+import dev.gtflow.api.state.ValueState;
+
+/**
+ * Keyed state of built-in operators that the job's graph does not list, and that checkpoints name
+ * only once it is used. A release can thus add it and still be rolled back. Every context that an
+ * operator factory gets from the runtime implements this.
+ */
+public interface InternalStates {
+  /** Returns whether such state may be written, which needs a finalized cluster. */
+  boolean mayWriteInternalState();
+
+  <T> ValueState<T> getInternalValue(String name, Codec<T> codec);
+
+  <T> ListState<T> getInternalList(String name, Codec<T> elementCodec);
+}

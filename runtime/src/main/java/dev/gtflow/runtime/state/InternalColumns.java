@@ -1,0 +1,73 @@
+package dev.gtflow.runtime.state;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.state.ListState;
+import dev.gtflow.api.state.ValueState;
+import dev.gtflow.protocol.wire.FormatLevel;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The columns of a store that no job declares. Each joins the store when it is first written or
+ * restored, so sections without them stay readable by releases that lack them. The suffix of a name
+ * gives the column's kind, which lets an import skip one that it does not have.
+ */
+public final class InternalColumns {
+  private static final String VALUE_SUFFIX = "#internal-value";
+  private static final String LIST_SUFFIX = "#internal-list";
+  private static final String ENTRIES_SUFFIX = "#internal-entries";
+
+  private final KeyedStore store;
+  private final ColumnSet columns;
+  private final Map<String, UpdatedColumn> columnsByName = new HashMap<>();
+
+  InternalColumns(KeyedStore store, ColumnSet columns) {
+    this.store = store;
+    this.columns = columns;
+  }
+
+  /** Returns whether every node of the cluster can read these columns. */
+  public boolean isWritable() {
+    return store.getFormatLevel() >= FormatLevel.V3;
+  }
+
+  public <T> ValueState<T> createValue(String name, Codec<T> codec) {
+    return declareColumn(name + VALUE_SUFFIX, new ValueColumn<>(store, codec));
+  }
+
+  public <T> ListState<T> createList(String name, Codec<T> codec) {
+    return declareColumn(name + LIST_SUFFIX, new ListColumn<>(store, codec));
+  }
+
+  public SharedColumn createSharedEntries(String name) {
+    return declareColumn(name + ENTRIES_SUFFIX, new SharedColumn(store));
+  }
+
+  /** Adds the column that a section names to the store, if it is one of these. */
+  void activateColumn(String name) {
+    UpdatedColumn column = columnsByName.get(name);
+    if (column != null) {
+      column.activate();
+    }
+  }
+
+  /** Returns a column that consumes the updates of an internal one that this store lacks. */
+  @Nullable Column createSkippingColumn(String name) {
+    if (columnsByName.containsKey(name) || columns.getNames().contains(name)) {
+      return null;
+    } else if (name.endsWith(VALUE_SUFFIX)) {
+      return new ValueColumn<>(store, Codecs.BYTES);
+    } else if (name.endsWith(LIST_SUFFIX)) {
+      return new ListColumn<>(store, Codecs.BYTES);
+    }
+    return name.endsWith(ENTRIES_SUFFIX) ? new SharedColumn(store) : null;
+  }
+
+  private <C extends UpdatedColumn> C declareColumn(String name, C column) {
+    columnsByName.put(name, column);
+    column.deferActivation(() -> columns.addColumn(name, column));
+    return column;
+  }
+}

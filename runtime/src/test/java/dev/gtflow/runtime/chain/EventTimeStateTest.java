@@ -1,0 +1,198 @@
+package dev.gtflow.runtime.chain;
+
+import static dev.gtflow.runtime.chain.EventTimeChain.KEY;
+import static dev.gtflow.runtime.chain.EventTimeChain.READINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.library.EventWindows;
+import dev.gtflow.api.library.WindowAggregate;
+import dev.gtflow.protocol.admin.EventTimeProgress;
+import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.runtime.chain.EventTimeChain.Reading;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The memory of event-time stages, and changes to their state. */
+class EventTimeStateTest {
+  private static final long LIMIT_BYTES = 8 << 20;
+  private static final String PADDING = "x".repeat(4000);
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 8000})
+  void sortsAKeyThatExceedsTheMemory(int shuffledCount) {
+    EventTimeChain task = new EventTimeChain("sort", LIMIT_BYTES, flow -> flow.sortByTime("sort"));
+    List<Reading> expected =
+        IntStream.range(0, 8000)
+            .mapToObj(index -> new Reading("a", index / 2, PADDING + index % 2))
+            .toList();
+    List<Reading> readings = new ArrayList<>(expected);
+    Random random = new Random(1);
+    for (int start = 0; start < readings.size(); start += shuffledCount) {
+      Collections.shuffle(readings.subList(start, start + shuffledCount), random);
+    }
+    readings.forEach(reading -> task.sendEvent(0, reading));
+
+    task.sendMark(0, Long.MAX_VALUE);
+    for (int round = 0; task.runCallbacks(); round++) {
+      if (round == 40) {
+        task.restart();
+      }
+    }
+
+    assertThat(task.results.equals(expected)).isTrue();
+    assertThat(task.maxUsedBytes).isLessThan(LIMIT_BYTES);
+    assertThat(task.maxSectionBytes).isLessThan(3 << 20);
+  }
+
+  @Test
+  void writesNoInternalStateBeforeTheClusterIsFinalized() {
+    EventTimeChain task = createTaskWithDelayedEvents(FormatLevel.BASE);
+
+    assertThat(task.sections)
+        .noneMatch(
+            section ->
+                new String(section.toArray(), StandardCharsets.ISO_8859_1).contains("#internal"));
+    task.formatLevel = FormatLevel.V3;
+    task.sendEvent(0, new Reading("a", 60, ""));
+    task.sendMark(0, Long.MAX_VALUE);
+    task.runUntilIdle();
+    assertThat(task.results).map(Reading::millis).hasSize(103).isSorted();
+  }
+
+  @Test
+  void closesWindowsWhileOneMarkReleasesABacklog() {
+    EventTimeChain task = createTaskWithBacklog(EventWindows.ofTumbling(Duration.ofMillis(1)));
+
+    task.runUntilIdle();
+
+    assertThat(task.results.size()).isEqualTo(4000);
+    assertThat(task.maxUsedBytes).isLessThan(LIMIT_BYTES);
+  }
+
+  @Test
+  void pausesABacklogWhoseWindowsExceedTheStateLimit() {
+    EventTimeChain task =
+        createTaskWithBacklog(EventWindows.ofHopping(Duration.ofMillis(100), Duration.ofMillis(1)));
+
+    task.runUntilIdle();
+
+    assertThat(task.chain.hasResumptions()).isTrue();
+    assertThat(task.maxUsedBytes).isLessThan(LIMIT_BYTES * 5 / 4);
+  }
+
+  @Test
+  void countsABroadcastTableAndSnapshotsItInSlices() {
+    EventTimeChain task =
+        new EventTimeChain(
+            "join",
+            64 << 20,
+            flow ->
+                flow.joinBroadcast(
+                    "join",
+                    flow.keyBy(KEY, Reading::key),
+                    Reading::key,
+                    READINGS,
+                    (reading, row) -> row.orElseThrow()));
+    int rowCount = 50_000;
+    IntStream.range(0, rowCount)
+        .forEach(index -> task.sendEvent(1, new Reading("k" + index, 1, "tariff")));
+    task.writeCheckpoint();
+    task.sections.clear();
+    task.maxSectionBytes = 0;
+
+    task.store.beginSnapshot();
+    while (!task.store.isSnapshotComplete()) {
+      task.writeCheckpoint();
+    }
+    task.restart();
+    task.runUntilIdle();
+
+    assertThat(task.maxSectionBytes).isLessThan(1 << 20);
+    assertThat(task.store.getUsedBytes() / rowCount).isGreaterThan(300);
+    IntStream.range(0, rowCount)
+        .forEach(index -> task.sendEvent(0, new Reading("k" + index, 1, "")));
+    task.sendMark(0, 2);
+    task.sendMark(1, 2);
+    task.runUntilIdle();
+    assertThat(task.results).map(Reading::text).hasSize(rowCount).allMatch("tariff"::equals);
+  }
+
+  @Test
+  void deletingAKeyRemovesAllOfItsWaitingRecords() {
+    EventTimeChain task = createTaskWithDelayedEvents(FormatLevel.CURRENT);
+
+    task.accessState("a", Optional.of(task.accessState("unused", Optional.empty())));
+
+    assertThat(task.chain.getRecordCounts()).containsExactly(new RecordCount("sort", "waiting", 0));
+    task.sendEvent(0, new Reading("a", 7, ""));
+    task.sendMark(0, Long.MAX_VALUE);
+    task.runUntilIdle();
+    assertThat(task.results).map(Reading::millis).containsExactly(0L, 0L, 7L);
+  }
+
+  @Test
+  void anEditRaisesAProducersMarkButCannotLowerIt() {
+    EventTimeChain task =
+        new EventTimeChain("in-progress", LIMIT_BYTES, flow -> flow.sortByTime("sort"));
+    task.runUntilIdle();
+
+    task.accessState("north", createMarkImage(20));
+    task.runUntilIdle();
+
+    assertThat(task.chain.getEventTimeProgress())
+        .containsExactly(new EventTimeProgress("in-progress", "north", 20));
+    assertThatThrownBy(() -> task.accessState("north", createMarkImage(10)))
+        .hasMessageContaining("cannot go back");
+    assertThat(createMarkImage(20)).contains(task.accessState("north", Optional.empty()));
+  }
+
+  /** Returns the state of a producer without candidates and without a timer. */
+  private static Optional<Bytes> createMarkImage(long markMillis) {
+    byte[] mark = Codecs.ofOptional(Codecs.LONG).encode(Optional.of(markMillis));
+    return Optional.of(Bytes.wrap(Arrays.copyOf(mark, mark.length + 2)));
+  }
+
+  private static EventTimeChain createTaskWithDelayedEvents(int formatLevel) {
+    EventTimeChain task = new EventTimeChain("sort", LIMIT_BYTES, flow -> flow.sortByTime("sort"));
+    task.formatLevel = formatLevel;
+    IntStream.concat(IntStream.range(0, 100), IntStream.of(0, 50))
+        .forEach(millis -> task.sendEvent(0, new Reading("a", millis, "")));
+    task.sendMark(0, 1);
+    task.runUntilIdle();
+    return task;
+  }
+
+  /** Each window keeps its last reading, and a mark has made all 16 MB of readings due. */
+  private static EventTimeChain createTaskWithBacklog(EventWindows windows) {
+    WindowAggregate<String, Reading, Reading, Reading> last =
+        new WindowAggregate<>(
+            READINGS,
+            new Reading("", 0, ""),
+            (previous, reading) -> reading,
+            READINGS,
+            (key, window, reading) -> new Reading(key, reading.millis(), ""));
+    EventTimeChain task =
+        new EventTimeChain(
+            "sort",
+            LIMIT_BYTES,
+            flow -> flow.sortByTime("sort").aggregateWindows("last", windows, last));
+    IntStream.range(0, 4000)
+        .forEach(index -> task.sendEvent(0, new Reading("k" + index % 40, index / 40, PADDING)));
+    task.sendMark(0, Long.MAX_VALUE);
+    return task;
+  }
+}
