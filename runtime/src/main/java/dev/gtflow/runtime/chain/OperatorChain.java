@@ -158,7 +158,7 @@ public final class OperatorChain {
                 Objects.requireNonNull(code.keyCodec()),
                 encoder);
         return Partitioner.computeRoutingHash(key.getArray(), key.getOffset(), key.getLength());
-      } catch (RuntimeException e) {
+      } catch (Exception e) {
         return 0;
       }
     };

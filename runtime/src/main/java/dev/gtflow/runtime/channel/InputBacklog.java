@@ -2,12 +2,14 @@ package dev.gtflow.runtime.channel;
 
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatVersions;
+import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
@@ -22,14 +24,34 @@ public final class InputBacklog implements CheckpointParticipant {
 
   private final Map<String, LinkOutput> streamsByChannel = new TreeMap<>();
 
+  /** By channel, the removed records that the last durable checkpoint still holds. */
+  private final Map<String, Long> uncommittedRemovalCounts = new TreeMap<>();
+
+  /** The part of {@link #uncommittedRemovalCounts} that no section covers yet. */
+  private Map<String, Long> unwrittenRemovalCounts = new TreeMap<>();
+
   /** Appends whole records to the channel with the stable name {@code channelName}. */
   public void appendRecords(String channelName, Bytes records) {
     getStream(channelName).getBuffer().append(records, new OutputBatch());
   }
 
-  public void removeRecords(String channelName, int byteCount) {
+  public void removeRecords(String channelName, int byteCount, long recordCount) {
     ReplayBuffer buffer = getStream(channelName).getBuffer();
     buffer.discardBelow(buffer.getStart() + byteCount);
+    uncommittedRemovalCounts.merge(channelName, recordCount, Long::sum);
+    unwrittenRemovalCounts.merge(channelName, recordCount, Long::sum);
+  }
+
+  /** Counts the records that wait, or that would wait again after a restore. */
+  public long countRecords(Set<String> excludedChannelNames) {
+    Map<String, Long> counts = new TreeMap<>(uncommittedRemovalCounts);
+    listRecords()
+        .forEach(
+            (name, batches) ->
+                counts.merge(
+                    name, batches.stream().mapToLong(RecordCursor::countRecords).sum(), Long::sum));
+    counts.keySet().removeAll(excludedChannelNames);
+    return counts.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Returns the batches of each channel that has any, in order. */
@@ -54,7 +76,13 @@ public final class InputBacklog implements CheckpointParticipant {
 
   @Override
   public CheckpointSection writeSection() {
-    return new CheckpointSection(WireWriter.collectParts(this::writeStreams), () -> {});
+    Map<String, Long> removalCounts = unwrittenRemovalCounts;
+    unwrittenRemovalCounts = new TreeMap<>();
+    return new CheckpointSection(
+        WireWriter.collectParts(this::writeStreams),
+        () ->
+            removalCounts.forEach(
+                (name, count) -> uncommittedRemovalCounts.merge(name, -count, Long::sum)));
   }
 
   @Override

@@ -28,6 +28,7 @@ import dev.gtflow.runtime.state.StateMemory;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -49,6 +50,10 @@ public final class StateImport {
   private final Function<TaskId, RestoreSource> checkpointsByTask;
   private final ChainPlan newChain;
   private final Supplier<KeyedStore> storeFactory;
+  private final JobDefinition definition;
+
+  /** New key selectors may route the backlog of any partition here. */
+  private final boolean hasNewCode;
 
   public StateImport(
       TaskSpec spec,
@@ -66,12 +71,12 @@ public final class StateImport {
     this.memory = memory;
     this.checkpointsByTask = checkpointsByTask;
     newChain = spec.plan().getChain(spec.id().groupId());
+    definition = JobDefinitions.decodeDefinition(spec.job());
+    hasNewCode = definition.reconfiguration().orElseThrow().upgrade().isPresent();
   }
 
   public CompletableFuture<Void> importState() {
-    JobDefinition definition = JobDefinitions.decodeDefinition(spec.job());
-    // New key selectors may route the backlog of any partition here.
-    boolean hasNewCode = definition.reconfiguration().orElseThrow().upgrade().isPresent();
+
     CompletableFuture<Void> imported = CompletableFuture.completedFuture(null);
     Optional<MigrationRules> rules =
         definition.reconfiguration().orElseThrow().findMigration().map(Migration::rules);
@@ -156,15 +161,19 @@ public final class StateImport {
               section, routingHash -> isOwnKey(routingHash, source, oldChain.partitionCount()));
           checkMemory();
         };
+    InputBacklog oldBacklog = new InputBacklog();
     return new CheckpointReplay(
-            Map.of(SectionNames.KEYED_STATE, keyedState),
-            name ->
-                SectionNames.isChannelSection(name)
-                    || isEndpointSection(name)
-                    || name.equals(InputBacklog.SECTION_NAME))
+            Map.of(SectionNames.KEYED_STATE, keyedState, InputBacklog.SECTION_NAME, oldBacklog),
+            name -> SectionNames.isChannelSection(name) || isEndpointSection(name))
         .replaySource(checkpointsByTask.apply(source))
         .thenRun(
             () -> {
+              long waitingCount = oldBacklog.countRecords(Set.of());
+              if (waitingCount > 0) {
+                throw new IllegalStateException(
+                    "task %s has a backlog of %d records, which a migration cannot convert"
+                        .formatted(source, waitingCount));
+              }
               migration.convertState(this::checkMemory);
               oldStore.close();
             });
@@ -195,14 +204,28 @@ public final class StateImport {
   private BacklogImport.RecordFilter createRecordFilter(
       int channelId, TaskId source, int oldCount) {
     JobGraph graph = spec.plan().graph();
+    List<Integer> importers = listOverlaps(source.partition(), oldCount, newChain.partitionCount());
     if (Routing.of(graph, graph.channels().get(channelId)) == Routing.HASH) {
       ToIntFunction<Bytes> hasher = operators.createRoutingHasher(channelId);
-      return (sequence, record) -> isOwnHash(hasher.applyAsInt(record));
+      return (sequence, record) -> {
+        int hash = hasher.applyAsInt(record);
+        return (hasNewCode || Partitioner.selectPartition(hash, oldCount) == source.partition())
+            ? isOwnHash(hash)
+            : selectRejectingPartition(hash, importers) == spec.id().partition();
+      };
     }
-    List<Integer> importers = listOverlaps(source.partition(), oldCount, newChain.partitionCount());
     return (sequence, record) ->
         importers.get(new SplittableRandom(sequence).nextInt(importers.size()))
             == spec.id().partition();
+  }
+
+  /**
+   * Places a record that was sent to another partition than its key's, to become a dead letter.
+   * Only {@code importers} read it, and the key's owner would accept it.
+   */
+  private int selectRejectingPartition(int routingHash, List<Integer> importers) {
+    int owner = Partitioner.selectPartition(routingHash, newChain.partitionCount());
+    return importers.stream().filter(partition -> partition != owner).findFirst().orElse(owner);
   }
 
   private boolean isOwnKey(int routingHash, TaskId source, int oldCount) {

@@ -2,12 +2,15 @@ package dev.gtflow.runtime.task;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
+import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
+import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.runtime.chain.ChainInput;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.channel.InputBacklog;
@@ -19,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 
 /**
  * Chooses the inputs that a chain may process in its {@link TaskPhase}. It keeps each key's order
@@ -121,12 +125,7 @@ final class InputSelector {
   }
 
   long countUncarriedRecords() {
-    Map<String, List<Bytes>> records = backlog.listRecords();
-    records.keySet().removeAll(phase.carriedChannelNames());
-    return records.values().stream()
-        .flatMap(List::stream)
-        .mapToLong(RecordCursor::countRecords)
-        .sum();
+    return backlog.countRecords(phase.carriedChannelNames());
   }
 
   void close() {
@@ -178,11 +177,51 @@ final class InputSelector {
   private void moveToBacklog(ChannelPlan channel) {
     BatchQueue queue = ports.getChannelQueue(channel);
     while (!queue.isEmpty() && memory.getUsedBytes() < memory.getLimitBytes() / 4 * 3) {
-      Bytes records = queue.peekRecords().compact();
-      backlog.appendRecords(graph.getStableChannelName(channel.id()), records);
-      enqueueBacklog(channel.id(), records);
-      queue.consume(records.length(), RecordCursor.countRecords(records));
+      Bytes batch = queue.peekRecords();
+      Bytes records = batch.slice(0, countCarriableBytes(channel, batch)).compact();
+      if (records.length() > 0) {
+        backlog.appendRecords(graph.getStableChannelName(channel.id()), records);
+        enqueueBacklog(channel.id(), records);
+        queue.consume(records.length(), RecordCursor.countRecords(records));
+      } else if (!tryProcessFirstRecord(channel, queue)) {
+        return;
+      }
     }
+  }
+
+  /**
+   * Stops at the first record whose key is not this partition's. A sender marks a dead letter by
+   * that route, which a new task could not recognize. It changes no state, so it need not wait.
+   */
+  private int countCarriableBytes(ChannelPlan channel, Bytes batch) {
+    if (channel.routing() != Routing.HASH
+        || !phase.processesCarriedInput()
+        || graph.getStage(channel.channel().toStage()).findDeadLetterIndex() < 0) {
+      return batch.length();
+    }
+    ToIntFunction<Bytes> hasher = chain.createRoutingHasher(channel.id());
+    WireReader reader = new WireReader(batch);
+    int byteCount = 0;
+    while (reader.hasRemaining()
+        && Partitioner.selectPartition(hasher.applyAsInt(reader.readBytes()), plan.partitionCount())
+            == spec.id().partition()) {
+      byteCount = batch.length() - reader.getRemaining();
+    }
+    return byteCount;
+  }
+
+  private boolean tryProcessFirstRecord(ChannelPlan channel, BatchQueue queue) {
+    Bytes batch = queue.peekRecords();
+    WireReader reader = new WireReader(batch);
+    reader.readBytes();
+    int byteCount =
+        chain
+            .getChannelInput(channel.id())
+            .processRecords(batch.array(), batch.offset(), batch.length() - reader.getRemaining());
+    if (byteCount > 0) {
+      queue.consume(byteCount, 1);
+    }
+    return byteCount > 0;
   }
 
   private void enqueueBacklog(int channelId, Bytes records) {
@@ -193,7 +232,7 @@ final class InputSelector {
     queue.submit(
         records,
         (processed, recordCount, isBatchComplete) -> {
-          backlog.removeRecords(name, processed.length());
+          backlog.removeRecords(name, processed.length(), recordCount);
           addBacklogBytes(-processed.length());
           isSelectionCurrent &= !queue.isEmpty();
         });

@@ -33,6 +33,7 @@ final class JobDrain {
 
   private static final long PROGRESS_TIMEOUT_MILLIS = 20_000;
   private static final long STALL_TIMEOUT_MILLIS = 5_000;
+  private static final long MAX_POLL_MILLIS = 5_000;
   private static final long CALL_TIMEOUT_NANOS = 3 * DrainTask.MAX_WAIT_NANOS;
 
   private final AdminContext context;
@@ -53,7 +54,13 @@ final class JobDrain {
   private int highestGroupIndex;
   private long waitingCount;
   private long epochSum;
-  private long progressMillis;
+  private long lastPollMillis;
+
+  /**
+   * How long this node has polled without seeing progress, over all its terms as the leader. Time
+   * in which it did not poll is no evidence of a stall.
+   */
+  private long idleMillis;
 
   JobDrain(AdminContext context, JobInfo job, BooleanSupplier isActive) {
     this.context = context;
@@ -63,12 +70,19 @@ final class JobDrain {
     clock = context.services().clock();
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     groups = JobDefinitions.listChainGroups(definition.plan());
-    // Neither a new leader nor a moved task restarts the timeout.
-    progressMillis = definition.reconfiguration().orElseThrow().startMillis();
+  }
+
+  /** Returns whether the job still has the version that this drains. */
+  boolean isCurrent() {
+    return cluster
+        .findJob(job.id())
+        .filter(current -> current.version() == job.version())
+        .isPresent();
   }
 
   /** Drains the job, and then applies {@code finish} to the sum of the drained tasks' epochs. */
   CompletableFuture<JobInfo> start(LongFunction<CompletableFuture<JobInfo>> finish) {
+    lastPollMillis = clock.getSteadyMillis();
     return Retries.retryWhile(
         context.services().getMainLoop(),
         isActive,
@@ -85,9 +99,11 @@ final class JobDrain {
   }
 
   private CompletableFuture<Void> drainRemainingGroups() {
-    if (clock.getSteadyMillis() - progressMillis > PROGRESS_TIMEOUT_MILLIS) {
+    if (idleMillis > PROGRESS_TIMEOUT_MILLIS) {
       throw createRefusal("there was no progress for " + PROGRESS_TIMEOUT_MILLIS / 1000 + " s");
     }
+    idleMillis += Math.min(MAX_POLL_MILLIS, clock.getSteadyMillis() - lastPollMillis);
+    lastPollMillis = clock.getSteadyMillis();
     if (epochSum != cluster.sumEpochs(job)) {
       epochSum = cluster.sumEpochs(job);
       groupIndex = 0;
@@ -103,7 +119,7 @@ final class JobDrain {
               if (calls.stream().allMatch(call -> call.join().isDrained())) {
                 if (++groupIndex > highestGroupIndex) {
                   highestGroupIndex = groupIndex;
-                  progressMillis = clock.getSteadyMillis();
+                  idleMillis = 0;
                 }
                 return drainRemainingGroups();
               }
@@ -111,12 +127,16 @@ final class JobDrain {
                   .forEach(task -> callTask(task, /* areSendersDrained= */ false));
               waitingCount =
                   calls.stream().mapToLong(call -> call.join().waitingRecordCount()).sum();
+              boolean isBlocked =
+                  waitingCount > 0
+                      || calls.stream()
+                          .anyMatch(call -> call.join().isSuspended() && !call.join().isDrained());
               return context
                   .taskStatuses()
                   .collectStatuses(listTasksFrom(groupIndex))
                   .thenAccept(
                       statuses -> {
-                        throw handleDelay(statuses.values());
+                        throw handleDelay(statuses.values(), isBlocked);
                       });
             });
   }
@@ -153,15 +173,15 @@ final class JobDrain {
   }
 
   /** Returns a transient failure if the drain should continue. */
-  private RequestException handleDelay(Collection<TaskStatus> statuses) {
-    long idleMillis = clock.getSteadyMillis() - progressMillis;
+  private RequestException handleDelay(Collection<TaskStatus> statuses, boolean isBlocked) {
+
     for (TaskStatus status : statuses) {
       if (status.state() == TaskState.RUNNING) {
         recordProgress(lowestQueuedBytes, status.task(), status.queuedInputBytes());
       }
       boolean isSuspended = status.state() == TaskState.SUSPENDED;
       if (isSuspended
-          && waitingCount > 0
+          && isBlocked
           && status.epoch() > restartedEpochs.getOrDefault(status.task(), Long.MAX_VALUE)) {
         return createRefusal("a task is suspended: " + status.stallCause().orElse(""));
       }
@@ -178,7 +198,7 @@ final class JobDrain {
 
   private void recordProgress(Map<TaskId, Long> lowestValues, TaskId task, long value) {
     if (value < lowestValues.getOrDefault(task, value)) {
-      progressMillis = clock.getSteadyMillis();
+      idleMillis = 0;
     }
     lowestValues.merge(task, value, Math::min);
   }
@@ -201,6 +221,8 @@ final class JobDrain {
   private RequestException createRefusal(String cause) {
     return new RequestException(
         NOT_DRAINED,
-        "%d records wait in channels that cannot drain, because %s".formatted(waitingCount, cause));
+        (waitingCount > 0 ? waitingCount + " records wait" : "records may wait")
+            + " in channels that cannot drain, because "
+            + cause);
   }
 }

@@ -31,6 +31,9 @@ final class ReconfigurationDriver {
   private final ReconfigurationSteps steps;
   private final Map<Long, Long> drivenVersionsByJobId = new HashMap<>();
 
+  /** A drain outlives a term, so that frequent elections cannot extend its timeout without end. */
+  private final Map<Long, JobDrain> drainsByJobId = new HashMap<>();
+
   ReconfigurationDriver(AdminContext context) {
     this.context = context;
     steps = new ReconfigurationSteps(context);
@@ -42,6 +45,7 @@ final class ReconfigurationDriver {
   }
 
   private void driveJobs() {
+    drainsByJobId.values().removeIf(drain -> !drain.isCurrent());
     for (JobInfo job : context.getCluster().getJobs()) {
       if (job.state().isReconfiguring()
           && isResponsible(job)
@@ -71,7 +75,8 @@ final class ReconfigurationDriver {
   private CompletableFuture<JobInfo> drainChannels(JobInfo job) {
     Optional<Reconfiguration.Upgrade> upgrade =
         JobDefinitions.decodeDefinition(job).reconfiguration().orElseThrow().upgrade();
-    return new JobDrain(context, job, () -> isResponsible(job))
+    return drainsByJobId
+        .computeIfAbsent(job.id(), id -> new JobDrain(context, job, () -> isResponsible(job)))
         .start(epochSum -> steps.beginImport(job, epochSum))
         .exceptionallyCompose(
             cause -> {
