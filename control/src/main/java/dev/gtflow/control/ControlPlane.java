@@ -251,6 +251,18 @@ public final class ControlPlane {
     return replica.waitUntil(replica::isRegistered);
   }
 
+  /**
+   * Sets how this node finds the jobs that a client uses. Only their tasks move for that client.
+   */
+  public void setClientJobFinder(Function<Peer, List<Long>> finder) {
+    reachability.setClientJobFinder(finder);
+  }
+
+  /** Records that an HTTP client needs this node to reach task owners. Any thread may call this. */
+  public void trackHttpRequest(CompletableFuture<?> response) {
+    reachability.trackHttpRequest(response);
+  }
+
   public VoterSummary getVoters() {
     return replica.getMetadata().getVoters();
   }

@@ -154,6 +154,35 @@ class LoadTest {
   }
 
   @Test
+  void commitsThatWaitForAPausedMajorityDoNotMakeTheirOwnerSlow() {
+    TestNode survivor = cluster.getLeader();
+    reportLoads(cluster, owner -> createLoad(owner, 300, 100, 0));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    reportLoads(
+        cluster,
+        owner ->
+            new TaskLoad(
+                owner.task(),
+                owner.epoch(),
+                300,
+                50_000,
+                owner.nodeId().equals(survivor.id) ? 2000 : 10,
+                100,
+                0));
+    cluster.listFollowers().forEach(node -> node.getProcess().pause());
+    cluster.simulator.runFor(Duration.ofMillis(2500));
+    reportLoads(cluster, owner -> createLoad(owner, 300, 100, 0));
+    cluster.nodes.forEach(node -> node.getProcess().resume());
+
+    assertThat(
+            cluster.simulator.runUntil(
+                () -> survivor.getView().getSlowNodes().containsKey(survivor.id),
+                Duration.ofSeconds(15)))
+        .isFalse();
+  }
+
+  @Test
   void heavyTaskIsNoEvidenceAgainstItsNode() {
     reportLoads(
         cluster,

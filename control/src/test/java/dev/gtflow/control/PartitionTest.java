@@ -85,6 +85,25 @@ class PartitionTest {
     assertThat(leader.getControl().getRecentFailovers()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void evacuatesTheSideOfAPartialPartitionThatHasNoHttpClients(int firstHttpIndex) {
+    List<TestNode> servers = cluster.listFollowers();
+    List<TestNode> httpNodes = servers.subList(firstHttpIndex, firstHttpIndex + 2);
+    List<TestNode> others = servers.subList(2 - firstHttpIndex, 4 - firstHttpIndex);
+    for (TestNode node : httpNodes) {
+      node.getControl().trackHttpRequest(new CompletableFuture<>());
+      for (TestNode other : others) {
+        network.partition(List.of(node.address), List.of(other.address));
+        node.getControl().getFailureReporter().reportUnresponsive(other.id);
+      }
+    }
+
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(others).allMatch(node -> node.getView().getLocalAssignments().isEmpty());
+  }
+
   @Test
   void evacuatesOneEndOfBrokenDataLinkUntilItHeals() {
     TestNode first = cluster.listFollowers().get(0);

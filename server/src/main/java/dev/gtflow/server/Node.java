@@ -169,12 +169,14 @@ public final class Node {
               selfCheck.start(settings.control().role());
               artifactHost.start();
               taskHost.start();
-              new RouteService(
+              RouteService routes =
+                  new RouteService(
                       services.getMainLoop(),
                       services.messenger(),
                       services.cluster(),
-                      control::isConnected)
-                  .start();
+                      control::isConnected);
+              routes.start();
+              control.setClientJobFinder(routes::listClientJobs);
               adminService.start();
               services
                   .messenger()

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.client.cluster.ServerDirectory;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.route.UnreachableOwnerReport;
 import dev.gtflow.protocol.rpc.Messenger;
@@ -82,11 +83,13 @@ final class OwnerMonitor {
               directory.getServers(),
               Comparator.comparing((Peer peer) -> !suspects.contains(peer))
                   .thenComparingLong(messenger::getLastReceiveNanos));
-      messenger.send(
-          server,
+      UnreachableOwnerReport report =
           new UnreachableOwnerReport(
               owner,
-              Math.min(suspicion.probeCount, 2 * PROBES_BEFORE_REPORT) * PROBE_INTERVAL_MILLIS));
+              Math.min(suspicion.probeCount, 2 * PROBES_BEFORE_REPORT) * PROBE_INTERVAL_MILLIS);
+      // The request tells that server which job's tasks must move.
+      Futures.onCompletion(
+          routes.requestRoutes(server, 0), (response, failure) -> messenger.send(server, report));
     }
     routes.requestRoutes(owner, 0).thenRun(() -> suspicion.hasAnswered = true);
     loop.schedule(getIntervalNanos(), () -> probeOwner(suspicion));

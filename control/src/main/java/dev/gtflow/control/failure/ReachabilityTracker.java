@@ -10,6 +10,7 @@ import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
@@ -21,6 +22,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +35,11 @@ import java.util.stream.Stream;
 public final class ReachabilityTracker implements FailureReporter {
   /** A refusal is nearly always an exit. Reports of hundreds would delay the leader's probes. */
   private static final int TIMEOUTS_UNTIL_REFUSAL_REPORT = 5;
+
+  /** Exceeds the interval at which a waiting HTTP client repeats its request. */
+  private static final long HTTP_CLIENT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(12);
+
+  private record ClientLink(String nodeId, List<Long> jobIds) {}
 
   private static final class Suspicion {
     final NodeInfo node;
@@ -53,9 +62,13 @@ public final class ReachabilityTracker implements FailureReporter {
   private final JobCatalog jobs;
   private final FaultPublisher faults;
   private final Map<String, Suspicion> suspicions = new LinkedHashMap<>();
+  private final AtomicInteger pendingHttpRequestCount = new AtomicInteger();
   private final Set<String> recentlyAliveIds = new HashSet<>();
   private final Set<TaskId> recentlyStalledTasks = new HashSet<>();
   private final Map<String, Long> clientReportNanos = new TreeMap<>();
+  private final Set<ClientLink> recentClientLinks = new HashSet<>();
+  private Function<Peer, List<Long>> clientJobFinder = client -> List.of();
+  private volatile long httpRequestNanos = Network.NEVER;
   private long nextLinkReportNanos;
 
   public ReachabilityTracker(
@@ -81,7 +94,10 @@ public final class ReachabilityTracker implements FailureReporter {
                     .map(NodeInfo::id)
                     .forEach(
                         client.isClient()
-                            ? nodeId -> reportUnreachableFromClient(nodeId, report.silenceMillis())
+                            ? nodeId ->
+                                reportUnreachableFromClient(
+                                    new ClientLink(nodeId, clientJobFinder.apply(client)),
+                                    report.silenceMillis())
                             : this::reportUnresponsive));
     context
         .messenger()
@@ -125,11 +141,32 @@ public final class ReachabilityTracker implements FailureReporter {
         .toList();
   }
 
-  private void reportUnreachableFromClient(String nodeId, int silenceMillis) {
-    if (!isSuspected(nodeId)
-        && !listReportedByClients(context.timeouts().getHeartbeatNanos()).contains(nodeId)) {
-      clientReportNanos.put(nodeId, loop.nowNanos());
-      channel.sendInput(new LeaderInput.BrokenClientLink(nodeId, silenceMillis));
+  public void setClientJobFinder(Function<Peer, List<Long>> finder) {
+    clientJobFinder = finder;
+  }
+
+  /** See {@code ControlPlane.trackHttpRequest}. */
+  public void trackHttpRequest(CompletableFuture<?> response) {
+    pendingHttpRequestCount.incrementAndGet();
+    Futures.onCompletion(
+        response,
+        (reply, failure) -> {
+          httpRequestNanos = loop.nowNanos();
+          pendingHttpRequestCount.decrementAndGet();
+        });
+  }
+
+  private boolean hasHttpClients() {
+    return pendingHttpRequestCount.get() > 0
+        || loop.nowNanos() - httpRequestNanos < HTTP_CLIENT_LIFETIME_NANOS;
+  }
+
+  private void reportUnreachableFromClient(ClientLink link, int silenceMillis) {
+    if (!isSuspected(link.nodeId()) && recentClientLinks.add(link)) {
+      loop.schedule(context.timeouts().getHeartbeatNanos(), () -> recentClientLinks.remove(link));
+      clientReportNanos.put(link.nodeId(), loop.nowNanos());
+      channel.sendInput(
+          new LeaderInput.BrokenClientLink(link.nodeId(), silenceMillis, link.jobIds()));
     }
   }
 
@@ -241,7 +278,8 @@ public final class ReachabilityTracker implements FailureReporter {
             .toList();
     if (!nodeIds.isEmpty()) {
       nextLinkReportNanos = now + failureNanos / 2;
-      channel.resendInput(new LeaderInput.BrokenLinks(replica.getLocalNodeId(), nodeIds));
+      channel.resendInput(
+          new LeaderInput.BrokenLinks(replica.getLocalNodeId(), nodeIds, hasHttpClients()));
     }
   }
 }

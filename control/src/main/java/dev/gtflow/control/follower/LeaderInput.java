@@ -3,6 +3,8 @@ package dev.gtflow.control.follower;
 import dev.gtflow.control.metadata.Command;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
 import dev.gtflow.protocol.wire.Tag;
 import java.util.List;
 
@@ -18,15 +20,19 @@ public sealed interface LeaderInput {
 
   /** The reporter has long failed to reach these nodes, although they are up in the metadata. */
   @Tag(1)
-  record BrokenLinks(String reporterId, List<String> nodeIds) implements LeaderInput {}
+  record BrokenLinks(
+      String reporterId, List<String> nodeIds, @Since(FormatLevel.V3) boolean hasHttpClients)
+      implements LeaderInput {}
 
   /** A task cannot commit. */
   @Tag(2)
   record CommitStall(TaskId task, long epoch) implements LeaderInput {}
 
-  /** A client has not reached the node for {@code silenceMillis}. */
+  /** A client has not reached the node for {@code silenceMillis}. Its jobs are empty if unknown. */
   @Tag(0)
-  record BrokenClientLink(String nodeId, int silenceMillis) implements LeaderInput {}
+  record BrokenClientLink(
+      String nodeId, int silenceMillis, @Since(FormatLevel.V3) List<Long> jobIds)
+      implements LeaderInput {}
 
   /**
    * A node's measurements of itself.

@@ -7,10 +7,13 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Pairs of running nodes that cannot reach each other. One end of each is blamed. */
@@ -18,6 +21,15 @@ final class BrokenLinkTable {
   private record Link(NodeInfo reporter, NodeInfo peer) {}
 
   private final Map<Link, Long> reportNanosByLink = new HashMap<>();
+  private final Set<String> httpNodeIds = new HashSet<>();
+
+  void setHasHttpClients(String nodeId, boolean hasClients) {
+    if (hasClients) {
+      httpNodeIds.add(nodeId);
+    } else {
+      httpNodeIds.remove(nodeId);
+    }
+  }
 
   void addReport(NodeInfo reporter, NodeInfo peer, long nowNanos) {
     reportNanosByLink.put(new Link(reporter, peer), nowNanos);
@@ -34,6 +46,22 @@ final class BrokenLinkTable {
             link ->
                 !Stream.of(link.reporter(), link.peer())
                     .allMatch(node -> nodes.isRunning(node.id(), node.startId())));
+    httpNodeIds.retainAll(
+        reportNanosByLink.keySet().stream()
+            .map(link -> link.reporter().id())
+            .collect(Collectors.toSet()));
+  }
+
+  /**
+   * Like {@link #computeCover}, but a blamed node cannot serve its HTTP clients. So those without
+   * any are blamed first, if that takes at most twice as many nodes, and at most {@code maxCount}.
+   */
+  Map<String, Long> chooseBlamedNodes(
+      int maxCount, Predicate<NodeInfo> isResponsive, Comparator<String> tieBreak) {
+    Map<String, Long> smallest = computeCover(isResponsive, Set.of(), tieBreak);
+    Map<String, Long> preferred =
+        httpNodeIds.isEmpty() ? smallest : computeCover(isResponsive, httpNodeIds, tieBreak);
+    return preferred.size() <= Math.min(maxCount, 2 * smallest.size()) ? preferred : smallest;
   }
 
   /**
@@ -41,8 +69,8 @@ final class BrokenLinkTable {
    * the time of each node's last report. Of nodes with equally many links, the greatest by {@code
    * tieBreak} is blamed.
    */
-  Map<String, Long> chooseBlamedNodes(
-      Predicate<NodeInfo> isResponsive, Comparator<String> tieBreak) {
+  private Map<String, Long> computeCover(
+      Predicate<NodeInfo> isResponsive, Set<String> protectedIds, Comparator<String> tieBreak) {
     Map<String, Map<String, Long>> peersById = new TreeMap<>();
     reportNanosByLink.forEach(
         (link, reportNanos) -> {
@@ -57,7 +85,8 @@ final class BrokenLinkTable {
         });
     Comparator<Map.Entry<String, Map<String, Long>>> order =
         Comparator.<Map.Entry<String, Map<String, Long>>>comparingInt(
-                node -> node.getValue().size())
+                node -> protectedIds.contains(node.getKey()) ? 0 : 1)
+            .thenComparingInt(node -> node.getValue().size())
             .thenComparing(Map.Entry::getKey, tieBreak);
     Map<String, Long> reportNanosById = new LinkedHashMap<>();
     while (!peersById.isEmpty()) {

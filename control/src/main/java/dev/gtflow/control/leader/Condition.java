@@ -19,4 +19,8 @@ enum Condition {
   Condition(int rank) {
     this.rank = rank;
   }
+
+  Condition selectWorse(Condition other) {
+    return other.rank > rank ? other : this;
+  }
 }

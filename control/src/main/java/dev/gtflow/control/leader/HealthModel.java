@@ -134,6 +134,11 @@ final class HealthModel {
     return Math.max(Tuning.REPORT_LIFETIME_NANOS, timeouts.getFailureNanos());
   }
 
+  boolean isConfirmed(String nodeId, Symptom symptom) {
+    Observation observation = getHealth(nodeId).symptoms.get(symptom);
+    return observation != null && observation.isConfirmed;
+  }
+
   boolean hasSymptom(String nodeId, Symptom symptom) {
     return getHealth(nodeId).symptoms.containsKey(symptom);
   }
@@ -172,12 +177,16 @@ final class HealthModel {
     // A run that is only now being registered has none of its predecessor's symptoms.
     boolean isKnownRun = health.startId == node.startId() && health.state != NodeState.DOWN;
 
+    List<Observation> observations =
+        health.symptoms.entrySet().stream()
+            .filter(entry -> entry.getKey().affectsAllJobs())
+            .map(Map.Entry::getValue)
+            .toList();
     if (node.state() == NodeState.DRAINING) {
       return Condition.DRAINING;
-    } else if (isSlow
-        || (isKnownRun && health.symptoms.values().stream().anyMatch(each -> each.isConfirmed))) {
+    } else if (isSlow || (isKnownRun && observations.stream().anyMatch(each -> each.isConfirmed))) {
       return Condition.UNFIT;
-    } else if (isKnownRun && (isSilent || !health.symptoms.isEmpty())) {
+    } else if (isKnownRun && (isSilent || !observations.isEmpty())) {
       return Condition.SUSPECTED;
     } else if (isQuarantined(health) && !isQuarantineCommon) {
       return Condition.QUARANTINED;
@@ -217,7 +226,7 @@ final class HealthModel {
       Observation observation = requireNonNull(health.symptoms.get(symptom));
       if (loop.nowNanos() - observation.lastNanos > getExpiryNanos()) {
         health.symptoms.remove(symptom);
-        if (observation.isConfirmed && !isQuarantined(health)) {
+        if (observation.isConfirmed && !isQuarantined(health) && symptom.affectsAllJobs()) {
           addPenalty(health, Tuning.SYMPTOM_FACTOR);
         }
       }

@@ -26,12 +26,14 @@ import java.util.function.Function;
 final class HealthMonitor {
   private final ControlContext context;
   private final Replica replica;
+  private final RaftGroup raft;
   private final FailureReporter reachability;
   private final Consumer<Command> proposer;
   private final Function<JobInfo, List<TaskGroup>> retiredGroupFinder;
   private final HealthModel model;
   private final LoadTable loads = new LoadTable();
   private final BrokenLinkTable brokenLinks = new BrokenLinkTable();
+  private final ClientLinkTable clientLinks;
   private final SlowNodeTracker slowNodes;
   private final FailureDetector detector;
 
@@ -43,11 +45,13 @@ final class HealthMonitor {
       Function<JobInfo, List<TaskGroup>> retiredGroupFinder,
       Consumer<Command> proposer) {
     this.context = context;
+    this.raft = raft;
     this.reachability = reachability;
     this.proposer = proposer;
     this.retiredGroupFinder = retiredGroupFinder;
     replica = context.replica();
     model = new HealthModel(context, loads);
+    clientLinks = new ClientLinkTable(context.getLoop(), model.getExpiryNanos());
     slowNodes = new SlowNodeTracker(context, model, loads);
     detector = new FailureDetector(context, raft, prober, model, loads, proposer);
   }
@@ -57,6 +61,7 @@ final class HealthMonitor {
   }
 
   void addBrokenLinks(LeaderInput.BrokenLinks report) {
+    brokenLinks.setHasHttpClients(report.reporterId(), report.hasHttpClients());
     replica
         .findNode(report.reporterId())
         .ifPresent(
@@ -70,7 +75,10 @@ final class HealthMonitor {
   }
 
   void addBrokenClientLink(LeaderInput.BrokenClientLink report) {
-    Symptom symptom = Symptom.UNREACHABLE_FROM_CLIENT;
+    Symptom symptom =
+        report.jobIds().isEmpty()
+            ? Symptom.UNREACHABLE_FROM_CLIENT
+            : Symptom.UNREACHABLE_FROM_JOB_CLIENT;
     if (replica
         .findNode(report.nodeId())
         .filter(node -> node.isRunning() && !detector.isSilent(node))
@@ -88,6 +96,12 @@ final class HealthMonitor {
           new Command.RecordFailover(
               report.nodeId(), symptom.description, context.environment().getWallClockMillis()));
     }
+    for (long jobId : report.jobIds()) {
+      clientLinks.addReport(
+          replica.findNode(report.nodeId()).orElseThrow(),
+          jobId,
+          model.isConfirmed(report.nodeId(), symptom));
+    }
   }
 
   /** Returns whether the stall of {@code owner}'s task has made moves due. */
@@ -104,6 +118,9 @@ final class HealthMonitor {
   /** Returns whether {@code report} has made moves due. */
   boolean addLoad(LeaderInput.Load report) {
     loads.addReport(report, context.getLoop().nowNanos());
+    if (!hasResponsiveMajority()) {
+      slowNodes.recordQuorumLoss();
+    }
     return slowNodes.addReport(report);
   }
 
@@ -117,6 +134,7 @@ final class HealthMonitor {
     List<TaskId> retiredTasks = listRetiredTasks(draft);
     loads.removeTasks(retiredTasks);
     loads.updateMedians(draft);
+    clientLinks.removeExpiredReports();
     slowNodes.publishChanges(draft, batch);
     Map<TaskId, Long> stateBytes = loads.listChangedStateBytes(draft.getHealthTable());
     retiredTasks.stream()
@@ -137,6 +155,7 @@ final class HealthMonitor {
         draft.getNodeTable(), context.getLoop().nowNanos() - model.getExpiryNanos());
     Map<String, Long> blamedNodes =
         brokenLinks.chooseBlamedNodes(
+            (replica.getNodes().size() - 1) / 2,
             node -> !detector.isSilent(node),
             Comparator.<String, Boolean>comparing(
                     nodeId -> model.hasSymptom(nodeId, Symptom.BROKEN_LINK))
@@ -151,6 +170,11 @@ final class HealthMonitor {
   Condition getCondition(Metadata draft, NodeInfo node) {
     return model.getCondition(
         node, isSilent(node), draft.getHealthTable().getSlowNodes().containsKey(node.id()));
+  }
+
+  /** Returns the node's condition as the clients of one job see it. */
+  Condition getClientCondition(NodeInfo node, long jobId) {
+    return clientLinks.getCondition(node, jobId, replica.getNodes().size());
   }
 
   double getCapacity(String nodeId) {
@@ -176,7 +200,8 @@ final class HealthMonitor {
                 node ->
                     node.isRunning()
                         && !isSilent(node)
-                        && getCondition(draft, node) != Condition.UNFIT)
+                        && getCondition(draft, node) != Condition.UNFIT
+                        && getClientCondition(node, owner.task().jobId()) != Condition.UNFIT)
             .isPresent();
   }
 
@@ -187,6 +212,11 @@ final class HealthMonitor {
                 retiredGroupFinder.apply(job).stream()
                     .flatMap(group -> group.listTasks(job.id()).stream()))
         .toList();
+  }
+
+  private boolean hasResponsiveMajority() {
+    return context.getLoop().nowNanos() - raft.getQuorumResponseNanos()
+        < context.timeouts().getSuspicionNanos();
   }
 
   private boolean isSilent(NodeInfo node) {

@@ -20,7 +20,7 @@ final class NodeLoad {
   }
 
   final NodeInfo node;
-  final Condition condition;
+  final Condition nodeCondition;
   private final double capacity;
   private final MachineLoad machine;
 
@@ -35,10 +35,14 @@ final class NodeLoad {
   /** The tasks of the group being placed. */
   int groupTaskCount;
 
+  /** For the job of the group being placed. */
+  Condition condition;
+
   NodeLoad(
       NodeInfo node, Condition condition, double capacity, MachineLoad machine, boolean isLeader) {
     this.node = node;
     this.condition = condition;
+    nodeCondition = condition;
     this.capacity = capacity;
     this.machine = machine;
     dutyCount = (node.role() == NodeRole.SERVER ? 1 : 0) + (isLeader ? 1 : 0);

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -45,9 +46,14 @@ final class Placement {
 
   /** The sets hold the nodes that ran this group, and any chain of its job, before this round. */
   private record Group(
-      TaskGroup.Kind kind, List<TaskId> tasks, Set<NodeLoad> groupHosts, Set<NodeLoad> jobHosts) {}
+      long jobId,
+      TaskGroup.Kind kind,
+      List<TaskId> tasks,
+      Set<NodeLoad> groupHosts,
+      Set<NodeLoad> jobHosts) {}
 
   private final Metadata metadata;
+  private final BiFunction<NodeInfo, Long, Condition> clientConditions;
   private final ToIntFunction<TaskId> busyPermille;
   private final boolean hasHotStandbys;
   private final Map<String, NodeLoad> loads = new LinkedHashMap<>();
@@ -60,10 +66,12 @@ final class Placement {
   Placement(
       Metadata metadata,
       Function<NodeInfo, Condition> conditions,
+      BiFunction<NodeInfo, Long, Condition> clientConditions,
       ToDoubleFunction<String> capacities,
       ToIntFunction<TaskId> busyPermille,
       boolean hasHotStandbys) {
     this.metadata = metadata;
+    this.clientConditions = clientConditions;
     this.busyPermille = busyPermille;
     this.hasHotStandbys = hasHotStandbys;
     Map<String, NodeLoad.MachineLoad> machines = new HashMap<>();
@@ -87,7 +95,11 @@ final class Placement {
               group ->
                   addGroup(
                       new Group(
-                          group.kind(), group.listTasks(job.id()), new HashSet<>(), jobHosts)));
+                          job.id(),
+                          group.kind(),
+                          group.listTasks(job.id()),
+                          new HashSet<>(),
+                          jobHosts)));
     }
     groups.sort(Comparator.comparing(Group::kind));
   }
@@ -100,6 +112,7 @@ final class Placement {
   /** Moves the tasks that have failed, or whose owner is down, unfit or draining. */
   void moveDisplacedTasks() {
     for (Group group : groups) {
+      updateConditions(group);
       List<TaskId> tasks =
           group.tasks().stream()
               .filter(task -> getOwnerRank(task) >= Condition.UNFIT.rank)
@@ -123,14 +136,16 @@ final class Placement {
 
   /** Makes up to {@code maxMoveCount} moves to healthy nodes, each of which evens the load. */
   void rebalanceTasks(int maxMoveCount, Predicate<TaskId> isPinned) {
-    List<NodeLoad> targets =
-        loads.values().stream().filter(load -> load.condition == Condition.HEALTHY).toList();
-    int remainingCount = targets.isEmpty() ? 0 : maxMoveCount;
+    int remainingCount = maxMoveCount;
     // Idle and downstream groups first: they load classes before a busy task needs them.
     for (int index = groups.size() - 1; index >= 0; index--) {
       Group group = groups.get(index);
+      updateConditions(group);
+      List<NodeLoad> targets =
+          loads.values().stream().filter(load -> load.condition == Condition.HEALTHY).toList();
       countGroupTasks(group);
       while (remainingCount > 0
+          && !targets.isEmpty()
           && rebalanceTask(group, Collections.min(targets, NodeLoad.BEST_TARGET_FIRST), isPinned)) {
         remainingCount--;
       }
@@ -254,6 +269,13 @@ final class Placement {
 
   private long getStateBytes(TaskId task) {
     return metadata.getResidentStateBytes(task);
+  }
+
+  private void updateConditions(Group group) {
+    for (NodeLoad load : loads.values()) {
+      load.condition =
+          load.nodeCondition.selectWorse(clientConditions.apply(load.node, group.jobId()));
+    }
   }
 
   private void countGroupTasks(Group group) {

@@ -28,6 +28,7 @@ final class Scheduler {
         new Placement(
             draft,
             node -> health.getCondition(draft, node),
+            health::getClientCondition,
             health::getCapacity,
             health::getBusyPermille,
             context.hasHotStandbys());

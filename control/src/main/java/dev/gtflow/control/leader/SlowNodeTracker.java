@@ -39,6 +39,7 @@ final class SlowNodeTracker {
   private final Map<String, Double> capacities = new HashMap<>();
   private final Set<String> testedNodeIds = new HashSet<>();
   private final Map<String, String> pendingCauses = new TreeMap<>();
+  private long quorumRecoveryEndNanos = Long.MIN_VALUE;
 
   SlowNodeTracker(ControlContext context, HealthModel health, LoadTable loads) {
     this.context = context;
@@ -54,12 +55,19 @@ final class SlowNodeTracker {
     return capacities.getOrDefault(nodeId, 1.0);
   }
 
+  /** Commits and input that have waited for a quorum are no evidence against their owner. */
+  void recordQuorumLoss() {
+    quorumRecoveryEndNanos = loop.nowNanos() + Tuning.RECOVERY_NANOS;
+  }
+
   /** Returns whether {@code report} confirms that its node is slow. */
   boolean addReport(LeaderInput.Load report) {
     String nodeId = report.nodeId();
     long now = loop.nowNanos();
     List<TaskLoad> lateTasks =
-        report.tasks().stream().filter(load -> loads.isLateAfterRecovery(load, now)).toList();
+        report.tasks().stream()
+            .filter(load -> now >= quorumRecoveryEndNanos && loads.isLateAfterRecovery(load, now))
+            .toList();
     updateCapacity(report, !lateTasks.isEmpty());
     Optional<String> cause = findCause(report, lateTasks);
     if (cause.isEmpty() || replica.getSlowNodes().containsKey(nodeId)) {

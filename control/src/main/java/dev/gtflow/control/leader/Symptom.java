@@ -11,6 +11,8 @@ enum Symptom {
   COMMIT_STALL("its tasks cannot commit", 1.9),
 
   UNREACHABLE_FROM_CLIENT("unreachable from a client", 1.9),
+  /** Counts only for that client's jobs; see {@link ClientLinkTable}. */
+  UNREACHABLE_FROM_JOB_CLIENT("unreachable from a client", 1.9),
   /** Lowers the node's capacity instead of moving all its tasks. A JVM's warm-up is shorter. */
   SATURATED("its CPU is saturated", 7.5);
 
@@ -26,6 +28,12 @@ enum Symptom {
 
   /** Returns whether connections that are still being opened also cause it. */
   boolean isCausedByConnecting() {
-    return this == COMMIT_STALL || this == UNREACHABLE_FROM_CLIENT;
+    return this == COMMIT_STALL
+        || this == UNREACHABLE_FROM_CLIENT
+        || this == UNREACHABLE_FROM_JOB_CLIENT;
+  }
+
+  boolean affectsAllJobs() {
+    return this != UNREACHABLE_FROM_JOB_CLIENT;
   }
 }

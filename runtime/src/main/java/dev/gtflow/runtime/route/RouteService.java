@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -58,6 +59,7 @@ public final class RouteService {
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private final Map<Long, JobRoutes> cachedRoutes = new HashMap<>();
 
+  private final Map<Peer, Set<Long>> jobIdsByClient = new HashMap<>();
   private boolean isCheckScheduled;
 
   /** The most other waiters since the last view check; their requests tend to end together. */
@@ -79,12 +81,31 @@ public final class RouteService {
 
   public void start() {
     messenger.serve(
-        RouteRequest.class, Permission.ANY, (sender, request) -> handleRequest(request));
+        RouteRequest.class,
+        Permission.ANY,
+        (sender, request) -> {
+          recordClientJob(sender, request.jobName());
+          return handleRequest(request);
+        });
+    messenger.addDisconnectListener((peer, cause, detail) -> jobIdsByClient.remove(peer));
     cluster.addListener(
         () -> {
           cachedRoutes.clear();
           List.copyOf(waiters).forEach(this::respondIfChanged);
         });
+  }
+
+  /** Returns the jobs whose routes {@code client} has requested on its connection to this node. */
+  public List<Long> listClientJobs(Peer client) {
+    return List.copyOf(jobIdsByClient.getOrDefault(client, Set.of()));
+  }
+
+  private void recordClientJob(Peer sender, String jobName) {
+    if (sender.isClient()) {
+      Set<Long> jobIds = jobIdsByClient.computeIfAbsent(sender, client -> new TreeSet<>());
+      jobIds.removeIf(jobId -> cluster.findJob(jobId).isEmpty());
+      cluster.findJob(jobName).ifPresent(job -> jobIds.add(job.id()));
+    }
   }
 
   private CompletableFuture<RouteRequest.Response> handleRequest(RouteRequest request) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,20 @@ public record HttpRoute(
       @Nullable Permission permission,
       Function<HttpCall, CompletableFuture<HttpReply>> handler) {
     this(method, pathTemplate, permission, List.of(), handler);
+  }
+
+  /** Returns a route that also passes each pending reply to {@code listener}. */
+  public HttpRoute withListener(Consumer<CompletableFuture<?>> listener) {
+    return new HttpRoute(
+        method,
+        pathTemplate,
+        permission,
+        queryParameters,
+        handler.andThen(
+            reply -> {
+              listener.accept(reply);
+              return reply;
+            }));
   }
 
   /** Returns the path parameters if the percent-encoded {@code rawPath} matches the template. */

@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Job;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.client.AsyncReader;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.TaskSummary;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.StripeGroups;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.SimulatedDisk;
+import dev.gtflow.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +118,31 @@ class NodeFaultTest {
   }
 
   @Test
+  void clientThatCannotReachANodeMovesOnlyTheTasksOfItsJob() {
+    cluster.awaitResult(cluster.admin.finalizeUpgrade());
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    cluster.awaitResult(cluster.admin.deployJob("other", AdminCluster.JAR, DeployOptions.DEFAULT));
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    List<Long> epochs = listEpochs("other");
+    SimulatedProcess client = cluster.simulator.startClient(Permission.READ);
+    cluster
+        .simulator
+        .getNetwork()
+        .partition(List.of(client.getAddress()), List.of(cluster.getProcess("c").getAddress()));
+
+    ClusterConnection connection =
+        new ClusterConnection(
+            client, new Messenger(client), List.of(cluster.getProcess("a").getAddress()));
+    AsyncReader reader =
+        new AsyncReader(connection, AdminCluster.JOB, "sums", ReaderOptions.TO_END);
+
+    assertThat(cluster.simulator.await(reader.readNext(), Duration.ofSeconds(30))).isEmpty();
+    cluster.simulator.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.getJob().tasks()).extracting(TaskSummary::node).doesNotContain("c");
+    assertThat(listEpochs("other")).isEqualTo(epochs);
+  }
+
+  @Test
   void nodeWithAFullDiskHasNoTasksUntilItPassesItsCheck() {
     cluster.awaitResult(cluster.deployJob(Map.of()));
     SimulatedDisk disk = cluster.getProcess("c").getDisk();
@@ -148,5 +180,11 @@ class NodeFaultTest {
 
     cluster.restartNode("c");
     assertThat(cluster.flushAndReadTotals()).hasSize(4000);
+  }
+
+  private List<Long> listEpochs(String jobName) {
+    return cluster.getStatus().findJob(jobName).orElseThrow().tasks().stream()
+        .map(TaskSummary::epoch)
+        .toList();
   }
 }
