@@ -86,6 +86,10 @@ final class NodeLauncher {
       throws IOException, InterruptedException {
     while (!Files.exists(readyFile)) {
       if (process.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+        if (process.exitValue() == 0) {
+          // Only a node that was removed from the cluster exits like this.
+          return;
+        }
         throw createStartFailure("exited with code " + process.exitValue());
       }
       if (System.nanoTime() - deadlineNanos > 0) {

@@ -2,7 +2,11 @@ package dev.gtflow.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.ClientConfig;
+import dev.gtflow.client.GtflowClient;
+import dev.gtflow.protocol.admin.ChangeNode;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -27,6 +31,31 @@ class LocalClusterTest {
         assertThat(getCommandLine(cluster, worker))
             .contains("-XX:TieredStopAtLevel=1 -Dworker=true");
       }
+    }
+  }
+
+  @Test
+  void startsAfterAServerWasRemoved(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.create(
+            directory,
+            ClusterLayout.withFreePorts(4, 4),
+            Map.of(LocalCluster.JVM_OPTIONS, "-XX:TieredStopAtLevel=1"))) {
+      cluster.start();
+      LocalNode removed = cluster.getNodes().get(3);
+      try (GtflowClient client =
+          GtflowClient.connect(ClientConfig.load(cluster.getClientConfigFile()))) {
+        client
+            .createAdminClient()
+            .changeNode(removed.id(), ChangeNode.Action.REMOVE, Duration.ofMinutes(2))
+            .join();
+      }
+      cluster.stop();
+
+      cluster.start();
+
+      assertThat(cluster.getNodes().subList(0, 3))
+          .allMatch(node -> cluster.findProcess(node).isPresent());
     }
   }
 

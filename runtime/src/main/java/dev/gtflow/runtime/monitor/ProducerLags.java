@@ -25,15 +25,20 @@ public final class ProducerLags {
 
   private final Map<ProducerKey, Report> reports = new LinkedHashMap<>();
 
-  static String explainLag(Optional<String> stallCause, int busyPermille, long commitLagMillis) {
+  static String explainLag(
+      boolean isRelay, Optional<String> stallCause, int busyPermille, long commitLagMillis) {
     if (stallCause.isPresent()) {
       return "its task is stalled";
     }
     if (busyPermille >= SATURATED_PERMILLE) {
       return "its task is saturated";
     }
-    return commitLagMillis >= SLOW_COMMIT_MILLIS
-        ? "its task's checkpoints are slow"
+    if (commitLagMillis >= SLOW_COMMIT_MILLIS) {
+      return "its task's checkpoints are slow";
+    }
+    // A relay measures only how long it has held a request's records.
+    return isRelay
+        ? "it waits for a stalled or slow task of the source"
         : "the producer or its network link is slow";
   }
 

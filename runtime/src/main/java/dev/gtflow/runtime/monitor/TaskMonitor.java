@@ -3,6 +3,7 @@ package dev.gtflow.runtime.monitor;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
+import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.runtime.guard.JobThread;
 import dev.gtflow.runtime.spec.TaskSpec;
@@ -151,7 +152,11 @@ public final class TaskMonitor {
         meter.getBusyPermille() > HEAVY_PERMILLE ? hotKeys.get() : List.of(),
         producerLags.listProducers(
             nowNanos,
-            ProducerLags.explainLag(stallCause, meter.getBusyPermille(), commitLagMillis)));
+            ProducerLags.explainLag(
+                spec.group().kind() == TaskGroup.Kind.RELAY,
+                stallCause,
+                meter.getBusyPermille(),
+                commitLagMillis)));
   }
 
   private Optional<String> findBlockedUserCode(long nowNanos) {

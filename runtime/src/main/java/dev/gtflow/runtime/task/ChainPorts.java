@@ -3,6 +3,8 @@ package dev.gtflow.runtime.task;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.protocol.env.ClusterClock;
+import dev.gtflow.protocol.metrics.Counter;
+import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.runtime.chain.ChainEnvironment;
 import dev.gtflow.runtime.chain.ChainOutput;
 import dev.gtflow.runtime.channel.ChannelContext;
@@ -129,18 +131,17 @@ final class ChainPorts implements ChainEnvironment {
 
   @Override
   public MetricCounter getCounter(String stageName, String name) {
-    return services
-            .metrics()
-            .counter(
-                "gtflow_job_counter_total",
-                "Counters of the job's code.",
-                "job",
-                jobName,
-                "stage",
-                stageName,
-                "name",
-                name)
-        ::add;
+    String[] labels = {"job", jobName, "stage", stageName, "name", name};
+    Metrics metrics = services.metrics();
+    Counter increments =
+        metrics.counter("gtflow_job_counter_total", "Counters of the job's code.", labels);
+    Counter decrements =
+        metrics.counter(
+            "gtflow_job_counter_decrements_total",
+            "Negative amounts that the job's code has added to its counters.",
+            labels);
+    // A Prometheus counter must not fall.
+    return amount -> (amount < 0 ? decrements : increments).add(Math.abs(amount));
   }
 
   private record ChannelOutput(OutboundChannel channel) implements ChainOutput {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.state.ListState;
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
@@ -35,7 +37,8 @@ class TaskMonitorTest {
             Proxy.newProxyInstance(
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, observer);
     SpillFile spillFile = new SpillFile(disk, "spill");
-    monitor = new TaskMonitor(null, spillFile, 0);
+    monitor =
+        new TaskMonitor(new TaskSpec(new TaskId(1, 0, 0), 1, null, null, null, null), spillFile, 0);
     KeyedStore store = new KeyedStore(new StateMemory(1), spillFile, 1);
     ListState<String> list = store.createListState("list", Codecs.STRING);
     store.open();

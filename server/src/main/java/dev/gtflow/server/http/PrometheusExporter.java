@@ -44,7 +44,8 @@ final class PrometheusExporter {
       family.dataPoint(
           CounterDataPointSnapshot.builder()
               .labels(createLabels(sample))
-              .value(sample.value())
+              // A job can overflow its counter, and a negative value would fail the page.
+              .value(Math.max(0, sample.value()))
               .build());
     }
     return family.build();

@@ -56,7 +56,15 @@ public final class StatusService {
         .gauge(
             "gtflow_fault_tolerance",
             "Machines that may fail now without loss of data or progress.",
-            () -> tolerances.computeTolerance(node -> true, warning -> {}).present());
+            () ->
+                tolerances
+                    .computeTolerance(
+                        node ->
+                            !node.id().equals(services.cluster().getLocalNodeId())
+                                || hasIntactDisk(
+                                    storage.hasImpairedWrites(), storage.getDiskUsage()),
+                        warning -> {})
+                    .present());
     services.messenger().serve(GetStatus.class, Permission.READ, (peer, request) -> getStatus());
     services
         .messenger()
@@ -97,8 +105,8 @@ public final class StatusService {
             node ->
                 reports.containsKey(node.id())
                     && reports.get(node.id()).fault().isEmpty()
-                    && !reports.get(node.id()).hasImpairedWrites()
-                    && reports.get(node.id()).disk().corruptSegmentCount() == 0,
+                    && hasIntactDisk(
+                        reports.get(node.id()).hasImpairedWrites(), reports.get(node.id()).disk()),
             warnings::add);
     startupReports.keySet().removeAll(reports.keySet());
     startupReports.forEach(
@@ -173,6 +181,10 @@ public final class StatusService {
                         failover.cause(),
                         failover.taskCount()))
             .toList());
+  }
+
+  private static boolean hasIntactDisk(boolean hasImpairedWrites, DiskUsage disk) {
+    return !hasImpairedWrites && disk.corruptSegmentCount() == 0;
   }
 
   private static Optional<String> findProblem(

@@ -127,8 +127,27 @@ class FaultToleranceTest {
         .startsWith("c: max.fault.tolerance is 0");
   }
 
+  @Test
+  void serverWithSlowSyncsLowersItsOwnGauge() {
+    cluster.getProcess("a").getDisk().setMaxSyncLatency(Duration.ofMillis(3000));
+    int impairedCount = 0;
+    for (int step = 0; step < 60; step++) {
+      cluster.awaitResult(cluster.sendLines("x,1"));
+      cluster.simulator.runFor(Duration.ofMillis(500));
+      if (cluster.getNode("a").getStorage().hasImpairedWrites()) {
+        impairedCount++;
+        assertGauge(0);
+      }
+    }
+    assertThat(impairedCount).isPositive();
+  }
+
   private void assertTolerance(int expected) {
     assertThat(cluster.getStatus().tolerance().present()).isEqualTo(expected);
+    assertGauge(expected);
+  }
+
+  private void assertGauge(int expected) {
     assertThat(cluster.getNode("a").getMetrics().collectSamples())
         .filteredOn(sample -> sample.name().equals("gtflow_fault_tolerance"))
         .extracting(sample -> (int) sample.value())
