@@ -44,7 +44,8 @@ public final class AsyncProducer extends PartitioningProducer {
 
   /** Returns the token for the acknowledged prefix. */
   public ResumeToken getResumeToken() {
-    return initialToken.isPresent() && !hasClaimedPartitions()
+    return initialToken.isPresent()
+            && (!hasClaimedPartitions() || isAtTokenOfOrigin(initialToken.get()))
         ? initialToken.get()
         : createToken(getAcknowledgedPrefix());
   }
@@ -53,6 +54,12 @@ public final class AsyncProducer extends PartitioningProducer {
     BitSet indexes = new BitSet();
     return markStoredRecords(routingHashes, indexes)
         .map(prefix -> new StoredRecords(indexes, createToken(prefix)));
+  }
+
+  /** Such a token is also valid in every other job that is restored from the same backup. */
+  private boolean isAtTokenOfOrigin(ResumeToken token) {
+    return token.recordCount() == getAcknowledgedCount()
+        && routes.findOrigin(token.clusterId(), token.jobId()).isPresent();
   }
 
   private ResumeToken createToken(SequencePrefix prefix) {

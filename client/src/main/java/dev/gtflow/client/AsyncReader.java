@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.api.internal.plan.JobEndpoints;
-import dev.gtflow.api.internal.plan.JobOrigin;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
@@ -218,11 +217,12 @@ public final class AsyncReader {
     }
     try {
       JobEndpoints.Endpoint current = routes.getSink(sinkName);
-      Optional<JobOrigin> origin =
-          options.cursor().flatMap(cursor -> routes.findOrigin(cursor.clusterId(), cursor.jobId()));
-      if (origin.isPresent()) {
-        startAfterLookup(
-            RestoredCursors.translateCursor(routes, options.cursor().orElseThrow(), origin.get()));
+      Optional<CompletableFuture<Cursor>> translation =
+          options
+              .cursor()
+              .flatMap(cursor -> RestoredCursors.startTranslation(routes, sinkName, cursor));
+      if (translation.isPresent()) {
+        startAfterLookup(translation.get());
         return;
       }
       options

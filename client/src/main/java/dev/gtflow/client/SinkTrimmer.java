@@ -23,6 +23,13 @@ public record SinkTrimmer(RouteWatcher routes, String sinkName, Cursor cursor) {
   public static final String OLDER_RECORDS_REMAIN = "older_records_remain";
 
   public CompletableFuture<?> trimRecords() {
+    Optional<CompletableFuture<Cursor>> translation =
+        RestoredCursors.startTranslation(routes, sinkName, cursor);
+    if (translation.isPresent()) {
+      return translation
+          .get()
+          .thenCompose(translated -> new SinkTrimmer(routes, sinkName, translated).trimRecords());
+    }
     cursor.checkSink(routes.getClusterId(), routes.getJobId(), routes.getSink(sinkName).name());
     Map<Integer, List<TaskId>> tasksByGroupId =
         cursor.offsets().entrySet().stream()

@@ -193,10 +193,12 @@ public final class RouteWatcher {
     return getEndpoints().origins();
   }
 
+  /** Returns the origin that a position names. {@code clusterId} is 0 in an early format. */
   public Optional<JobOrigin> findOrigin(long clusterId, long jobId) {
     return getOrigins().stream()
-        .filter(origin -> origin.clusterId() == clusterId && origin.jobId() == jobId)
-        .findAny();
+        .filter(origin -> origin.jobId() == jobId)
+        .filter(origin -> clusterId == 0 ? jobId != getJobId() : origin.clusterId() == clusterId)
+        .findFirst();
   }
 
   /** Returns the tasks of a group, by partition. */

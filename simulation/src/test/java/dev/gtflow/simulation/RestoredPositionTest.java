@@ -1,0 +1,97 @@
+package dev.gtflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.Cursor;
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.ResumeToken;
+import dev.gtflow.client.SinkTrimmer;
+import dev.gtflow.client.backup.BackupRepository;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Cursors and resume tokens of unusual kinds, in a job that is restored from a backup. */
+class RestoredPositionTest {
+  private final Simulator simulator = new Simulator(1);
+  private final CopyJobDriver job = new CopyJobDriver(simulator, "");
+  private final BackupRepository repository = new BackupRepository(new MemoryStore());
+  private final ResumeToken tokenAtCut;
+  private final Cursor cursorAtCut;
+
+  RestoredPositionTest() {
+    job.deployJob(Map.of());
+    tokenAtCut = job.sendLines(List.of("before")).getResumeToken();
+    cursorAtCut = job.findEndCursor();
+    job.backUpJob(repository);
+  }
+
+  @Test
+  void refusesATimeCursorAfterTheCut() {
+    job.sendLines(List.of("lost"));
+    simulator.runFor(Duration.ofSeconds(1));
+    Cursor cursor = job.findCursor(simulator.getWallClockMillis());
+    replaceJob();
+    job.sendLines(List.of("first", "second"));
+
+    assertThatThrownBy(() -> job.readLinesAfter(cursor))
+        .hasMessageContaining("written after backup");
+  }
+
+  @Test
+  void positionsAtTheCutContinueInASecondRestore() {
+    replaceJob();
+    ResumeToken token =
+        job.openProducer(ProducerOptions.DEFAULT.withResumeToken(tokenAtCut)).getResumeToken();
+    Cursor cursor = job.findEndCursor();
+    job.sendLines(List.of("lost"));
+    Cursor laterCursor = job.findEndCursor();
+    replaceJob();
+    continueProducer(token);
+
+    assertThat(job.readLinesAfter(cursor)).containsExactly("after");
+    assertThatThrownBy(() -> job.readLinesAfter(laterCursor))
+        .hasMessageContaining("written after backup");
+  }
+
+  @Test
+  void continuesATokenWithoutAClusterId() {
+    replaceJob();
+    continueProducer(
+        new ResumeToken(
+            tokenAtCut.jobId(),
+            tokenAtCut.sourceName(),
+            tokenAtCut.producerId(),
+            tokenAtCut.recordCount(),
+            tokenAtCut.positions()));
+
+    assertThat(job.readLines()).containsExactly("before", "after");
+  }
+
+  @Test
+  void trimsToACursorOfTheOriginalJob() {
+    replaceJob();
+    job.sendLines(List.of("after"));
+    job.awaitResult(
+        new SinkTrimmer(job.watchRoutes(), CopyJobDriver.SINK, cursorAtCut).trimRecords());
+
+    assertThat(job.readLines()).containsExactly("after");
+  }
+
+  private void continueProducer(ResumeToken token) {
+    AsyncProducer producer = job.openProducer(ProducerOptions.DEFAULT.withResumeToken(token));
+    producer.append(List.of(Bytes.encodeUtf8("after")));
+    job.awaitResult(producer.flush());
+  }
+
+  private void replaceJob() {
+    job.changeJob(ChangeJob.Action.DELETE);
+    job.restoreJob(repository, false);
+  }
+}
