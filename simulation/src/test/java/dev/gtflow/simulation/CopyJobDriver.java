@@ -26,6 +26,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.storage.StorageSettings;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -50,13 +51,19 @@ final class CopyJobDriver {
 
   /** The clusters of one simulator differ in {@code hostPrefix}. */
   CopyJobDriver(Simulator simulator, String hostPrefix) {
+    this(simulator, hostPrefix, Duration.ZERO);
+  }
+
+  CopyJobDriver(Simulator simulator, String hostPrefix, Duration clockOffset) {
     this.simulator = simulator;
     cluster =
         new SimulatedCluster(
             simulator,
-            ClusterShape.createDefault(3, ControlSettings.DEFAULT_FAILURE_TIMEOUT),
+            ClusterShape.createDefault(3, ControlSettings.DEFAULT_FAILURE_TIMEOUT)
+                .withStorage(StorageSettings.DEFAULT.withJournalFileBytes(4 << 20)),
             (jar, parameters) -> Jobs.build(this::defineJob, parameters),
             hostPrefix);
+    cluster.getServers().forEach(server -> server.setClockOffset(clockOffset));
     admin = cluster.startAdminClient();
     awaitResult(cluster.waitUntilServersConnected());
   }

@@ -8,9 +8,13 @@ import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.read.FindOffset;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.server.salvage.SinkSalvage;
 import dev.gtflow.simulator.SimulatedDisk;
@@ -94,6 +98,36 @@ class StoredFormatTest {
 
     assertThat(gaps).isEmpty();
     assertThat(history.findMissingOutput()).isEmpty();
+  }
+
+  @Test
+  void recordsWithoutACommitTimeCountAsCommittedAtTheUpgrade() throws IOException {
+    startCluster(2);
+    loadFixture("version-1.zip");
+    cluster.getServers().forEach(SimulatedNode::ensureRunning);
+    simulator.runFor(TIMEOUT);
+    RouteWatcher routes =
+        simulator.await(
+            cluster
+                .connect(cluster.startClient(Permission.READ))
+                .watchRoutes(ChannelTypesJob.NAME)
+                .whenResolved(),
+            TIMEOUT);
+    TaskId retiredTask =
+        routes
+            .listTasks(routes.getSink(Sink.LEDGER.getName()).generations().get(0).groupId())
+            .get(0);
+    FindOffset request =
+        new FindOffset(retiredTask, Sink.LEDGER.getName(), simulator.getWallClockMillis());
+
+    assertThat(
+            simulator
+                .await(
+                    TaskCall.start(routes, retiredTask, request, FindOffset.Response.class, 0),
+                    TIMEOUT)
+                .offset())
+        .isPositive()
+        .isEqualTo(Cursor.decode(clients.getProperty("cursor")).offsets().get(retiredTask));
   }
 
   @Test

@@ -9,9 +9,6 @@ import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
-import dev.gtflow.protocol.wire.FormatLevel;
-import dev.gtflow.protocol.wire.WireFormat;
-import dev.gtflow.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -50,22 +47,14 @@ class BackupsCommandTest {
 
   private static Bytes encodeManifest(List<String> chunkNames) {
     JobInfo job = new JobInfo(1, "job", 1, JobState.RUNNING, List.of(), Bytes.EMPTY);
-    WireWriter body = new WireWriter();
-    body.writeVarInt(FormatLevel.BASE);
-    WireFormat.of(BackupManifest.class)
-        .write(
-            body,
-            new BackupManifest(
-                BACKUP_ID,
-                new JobCut(1, 1, job, 0, 1, List.of()),
-                Map.of(
-                    new LogId(new TaskId(1, 0, 0), LogId.Kind.CHECKPOINT),
-                    chunkNames.stream()
-                        .map(name -> new BackupManifest.Chunk(0, 1, 0, name, 1))
-                        .toList())));
-    WireWriter file = new WireWriter();
-    file.writeFixedInt(body.toBytes().computeChecksum());
-    file.writeRaw(body.toBytes());
-    return file.toBytes();
+    return new BackupManifest(
+            BACKUP_ID,
+            new JobCut(1, 1, job, 0, 1, List.of()),
+            Map.of(
+                new LogId(new TaskId(1, 0, 0), LogId.Kind.CHECKPOINT),
+                chunkNames.stream()
+                    .map(name -> new BackupManifest.Chunk(0, 1, 0, name, 1))
+                    .toList()))
+        .encode();
   }
 }

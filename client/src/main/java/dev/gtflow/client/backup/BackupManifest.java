@@ -27,7 +27,7 @@ public record BackupManifest(String id, JobCut cut, Map<LogId, List<Chunk>> chun
   }
 
   /** Returns a checksum, the format level and the manifest. */
-  Bytes encode() {
+  public Bytes encode() {
     WireWriter body = new WireWriter();
     body.writeVarInt(FormatLevel.BASE);
     WireFormat.of(BackupManifest.class).write(body, this);

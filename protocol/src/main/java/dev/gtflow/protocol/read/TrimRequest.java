@@ -10,6 +10,9 @@ import java.util.Optional;
 @MessageType(id = 421)
 public record TrimRequest(TaskId task, String sinkName, long offset, Optional<Integer> historyId)
     implements Message {
-  /** Confirms the request. */
+  /** Error code: the partition's log does not accept the trim. */
+  public static final String NOT_DURABLE = "trim_not_durable";
+
+  /** Confirms that the trim is durable. */
   public record Response(long taskEpoch) implements TaskResponse {}
 }

@@ -2,12 +2,14 @@ package dev.gtflow.runtime.checkpoint;
 
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.metrics.Metrics;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Appends a task's checkpoints to its log. The task keeps processing while several are in flight;
@@ -28,6 +30,10 @@ public final class Checkpointer implements Committer {
 
   private boolean isSnapshotRequested;
   private boolean isInSnapshotPass;
+
+  /** Stays true if a participant has failed after others wrote sections that the log lacks. */
+  private boolean hasUnloggedSections;
+
   private long snapshotStartIndex;
   private int inFlightCount;
   private long inFlightBytes;
@@ -120,7 +126,9 @@ public final class Checkpointer implements Committer {
       participants.values().forEach(CheckpointParticipant::beginSnapshot);
     }
     List<Runnable> durabilityActions = new ArrayList<>();
+    hasUnloggedSections = true;
     List<Bytes> body = collectSections(durabilityActions);
+    hasUnloggedSections = false;
     if (isInSnapshotPass
         && participants.values().stream().allMatch(CheckpointParticipant::isSnapshotComplete)) {
       flags |= CheckpointFragment.ENDS_SNAPSHOT;
@@ -132,17 +140,32 @@ public final class Checkpointer implements Committer {
     return appendCheckpoint(body, flags).thenRun(() -> durabilityActions.forEach(Runnable::run));
   }
 
+  /** Appends a checkpoint with only {@code section}, which may use the reserve of full disks. */
+  public void tryCommitSection(String name, Supplier<CheckpointSection> section) {
+    if (!hasUnloggedSections) {
+      CheckpointSection written = section.get();
+      List<Bytes> body = new ArrayList<>();
+      addSection(body, name, written);
+      Futures.reportFailure(appendCheckpoint(body, 0).thenRun(written.onDurable()));
+      log.useDiskReserve();
+    }
+  }
+
+  private static void addSection(List<Bytes> body, String name, CheckpointSection section) {
+    WireWriter header = new WireWriter();
+    header.writeString(name);
+    header.writeVarInt(Math.toIntExact(Bytes.sumLengths(section.parts())));
+    body.add(header.toBytes());
+    body.addAll(section.parts());
+  }
+
   private List<Bytes> collectSections(List<Runnable> durabilityActions) {
     List<Bytes> body = new ArrayList<>();
     participants.forEach(
         (name, participant) -> {
           if (participant.hasChanges() || !participant.isSnapshotComplete()) {
             CheckpointSection section = participant.writeSection();
-            WireWriter header = new WireWriter();
-            header.writeString(name);
-            header.writeVarInt(Math.toIntExact(Bytes.sumLengths(section.parts())));
-            body.add(header.toBytes());
-            body.addAll(section.parts());
+            addSection(body, name, section);
             durabilityActions.add(section.onDurable());
           }
         });

@@ -30,6 +30,9 @@ public interface TaskLog extends RestoreSource {
   /** Allows the entries below {@code index} to be deleted. */
   void trim(long index);
 
+  /** Lets the incomplete appends use the reserve of full disks, if they are small. */
+  default void useDiskReserve() {}
+
   /** Completes once a write quorum has confirmed that no higher epoch has sealed the log. */
   CompletableFuture<Void> confirmOwnership();
 

@@ -91,9 +91,12 @@ public final class PartitionSalvage {
   }
 
   private void readBlocks(OfflineLog log) {
-    // Release 0.1.0 did not record the offset up to which it had trimmed.
-    boolean startsAtNextBlock = log.getFirstIndex() > 0 && history.getDeletedOffset() == 0;
-    nextOffset = startsAtNextBlock ? UNKNOWN_OFFSET : history.getDeletedOffset();
+    // Blocks are trimmed before a checkpoint records that, and release 0.1.0 never recorded it.
+    boolean startsAtNextBlock = log.getFirstIndex() > 0;
+    nextOffset =
+        startsAtNextBlock && history.getDeletedOffset() == 0
+            ? UNKNOWN_OFFSET
+            : history.getDeletedOffset();
     for (BlockRanges.Range range : blocks.ranges()) {
       for (long index = Math.max(range.start(), log.getFirstIndex());
           index < range.end();
@@ -101,7 +104,7 @@ public final class PartitionSalvage {
         Block block = log.readEntry(index).map(Block::decode).orElse(null);
         if (block != null) {
           if (startsAtNextBlock) {
-            nextOffset = block.header().firstOffset();
+            nextOffset = Math.max(nextOffset, block.header().firstOffset());
           }
           emitCheckpointedChunks(block.header().firstOffset());
           emitChunk(block.toChunk());
@@ -110,7 +113,7 @@ public final class PartitionSalvage {
       }
     }
     if (startsAtNextBlock) {
-      nextOffset = rolledOffset;
+      nextOffset = Math.max(nextOffset, rolledOffset);
     }
   }
 

@@ -2,7 +2,9 @@ package dev.gtflow.runtime.sink;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.SinkClock;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskAssignment;
@@ -22,12 +24,13 @@ final class RetentionSchedule {
   private static final long MIN_CHECK_INTERVAL_MILLIS = 1_000;
   private static final long MAX_CHECK_INTERVAL_MILLIS = 60_000;
 
-  /** Deletes a local partition's records that are older than a steady time. */
+  /** Deletes a local partition's records that are older than {@code cutoffMillis}. */
   interface Trimmer {
     void applyRetention(TaskId task, String sinkName, long cutoffMillis);
   }
 
-  private record JobRetention(long jobVersion, Map<String, Long> millisBySink) {}
+  private record JobRetention(
+      long jobVersion, Map<String, Long> millisBySink, long clockOffsetMillis) {}
 
   private final NodeServices services;
   private final Map<Long, JobRetention> retentionsByJobId = new HashMap<>();
@@ -41,11 +44,33 @@ final class RetentionSchedule {
     updateJobs(trimmer);
   }
 
-  /** Returns the steady time before which the sink's records have expired. */
+  /** Converts a time of day to the time of the job's {@link SinkClock}. */
+  long convertTime(long jobId, long timeMillis) {
+    long offsetMillis =
+        services
+            .cluster()
+            .findJob(jobId)
+            .map(job -> JobDefinitions.decodeDefinition(job).sinkClock().offsetMillis())
+            .orElse(0L);
+    return timeMillis
+        + services.clock().getSteadyMillis()
+        - services.clock().getTimeMillis()
+        + offsetMillis;
+  }
+
+  /**
+   * Returns the time of the job's {@link SinkClock} before which the sink's records have expired.
+   */
   long getCutoffMillis(long jobId, String sinkName) {
     return Optional.ofNullable(retentionsByJobId.get(jobId))
-        .map(retention -> retention.millisBySink().get(sinkName))
-        .map(millis -> services.clock().getSteadyMillis() - millis)
+        .flatMap(
+            retention ->
+                Optional.ofNullable(retention.millisBySink().get(sinkName))
+                    .map(
+                        millis ->
+                            services.clock().getSteadyMillis()
+                                + retention.clockOffsetMillis()
+                                - millis))
         .orElse(Long.MIN_VALUE);
   }
 
@@ -55,8 +80,12 @@ final class RetentionSchedule {
       if (job.state() == JobState.DEPLOYING || isCurrent(job)) {
         continue;
       }
-      Map<String, Long> millisBySink = JobDefinitions.decodeDefinition(job).retentionMillis();
-      retentionsByJobId.put(job.id(), new JobRetention(job.version(), millisBySink));
+      JobDefinition definition = JobDefinitions.decodeDefinition(job);
+      SinkClock clock = definition.sinkClock();
+      Map<String, Long> millisBySink =
+          clock.isRetentionPaused() ? Map.of() : definition.retentionMillis();
+      retentionsByJobId.put(
+          job.id(), new JobRetention(job.version(), millisBySink, clock.offsetMillis()));
       for (JobEndpoints.Endpoint sink : RouteService.describeEndpoints(job).sinks()) {
         Long millis = millisBySink.get(sink.name());
         if (millis != null) {

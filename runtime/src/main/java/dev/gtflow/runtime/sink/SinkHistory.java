@@ -2,7 +2,6 @@ package dev.gtflow.runtime.sink;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.read.HistoryRun;
 import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.protocol.wire.WireFormat;
@@ -14,7 +13,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Who wrote a sink partition's records and when, and which of them are deleted. */
 final class SinkHistory {
@@ -32,11 +30,12 @@ final class SinkHistory {
   private final int ownHistoryId;
   private final NavigableMap<Long, HistoryRun> runsByFirstOffset = new TreeMap<>();
   private final CommitTimes commitTimes = new CommitTimes();
-  private Map<Long, Long> unwrittenCommit = Map.of();
+  private final Map<Long, Long> unwrittenCommits = new TreeMap<>();
   private long lastWriteMillis;
   private long deletedOffset;
-  private @Nullable CompletableFuture<Void> unwrittenChange;
-  private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
+  private long writtenDeletedOffset;
+  private long durableDeletedOffset;
+  private CompletableFuture<Void> lastUpdate = CompletableFuture.completedFuture(null);
 
   SinkHistory(LongSupplier steadyMillis, int ownHistoryId) {
     this.steadyMillis = steadyMillis;
@@ -50,13 +49,8 @@ final class SinkHistory {
     return lastWriteMillis;
   }
 
-  /** Returns a time by which every record was written. */
+  /** Returns the latest timestamp, or 0 if only release 0.1.0 has written. */
   long getLastWriteMillis() {
-    if (lastWriteMillis == 0) {
-      // Release 0.1.0 stored no such time.
-      advanceTimestamp();
-      Futures.reportFailure(requestCheckpoint());
-    }
     return lastWriteMillis;
   }
 
@@ -75,23 +69,32 @@ final class SinkHistory {
     runsByFirstOffset.headMap(getRunBefore(deletedOffset).firstOffset()).clear();
   }
 
-  /** Like {@link #hideRecords}, but causes a checkpoint, and completes when that is durable. */
-  CompletableFuture<Void> deleteRecords(long offset) {
-    if (offset > deletedOffset) {
-      hideRecords(offset);
-      deletion = requestCheckpoint();
-    }
-    return deletion;
+  long getDurableDeletedOffset() {
+    return durableDeletedOffset;
+  }
+
+  /** Completes when the updates written so far are durable. */
+  CompletableFuture<Void> whenDurable() {
+    return lastUpdate;
   }
 
   boolean hasChanges() {
-    return unwrittenChange != null;
+    return !unwrittenCommits.isEmpty() || deletedOffset > writtenDeletedOffset;
+  }
+
+  /**
+   * Gives the present time to the durable records before {@code endOffset} that have none. A
+   * checkpoint may take any time to become durable, so only a later section can store that.
+   */
+  void recordCommit(long endOffset) {
+    if (endOffset > Math.max(deletedOffset, commitTimes.findOffset(Long.MAX_VALUE))) {
+      commitTimes.addCommit(advanceTimestamp(), endOffset);
+      unwrittenCommits.put(lastWriteMillis, endOffset);
+    }
   }
 
   /** Notes that this epoch checkpoints records from {@code firstOffset} on. */
-  void recordWrite(long firstOffset, long endOffset) {
-    commitTimes.addCommit(advanceTimestamp(), endOffset);
-    unwrittenCommit = Map.of(lastWriteMillis, endOffset);
+  void recordWrite(long firstOffset) {
     if (runsByFirstOffset.lastEntry().getValue().historyId() != ownHistoryId) {
       addRun(new HistoryRun(firstOffset, ownHistoryId));
     }
@@ -127,11 +130,16 @@ final class SinkHistory {
             lastWriteMillis,
             deletedOffset,
             List.copyOf(runsByFirstOffset.tailMap(startOffset).values()),
-            startOffset == 0 ? commitTimes.getEntries() : unwrittenCommit));
-    unwrittenCommit = Map.of();
-    CompletableFuture<Void> written = unwrittenChange;
-    unwrittenChange = null;
-    return written == null ? () -> {} : () -> written.complete(null);
+            startOffset == 0 ? commitTimes.getEntries() : unwrittenCommits));
+    unwrittenCommits.clear();
+    long offset = deletedOffset;
+    writtenDeletedOffset = offset;
+    CompletableFuture<Void> update = new CompletableFuture<>();
+    lastUpdate = update;
+    return () -> {
+      durableDeletedOffset = offset;
+      update.complete(null);
+    };
   }
 
   void restoreUpdate(WireReader reader) {
@@ -141,13 +149,8 @@ final class SinkHistory {
     update.runs().forEach(this::addRun);
     update.offsetsByCommitMillis().forEach(commitTimes::addCommit);
     hideRecords(update.deletedOffset());
-  }
-
-  private CompletableFuture<Void> requestCheckpoint() {
-    if (unwrittenChange == null) {
-      unwrittenChange = new CompletableFuture<>();
-    }
-    return unwrittenChange;
+    writtenDeletedOffset = deletedOffset;
+    durableDeletedOffset = deletedOffset;
   }
 
   private void addRun(HistoryRun run) {

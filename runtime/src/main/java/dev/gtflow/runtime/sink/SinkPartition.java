@@ -34,7 +34,11 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   /** Blocks hold the records before {@code rolledOffset}; this and earlier sections, the rest. */
   record Section(
-      BlockRanges blocks, long rolledOffset, List<Block> pendingBlocks, List<SinkChunk> chunks) {}
+      BlockRanges blocks, long rolledOffset, List<Block> pendingBlocks, List<SinkChunk> chunks) {
+    Section withoutRecords() {
+      return new Section(blocks, rolledOffset, List.of(), List.of());
+    }
+  }
 
   private final Supplier<SinkSettings> settings;
   private final BlockLog blocks;
@@ -47,6 +51,10 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
 
   private Runnable commitListener = () -> {};
   private WireWriter openChunk = new WireWriter();
+
+  /** A section that changes nothing after the last one. */
+  private Section emptySection = new Section(BlockRanges.EMPTY, 0, List.of(), List.of());
+
   private int openRecordCount;
   private long sealedOffset;
   private long checkpointedOffset;
@@ -151,8 +159,9 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
             writer.listPendingBlocksAfter(startOffset),
             tail.listChunksAfter(Math.max(startOffset, writer.getEndOffset())));
     if (sealedOffset > checkpointedOffset) {
-      history.recordWrite(checkpointedOffset, sealedOffset);
+      history.recordWrite(checkpointedOffset);
     }
+    emptySection = section.withoutRecords();
     WireWriter trailer = new WireWriter();
     Runnable onHistoryDurable =
         history.writeUpdate(trailer, isSnapshotDue ? 0 : checkpointedOffset);
@@ -171,9 +180,18 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
         });
   }
 
+  /** Returns a section with only the history's changes, which a task in any state may commit. */
+  CheckpointSection writeHistorySection() {
+    WireWriter trailer = new WireWriter();
+    Runnable onDurable = history.writeUpdate(trailer, checkpointedOffset);
+    return new CheckpointSection(
+        List.of(FORMAT.encode(emptySection), trailer.toBytes()), onDurable);
+  }
+
   @Override
   public void restoreSection(Bytes data) {
     Section section = readSection(new WireReader(data), history);
+    emptySection = section.withoutRecords();
     blocks.restoreRanges(section.blocks());
     writer.restoreDurableOffset(section.rolledOffset());
     tail.removeChunks(0, section.rolledOffset());
@@ -250,12 +268,6 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
         });
   }
 
-  /** Deletes all records of a retired partition, also those that never became a block. */
-  CompletableFuture<Void> deleteAllRecords() {
-    return CompletableFuture.allOf(
-        history.deleteRecords(committedOffset), trimBlocks(header -> false));
-  }
-
   private List<EncodedChunk> sliceCommitted(List<Block> found, long offset) {
     return found.stream()
         .map(Block::toChunk)
@@ -329,6 +341,7 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     recordCounter.add(endOffset - committedOffset);
     committedOffset = endOffset;
     committedRolledOffset = rolledOffset;
+    history.recordCommit(endOffset);
     commitListener.run();
   }
 

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.sink;
 
 import dev.gtflow.api.internal.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.SinkClock;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Permission;
@@ -26,7 +27,7 @@ public final class SinkPlugin implements TaskPlugin {
 
   private record Sink(SinkPartition partition, SinkReadService readService) {}
 
-  private record Sinks(Map<String, Sink> sinksByName, Runnable onPartitionClosed)
+  private record Sinks(Map<String, Sink> sinksByName, SinkClock clock, Runnable onPartitionClosed)
       implements TaskComponent {
     @Override
     public void close() {
@@ -37,6 +38,13 @@ public final class SinkPlugin implements TaskPlugin {
       // The epoch before an upgrade lacks the sinks that it adds.
       Optional.ofNullable(sinksByName.get(name))
           .ifPresent(sink -> sink.readService().applyRetention(cutoffMillis));
+    }
+
+    long findLastWriteMillis() {
+      return sinksByName.values().stream()
+          .mapToLong(sink -> sink.partition().getHistory().getLastWriteMillis())
+          .max()
+          .orElse(0);
     }
 
     Sink getSink(String name) {
@@ -60,7 +68,13 @@ public final class SinkPlugin implements TaskPlugin {
 
     @Override
     public CompletableFuture<Void> finishRestore() {
-      sinksByName.values().forEach(sink -> sink.partition().finishRestore());
+      for (Sink sink : sinksByName.values()) {
+        sink.partition().finishRestore();
+        if (clock.isOffsetKnown()) {
+          sink.partition().getHistory().recordCommit(sink.partition().getCommittedOffset());
+        }
+        sink.readService().scheduleCleanup();
+      }
       return CompletableFuture.completedFuture(null);
     }
   }
@@ -107,10 +121,7 @@ public final class SinkPlugin implements TaskPlugin {
                 sinks ->
                     sinks.getSink(request.sinkName()).readService().findFirstOffset(cutoffMillis));
           }
-          long steadyMillis =
-              request.timeMillis()
-                  + services.clock().getSteadyMillis()
-                  - services.clock().getTimeMillis();
+          long steadyMillis = retention.convertTime(request.task().jobId(), request.timeMillis());
           return router.call(
               request.task(),
               Sinks.class,
@@ -131,6 +142,16 @@ public final class SinkPlugin implements TaskPlugin {
                   sinks -> sinks.getSink(request.sinkName()).readService().trimRecords(request))
               .thenApply(unused -> response);
         });
+    messenger.serve(
+        FindLastWrite.class,
+        Permission.NODE,
+        (sender, request) ->
+            router.call(
+                request.task(),
+                Sinks.class,
+                sinks ->
+                    CompletableFuture.completedFuture(
+                        new FindLastWrite.Response(sinks.findLastWriteMillis()))));
     retention.start(
         (task, sinkName, cutoffMillis) ->
             router.execute(
@@ -153,6 +174,7 @@ public final class SinkPlugin implements TaskPlugin {
     context.addComponent(
         new Sinks(
             sinks,
+            JobDefinitions.decodeDefinition(context.getJob()).sinkClock(),
             context.isRetired() ? () -> {} : () -> memory.removePartition(context.getJob().id())));
     JobDefinitions.decodeDefinition(context.getJob()).migrations().stream()
         .flatMap(migration -> migration.removedEndpoints().stream())

@@ -2,11 +2,14 @@ package dev.gtflow.runtime.sink;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.EncodedChunk;
 import dev.gtflow.protocol.read.FindOffset;
+import dev.gtflow.protocol.read.HistoryRun;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.read.TrimRequest;
+import dev.gtflow.runtime.node.TaskErrors;
 import dev.gtflow.runtime.route.OffsetWaiters;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.List;
@@ -17,12 +20,15 @@ import java.util.concurrent.CompletableFuture;
 final class SinkReadService {
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
   private static final int MAX_WAIT_MILLIS = 60_000;
-  private static final long TRIM_CHECKPOINT_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final long TRIM_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  private static final long CLEANUP_DELAY_NANOS = SECONDS.toNanos(1);
 
   private final TaskContext context;
   private final String sinkName;
   private final SinkPartition partition;
   private final OffsetWaiters waiters;
+  private CompletableFuture<Void> overdueUpdate = CompletableFuture.completedFuture(null);
+  private boolean isTrimTimerRunning;
   private CompletableFuture<Void> retention = CompletableFuture.completedFuture(null);
 
   SinkReadService(TaskContext context, String sinkName, SinkPartition partition) {
@@ -45,30 +51,33 @@ final class SinkReadService {
         .thenCompose(
             unused -> {
               checkCursor(request.offset(), request.historyId());
-              return context.isRetired() && request.offset() == partition.getCommittedOffset()
-                  ? partition.deleteAllRecords()
-                  : deleteRecordsBefore(request.offset());
+              return deleteRecordsBefore(request.offset());
             });
   }
 
-  /** Deletes the blocks that were written before {@code cutoffMillis}, unless that is under way. */
+  /** An earlier epoch may have ended before it deleted the blocks of hidden records. */
+  void scheduleCleanup() {
+    context.getLoop().schedule(CLEANUP_DELAY_NANOS, () -> applyRetention(Long.MIN_VALUE));
+  }
+
+  /** Deletes the records that were committed before {@code cutoffMillis}. */
   void applyRetention(long cutoffMillis) {
     hideExpiredRecords(cutoffMillis);
-    if (retention.isDone()) {
-      retention = partition.trimBlocks(header -> header.createdMillis() >= cutoffMillis);
+    SinkHistory history = partition.getHistory();
+    if (retention.isDone() && (cutoffMillis != Long.MIN_VALUE || history.getDeletedOffset() > 0)) {
+      retention =
+          partition.trimBlocks(
+              header ->
+                  header.endOffset() > history.getDeletedOffset()
+                      && !hasExpiredByHeader(header, cutoffMillis));
+    }
+    if (!context.isProcessing()) {
+      commitHistory();
     }
   }
 
-  /** A retired partition must be empty before its successors delete their first records. */
   void hideExpiredRecords(long cutoffMillis) {
-    SinkHistory history = partition.getHistory();
-    if (context.isRetired()
-        && history.getDeletedOffset() < partition.getCommittedOffset()
-        && history.getLastWriteMillis() < cutoffMillis) {
-      retention = partition.deleteAllRecords();
-    } else {
-      history.hideRecords(findCommittedOffset(cutoffMillis));
-    }
+    partition.getHistory().hideRecords(findCommittedOffset(cutoffMillis));
   }
 
   FindOffset.Response findOffset(long steadyMillis) {
@@ -95,13 +104,58 @@ final class SinkReadService {
         partition.getHistory().findOffset(steadyMillis), partition.getCommittedOffset());
   }
 
-  /** A trim must also return if the task cannot checkpoint, as on full disks. */
+  /** Release 0.1.0 stored no commit times. */
+  private boolean hasExpiredByHeader(Block.Header header, long cutoffMillis) {
+    return header.createdMillis() < cutoffMillis
+        && partition.getHistory().getRunBefore(header.endOffset()).historyId()
+            == HistoryRun.INITIAL_HISTORY_ID;
+  }
+
+  private void commitHistory() {
+    if (partition.getHistory().hasChanges()) {
+      context.tryCommitSection(SinkPlugin.getSectionName(sinkName), partition::writeHistorySection);
+    }
+  }
+
+  /** The blocks do not wait for the history, since full disks may need their space first. */
   private CompletableFuture<Void> deleteRecordsBefore(long offset) {
-    CompletableFuture<Void> hidden = partition.getHistory().deleteRecords(offset).copy();
-    context.requestCheckpoint();
-    context.getLoop().schedule(TRIM_CHECKPOINT_TIMEOUT_NANOS, () -> hidden.complete(null));
-    return CompletableFuture.allOf(
-        hidden, partition.trimBlocks(header -> header.endOffset() > offset));
+    SinkHistory history = partition.getHistory();
+    history.hideRecords(offset);
+    CompletableFuture<Void> trimmed = partition.trimBlocks(header -> header.endOffset() > offset);
+    if (offset <= history.getDurableDeletedOffset()) {
+      return trimmed;
+    }
+    commitHistory();
+    if (history.hasChanges()) {
+      throw TaskErrors.createUnavailableError(context.getTaskId(), "cannot store a trim now");
+    }
+    checkTrimTimeout(history.whenDurable());
+    return CompletableFuture.allOf(history.whenDurable(), trimmed);
+  }
+
+  /**
+   * Fails a repeated request. An owner that may be superseded leaves the answer to its successor.
+   */
+  private void checkTrimTimeout(CompletableFuture<Void> update) {
+    if (!overdueUpdate.isDone()) {
+      overdueUpdate = CompletableFuture.completedFuture(null);
+      throw new RequestException(
+          TrimRequest.NOT_DURABLE,
+          "the trim of partition %d of sink \"%s\" is not durable, so its records may return; if \"gtflow status\" shows full disks, free more space, and repeat the trim"
+              .formatted(context.getTaskId().partition(), sinkName));
+    }
+    if (!isTrimTimerRunning) {
+      isTrimTimerRunning = true;
+      Runnable onTimeout =
+          () -> {
+            isTrimTimerRunning = false;
+            overdueUpdate = update;
+          };
+      Futures.reportFailure(
+          context
+              .confirmOwnership()
+              .thenRun(() -> context.getLoop().schedule(TRIM_TIMEOUT_NANOS, onTimeout)));
+    }
   }
 
   /** A superseded owner's end is too low, so it must neither report it nor refuse a cursor. */

@@ -31,9 +31,13 @@ public final class JobDefinitions {
     return DECODED.computeIfAbsent(job.definition(), encoded -> decodeUncached(job));
   }
 
+  /** Returns the definition's first component: its format version, which is also the level. */
+  public static int getFormatLevel(JobInfo job) {
+    return (int) new WireReader(job.definition()).readSignedVarLong();
+  }
+
   private static JobDefinition decodeUncached(JobInfo job) {
-    // The first component is the format version, which is also the format level.
-    int version = (int) new WireReader(job.definition()).readSignedVarLong();
+    int version = getFormatLevel(job);
     FormatVersions.requireVersion("job " + job.name(), version, 1, FormatLevel.CURRENT);
     return FORMAT.decode(job.definition(), version);
   }

@@ -52,4 +52,9 @@ final class LogBridge implements TaskLog {
   public CompletableFuture<Void> confirmOwnership() {
     return loop.callMainLoop(log::confirmOwnership);
   }
+
+  @Override
+  public void useDiskReserve() {
+    loop.executeOnMainLoop(log::useDiskReserve);
+  }
 }

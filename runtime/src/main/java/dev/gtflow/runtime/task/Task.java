@@ -18,6 +18,8 @@ import dev.gtflow.runtime.channel.ForwardingCommitter;
 import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.channel.OutboundChannel;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.runtime.checkpoint.Checkpointer;
 import dev.gtflow.runtime.checkpoint.Committer;
 import dev.gtflow.runtime.checkpoint.SectionNames;
 import dev.gtflow.runtime.checkpoint.TaskLog;
@@ -43,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +76,7 @@ public final class Task implements TaskContext, ChannelContext {
   private @Nullable ChainDriver chain;
   private @Nullable KeyedStore migrationStore;
   private @Nullable CommitScheduler commits;
+  private @Nullable Checkpointer checkpointer;
   private @Nullable TaskDrain drain;
   private TaskPhase phase;
   private volatile int featureLevel = FormatLevel.BASE;
@@ -345,6 +349,14 @@ public final class Task implements TaskContext, ChannelContext {
   }
 
   @Override
+  public void tryCommitSection(String sectionName, Supplier<CheckpointSection> section) {
+    loop.checkCurrentThread();
+    if (checkpointer != null && phase.mayCommit()) {
+      checkpointer.tryCommitSection(sectionName, section);
+    }
+  }
+
+  @Override
   public void suspend(String cause) {
     loop.checkCurrentThread();
     if (lifecycle.trySuspend(cause)) {
@@ -474,6 +486,7 @@ public final class Task implements TaskContext, ChannelContext {
     ports.getWatermark().recordInterruption();
     Runnable requestTick = () -> executeOnMainLoop(host::scheduleTick);
     commits = new CommitScheduler(committer, loop, requestTick, services.environment()::halt);
+    checkpointer = committer instanceof Checkpointer logWriter ? logWriter : null;
     lifecycle.finishRestore();
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNanos() - monitor.getStartNanos());
     LOG.info("restored task {} in epoch {} in {} ms", spec.id(), spec.epoch(), elapsedMillis);

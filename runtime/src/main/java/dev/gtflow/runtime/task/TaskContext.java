@@ -7,8 +7,10 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
+import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.checkpoint.TaskLog;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** One epoch of one task, as its components see it. Call it on the task's loop only. */
 public interface TaskContext {
@@ -77,6 +79,13 @@ public interface TaskContext {
 
   /** Checkpoints once the queued input is processed, because a sender is waiting for that. */
   void requestCheckpoint();
+
+  /**
+   * Appends a checkpoint of one small section that depends on no other, also if the task is
+   * read-only or suspended, or the disks are full. Does not call {@code section} while the log must
+   * not change.
+   */
+  void tryCommitSection(String sectionName, Supplier<CheckpointSection> section);
 
   /** Records the age of a producer's oldest unacknowledged record, for status and metrics. */
   void reportProducerLag(String sourceName, String producerId, long lagMillis, long backlogBytes);

@@ -280,7 +280,8 @@ public final class CopyJobCluster {
             plans.subList(0, plans.size() - 1),
             Optional.empty(),
             List.of(),
-            List.of());
+            List.of(),
+            base.sinkClock());
     List<TaskGroup> groups =
         plans.stream()
             .flatMap(plan -> plan.chains().stream())

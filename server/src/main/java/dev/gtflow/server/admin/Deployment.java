@@ -5,6 +5,7 @@ import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.internal.plan.Planner;
+import dev.gtflow.api.internal.plan.SinkClock;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.DeployJob;
 import dev.gtflow.protocol.admin.DeployOptions;
@@ -122,7 +123,8 @@ final class Deployment {
                 List.of(),
                 Optional.empty(),
                 List.of(),
-                List.of()));
+                List.of(),
+                SinkClock.DEFAULT));
     return job == null
         ? context
             .getJobCatalog()

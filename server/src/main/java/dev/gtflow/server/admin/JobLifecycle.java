@@ -71,9 +71,13 @@ final class JobLifecycle {
     if (state == JobState.RUNNING) {
       TaskLimit.checkResumedState(context.services().cluster(), job);
     }
-    return context
-        .getJobCatalog()
-        .updateJob(job.withContent(state, job.groups(), job.definition()), true);
+    return new RestoredClock(context)
+        .completeDefinition(job, /* isRetentionPaused= */ false, () -> false)
+        .thenCompose(
+            definition ->
+                context
+                    .getJobCatalog()
+                    .updateJob(job.withContent(state, job.groups(), definition), true));
   }
 
   /** Also reaches those that are between two owners, and have no status. */

@@ -1,5 +1,6 @@
 package dev.gtflow.server.admin;
 
+import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.JobOrigin;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.Names;
@@ -9,7 +10,6 @@ import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
-import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +28,9 @@ final class JobRestoration {
 
   /** Returns whether a restore has created the job, and has not started it yet. */
   static boolean isUnfinished(JobInfo job) {
-    return job.state() == JobState.DEPLOYING
-        && !JobDefinitions.decodeDefinition(job).origins().isEmpty();
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    return (job.state() == JobState.DEPLOYING && !definition.origins().isEmpty())
+        || !definition.sinkClock().isOffsetKnown();
   }
 
   /** Fails transiently if it loses a race. */
@@ -42,21 +43,34 @@ final class JobRestoration {
   CompletableFuture<Void> finishRestore(
       BackupMessages.FinishRestore request, BooleanSupplier isActive) {
     return context
-        .retryConflicts(isActive, () -> startTasks(request))
-        .thenCompose(job -> context.waitUntilStarted(job.id(), isActive));
+        .retryConflicts(isActive, () -> startTasks(request, isActive))
+        .thenCompose(
+            job ->
+                context
+                    .waitUntilStarted(job.id(), isActive)
+                    .thenCompose(
+                        started ->
+                            isUnfinished(job)
+                                ? finishRestore(request, isActive)
+                                : CompletableFuture.completedFuture(null)));
   }
 
   private CompletableFuture<JobInfo> reserveName(BackupMessages.BeginRestore request) {
     JobInfo original = request.cut().job();
-    Bytes definition;
+    JobDefinition definition;
     try {
       Names.checkName(request.name());
       definition =
-          context.encodeDefinition(
-              JobDefinitions.decodeDefinition(original)
-                  .addOrigin(request.cut().clusterId(), original.id(), request.backupId()));
+          JobDefinitions.decodeDefinition(original)
+              .addOrigin(request.cut().clusterId(), original.id(), request.backupId())
+              .withSinkClock(new RestoredClock(context).createClock(request.cut()));
     } catch (IllegalArgumentException | IllegalStateException e) {
       throw new RequestException(AdminErrors.INVALID_JOB, String.valueOf(e.getMessage()));
+    }
+    if (JobDefinitions.getFormatLevel(original) > context.getCluster().getFeatureLevel()) {
+      throw new RequestException(
+          AdminErrors.INVALID_REQUEST,
+          "the backup has a newer format than this cluster writes; run \"gtflow cluster finalize\" first");
     }
     JobInfo job = context.getCluster().findJob(request.name()).orElse(null);
     if (job == null) {
@@ -64,37 +78,56 @@ final class JobRestoration {
       TaskLimit.checkAddedTasks(context.getCluster(), original.listTasks().size());
       return context
           .getJobCatalog()
-          .createJob(request.name(), JobState.DEPLOYING, original.groups(), definition);
+          .createJob(
+              request.name(),
+              JobState.DEPLOYING,
+              original.groups(),
+              context.encodeDefinition(definition));
     }
-    if (job.state() != JobState.DEPLOYING || !job.definition().equals(definition)) {
-      if (isUnfinished(job)) {
-        List<JobOrigin> origins = JobDefinitions.decodeDefinition(job).origins();
-        throw BackupMessages.createUnfinishedRestoreError(
-            job.name(), origins.get(origins.size() - 1).backupId());
-      }
+    if (!isUnfinished(job)) {
       throw new RequestException(
           AdminErrors.JOB_EXISTS,
           "job \"" + job.name() + "\" already exists; delete it or choose another name");
+    }
+    List<JobOrigin> origins = JobDefinitions.decodeDefinition(job).origins();
+    if (!origins.equals(definition.origins())) {
+      throw BackupMessages.createUnfinishedRestoreError(
+          job.name(), origins.get(origins.size() - 1).backupId());
     }
     return CompletableFuture.completedFuture(job);
   }
 
   /** Checkpoints hold epochs of the original job, which must not fence the new tasks. */
-  private CompletableFuture<JobInfo> startTasks(BackupMessages.FinishRestore request) {
+  private CompletableFuture<JobInfo> startTasks(
+      BackupMessages.FinishRestore request, BooleanSupplier isActive) {
     JobInfo job = context.getJob(request.jobId());
-    if (job.state() != JobState.DEPLOYING) {
+    if (!isUnfinished(job)) {
       return CompletableFuture.completedFuture(job);
+    }
+    if (job.state().isReconfiguring()) {
+      throw AdminContext.createConcurrentChangeError(job);
     }
     if (job.listTasks().stream()
         .anyMatch(task -> context.getCluster().findAssignment(task).isEmpty())) {
       throw Retries.createUnavailable("a task of job \"" + job.name() + "\" has no owner yet");
     }
-    JobState state = request.isStopped() ? JobState.STOPPED : JobState.RUNNING;
+    // The estimate of an unknown offset needs the tasks, so the job is first started as a stopped
+    // one.
+    boolean needsEstimate =
+        job.state() == JobState.DEPLOYING
+            && !JobDefinitions.decodeDefinition(job).sinkClock().isOffsetKnown();
+    JobState state = request.isStopped() || needsEstimate ? JobState.STOPPED : JobState.RUNNING;
     JobCatalog catalog = context.getJobCatalog();
     return catalog
         .raiseEpochs(job.id(), request.maxEpoch())
         .thenCompose(
             raised ->
-                catalog.updateJob(job.withContent(state, job.groups(), job.definition()), true));
+                needsEstimate
+                    ? CompletableFuture.completedFuture(job.definition())
+                    : new RestoredClock(context)
+                        .completeDefinition(job, request.isStopped(), isActive))
+        .thenCompose(
+            definition ->
+                catalog.updateJob(job.withContent(state, job.groups(), definition), true));
   }
 }

@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.backup.BackupMessages;
 import dev.gtflow.protocol.backup.JobCut;
 import dev.gtflow.protocol.backup.LogRange;
+import dev.gtflow.protocol.cluster.ClockReading;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
@@ -21,6 +23,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.ArrayList;
@@ -59,7 +62,8 @@ final class JobCutter {
   /** Makes one attempt, which fails transiently if a task moves or an owner is late. */
   CompletableFuture<JobCut> cutJob(BackupMessages.CutJob request) {
     // The cut covers all input that was acknowledged before this time.
-    long timeMillis = services.clock().getTimeMillis();
+    ClockReading time =
+        new ClockReading(services.clock().getTimeMillis(), services.clock().getSteadyMillis());
     return viewRefresher
         .get()
         .thenApply(refreshed -> getSettledJob(request.jobId()))
@@ -70,7 +74,7 @@ final class JobCutter {
                         ranges ->
                             viewRefresher
                                 .get()
-                                .thenApply(refreshed -> createCut(job, ranges, timeMillis))));
+                                .thenApply(refreshed -> createCut(job, ranges, time))));
   }
 
   void forwardPins(BackupMessages.PinLogs request) {
@@ -163,7 +167,9 @@ final class JobCutter {
             .findJob(jobId)
             .orElseThrow(
                 () -> new RequestException(AdminErrors.UNKNOWN_JOB, "the job was deleted"));
-    if (job.state() == JobState.DEPLOYING || job.state().isReconfiguring()) {
+    if (job.state() == JobState.DEPLOYING
+        || job.state().isReconfiguring()
+        || !JobDefinitions.decodeDefinition(job).sinkClock().isOffsetKnown()) {
       throw Retries.createUnavailable("job \"" + job.name() + "\" is being deployed or changed");
     }
     int artifactId = JobDefinitions.decodeDefinition(job).artifact().groupId();
@@ -174,7 +180,7 @@ final class JobCutter {
     return job.withContent(job.state(), groups, job.definition());
   }
 
-  private JobCut createCut(JobInfo job, List<LogRange> ranges, long timeMillis) {
+  private JobCut createCut(JobInfo job, List<LogRange> ranges, ClockReading time) {
     if (getSettledJob(job.id()).version() != job.version()) {
       throw Retries.createUnavailable("job \"" + job.name() + "\" has changed during the cut");
     }
@@ -189,6 +195,17 @@ final class JobCutter {
             .mapToLong(origin -> origin.clusterId() + origin.jobId())
             .findFirst()
             .orElse(cluster.getClusterId() + job.id());
-    return new JobCut(cluster.getClusterId(), lineageId, job, timeMillis, maxEpoch, ranges);
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    Bytes cutDefinition =
+        JobDefinitions.encodeDefinition(
+            definition.withSinkClock(definition.sinkClock().withCutMillis(time.steadyMillis())),
+            cluster.getFeatureLevel());
+    return new JobCut(
+        cluster.getClusterId(),
+        lineageId,
+        job.withContent(job.state(), job.groups(), cutDefinition),
+        time.timeMillis(),
+        maxEpoch,
+        ranges);
   }
 }

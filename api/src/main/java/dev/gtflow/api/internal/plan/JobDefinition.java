@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -29,7 +30,8 @@ public record JobDefinition(
     List<ExecutionPlan> retiredPlans,
     Optional<Reconfiguration> reconfiguration,
     @Since(2) List<JobOrigin> origins,
-    @Since(2) List<Migration> migrations) {
+    @Since(2) List<Migration> migrations,
+    @Since(3) SinkClock sinkClock) {
 
   public static final int FORMAT_VERSION = 2;
 
@@ -42,6 +44,7 @@ public record JobDefinition(
   public JobDefinition {
     // A definition that was read in an older format is written in the current one.
     formatVersion = FORMAT_VERSION;
+    sinkClock = Objects.requireNonNullElse(sinkClock, SinkClock.DEFAULT);
     parameters = Collections.unmodifiableMap(new TreeMap<>(parameters));
     retentionMillis = Collections.unmodifiableMap(new TreeMap<>(retentionMillis));
   }
@@ -58,7 +61,8 @@ public record JobDefinition(
         List.of(),
         Optional.empty(),
         List.of(),
-        List.of());
+        List.of(),
+        SinkClock.DEFAULT);
   }
 
   /** Returns an id above that of every chain that the job has ever had. */
@@ -96,7 +100,8 @@ public record JobDefinition(
         retiredPlans,
         reconfiguration,
         origins,
-        migrations);
+        migrations,
+        sinkClock);
   }
 
   /** Returns the definition of a job that is restored from a backup of this one. */
@@ -113,7 +118,23 @@ public record JobDefinition(
         retiredPlans,
         reconfiguration,
         extended,
-        migrations);
+        migrations,
+        sinkClock);
+  }
+
+  public JobDefinition withSinkClock(SinkClock clock) {
+    return new JobDefinition(
+        formatVersion,
+        deploymentId,
+        plan,
+        parameters,
+        retentionMillis,
+        artifact,
+        retiredPlans,
+        reconfiguration,
+        origins,
+        migrations,
+        clock);
   }
 
   public JobDefinition withReconfiguration(Reconfiguration change) {
@@ -127,7 +148,8 @@ public record JobDefinition(
         retiredPlans,
         Optional.of(change),
         origins,
-        migrations);
+        migrations,
+        sinkClock);
   }
 
   /** Returns the definition after the unfinished change has succeeded. */
@@ -153,7 +175,8 @@ public record JobDefinition(
             retired.stream().map(ExecutionPlan::retainEndpoints).toList(),
             reconfiguration,
             origins,
-            Stream.concat(migrations.stream(), change.findMigration().stream()).toList())
+            Stream.concat(migrations.stream(), change.findMigration().stream()).toList(),
+            sinkClock)
         .finishReconfiguration(change.operationId(), "", Optional.empty());
   }
 
