@@ -1,6 +1,5 @@
 package dev.gtflow.runtime.chain;
 
-import dev.gtflow.api.codec.TextBatch;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,11 +18,12 @@ final class StepSizer {
   private static final long LOW_RATE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
   private static final int LOW_RATE_RECORD_COUNT = 8;
+  private static final int HIGH_RATE_RECORD_COUNT = 64;
 
   /** Follows the speed of the job's code, which is unknown at first. */
   private int speedLimit = 1;
 
-  private int rateLimit = TextBatch.MAX_SIZE;
+  private int rateLimit = HIGH_RATE_RECORD_COUNT;
   private long windowStartNanos;
   private long windowRecordCount;
 
@@ -33,13 +33,13 @@ final class StepSizer {
       boolean isLowRate =
           nowNanos - windowStartNanos
               > Math.min(3 * RATE_WINDOW_NANOS, windowRecordCount * LOW_RATE_INTERVAL_NANOS);
-      rateLimit = isLowRate ? LOW_RATE_RECORD_COUNT : TextBatch.MAX_SIZE;
+      rateLimit = isLowRate ? LOW_RATE_RECORD_COUNT : HIGH_RATE_RECORD_COUNT;
       windowRecordCount = 0;
     }
     if (windowRecordCount == 0) {
       windowStartNanos = nowNanos;
     } else if (windowRecordCount * LOW_RATE_INTERVAL_NANOS > 2 * RATE_WINDOW_NANOS) {
-      rateLimit = TextBatch.MAX_SIZE;
+      rateLimit = HIGH_RATE_RECORD_COUNT;
     }
   }
 
@@ -52,7 +52,7 @@ final class StepSizer {
     if (elapsedNanos > TARGET_DURATION_NANOS) {
       speedLimit = (int) Math.max(1, recordCount * TARGET_DURATION_NANOS / elapsedNanos);
     } else if (recordCount >= speedLimit && elapsedNanos < TARGET_DURATION_NANOS / 2) {
-      speedLimit = Math.min(TextBatch.MAX_SIZE, 2 * recordCount);
+      speedLimit = Math.min(HIGH_RATE_RECORD_COUNT, 2 * recordCount);
     }
   }
 }

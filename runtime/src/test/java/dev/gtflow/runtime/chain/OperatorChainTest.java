@@ -70,6 +70,24 @@ class OperatorChainTest {
       WordCounter::new;
 
   @Test
+  void codeThatTurnsSlowAtAHighRateReturnsWithinTenSeconds() {
+    long[] recordMillis = {0};
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("first")
+                .filter("wait", line -> (sink.timeMillis += recordMillis[0]) < 0)
+                .writeTo("lines", ANY_ORDER);
+    ChainInput input = createChain(job, createStore()).getSourceInput("first");
+    sendLines(input, Collections.nCopies(50_000, "line"));
+
+    recordMillis[0] = 100;
+    sendLines(input, Collections.nCopies(2000, "line"));
+
+    assertThat(sink.timeMillis).isBetween(100L, 10_000L);
+  }
+
+  @Test
   void keepsOrderAndStateAcrossPrefetchBatchesAndTableGrowth() {
     List<String> words =
         IntStream.range(0, 3 * KeyPrefetcher.BATCH_SIZE + 7)
