@@ -117,7 +117,8 @@ public final class Completeness<T> {
                     .exactlyOnce()
                     .toChannelType(reports.getCodec().getSchema()))
             .<String, KeyOrdered, ExactlyOnce>buildOperator(
-                List.of(events, late), new ProgressOperator.Factory<>(rule, events, late));
+                List.of(events, late),
+                new ProgressOperator.Factory<>(key.codec(), rule, events, late));
     wireLate.accept(outputs.get(late));
     // A keyed stage that was fused with this one would follow only its own partition's producers.
     return new EventFlow<>(outputs.get(events).unordered(), codec);

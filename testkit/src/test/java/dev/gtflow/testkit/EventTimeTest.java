@@ -93,6 +93,40 @@ class EventTimeTest {
   }
 
   @Test
+  void waitsForAProducerWhoseKeyHasAnotherCodec() {
+    Key<String> key =
+        new Key<>(
+            "gateway",
+            Codecs.ofConverted(
+                Codecs.LONG,
+                number -> Long.toString(number, 36),
+                name -> Long.parseLong(name, 36)));
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readRecords("in", READINGS, key)
+                .completeBy(
+                    "progress",
+                    key,
+                    Reading::gateway,
+                    reading -> Optional.empty(),
+                    COMPLETENESS,
+                    late -> late.writeTo("late", Guarantee.unordered().exactlyOnce()))
+                .keyBy(DEVICE, Reading::device)
+                .sortByTime("sort")
+                .writeTo("out", Guarantee.orderedBy(DEVICE).exactlyOnce());
+    JobTester.forEachSeed(
+        job,
+        tester -> {
+          tester.flush();
+          tester.sendRecord("in", key, "g", READINGS, new Reading("g", "d", 1, 1L));
+          tester.flush();
+
+          assertThat(tester.readSink("out", READINGS)).isEmpty();
+        });
+  }
+
+  @Test
   void aFailingBroadcastRowIsOneDeadLetter() {
     Job job =
         (pipeline, parameters) -> {

@@ -3,7 +3,6 @@ package dev.gtflow.runtime.chain;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
-import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
@@ -28,7 +27,6 @@ import dev.gtflow.runtime.state.SharedColumn;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -98,7 +96,7 @@ final class MarkTracker {
   /** Only partition 0 has them: after a drain, all partitions have the same final time. */
   private final Map<String, UpstreamProducers> producersByStage = new LinkedHashMap<>();
 
-  private final Set<String> producerSubjects = new LinkedHashSet<>();
+  private final Map<String, Long> startMillisBySubject = new LinkedHashMap<>();
   private long firedTimerCount;
 
   /** The state's size when the due work began or the node last had room; -1 without such work. */
@@ -138,7 +136,7 @@ final class MarkTracker {
       if (partition == 0 && stage.kind().usesEventTime()) {
         UpstreamProducers producers = new UpstreamProducers(job, stage.name());
         producersByStage.put(stage.name(), producers);
-        producerSubjects.addAll(producers.getSubjects());
+        producers.forEachEntry(startMillisBySubject::put);
       }
     }
     for (Channel channel : chain.fusedChannels()) {
@@ -189,14 +187,14 @@ final class MarkTracker {
 
   /** Throws if an upgrade adds a producer for a time whose results are final. Changes no state. */
   void checkAddedProducers() {
-    Set<String> subjects = new HashSet<>();
+    Map<String, Long> valuesBySubject = new HashMap<>();
     Map<String, Long> finalMillisByStage = new HashMap<>();
     entries
         .copyEntries()
         .forEach(
             (name, value) -> {
               EventTimeEntry entry = EventTimeEntry.decodeName(name);
-              subjects.add(entry.subject());
+              valuesBySubject.put(entry.subject(), value);
               if (entry.kind() == Kind.FINAL_TIME) {
                 finalMillisByStage.merge(entry.subject(), value, Math::max);
               }
@@ -204,7 +202,7 @@ final class MarkTracker {
     producersByStage.forEach(
         (stageName, producers) ->
             producers.checkAddedProducers(
-                subjects, finalMillisByStage.getOrDefault(stageName, Long.MIN_VALUE)));
+                valuesBySubject, finalMillisByStage.getOrDefault(stageName, Long.MIN_VALUE)));
   }
 
   /** Returns whether marks have yet to be applied or passed on. */
@@ -309,11 +307,11 @@ final class MarkTracker {
                 entries.setEntry(name, null);
               }
             });
-    producerSubjects.forEach(subject -> writeMarkEntry(subject, 0, 0));
+    startMillisBySubject.forEach((subject, millis) -> writeMarkEntry(subject, 0, millis));
     for (Vertex vertex : vertices.values()) {
       if (vertex.runner.getOperator() instanceof ProgressOperator<?> operator) {
         for (String producer : operator.getProducers()) {
-          byte[] key = Codecs.STRING.encode(producer);
+          byte[] key = requireNonNull(job.getCode(vertex.stage.name()).keyCodec()).encode(producer);
           if (Partitioner.computePartition(key, 0, key.length, chain.partitionCount())
               == partition) {
             store.selectKey(key, 0, key.length);
@@ -332,11 +330,12 @@ final class MarkTracker {
       SenderMarks marks = marksBySubject.get(entry.subject());
       return isOwn
           && (marks == null
-              ? producerSubjects.contains(entry.subject())
+              ? startMillisBySubject.containsKey(entry.subject())
               : marks.restoreEntry(entry, value));
     }
     Vertex vertex = vertices.get(entry.subject());
     if (vertex == null) {
+      entries.discardEntry(name);
       return false;
     }
     if (entry.kind() == Kind.ROW) {

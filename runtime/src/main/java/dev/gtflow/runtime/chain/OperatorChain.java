@@ -226,6 +226,11 @@ public final class OperatorChain {
     }
   }
 
+  /** Returns whether the state memory limit pauses the records that marks have made due. */
+  public boolean isBlockedByState() {
+    return marks != null && marks.isBlockedByState();
+  }
+
   /** Returns the slowest producer of each stage that follows marks. Any thread may call this. */
   public List<EventTimeProgress> getEventTimeProgress() {
     return marks == null ? List.of() : marks.getProgress();

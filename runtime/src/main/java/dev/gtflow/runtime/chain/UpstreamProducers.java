@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** The producers whose records can reach an event-time stage. */
 final class UpstreamProducers {
@@ -20,20 +21,24 @@ final class UpstreamProducers {
     addProducers(job, stageName, new HashSet<>());
   }
 
-  /** Returns the subjects of the entries by which a later deployment recognizes these producers. */
-  Set<String> getSubjects() {
-    return producersBySubject.keySet();
+  /** Visits the subject and start time of each entry that a later deployment checks. */
+  void forEachEntry(BiConsumer<String, Long> visitor) {
+    producersBySubject.forEach(
+        (subject, producer) -> visitor.accept(subject, producer.startMillis));
   }
 
-  /** Throws if a producer that {@code storedSubjects} lack may send records for a final time. */
-  void checkAddedProducers(Set<String> storedSubjects, long finalMillis) {
+  /** Throws if a new producer, or one with an earlier start, may send records for a final time. */
+  void checkAddedProducers(Map<String, Long> storedEntries, long finalMillis) {
     // An earlier release has stored no producers.
-    if (storedSubjects.stream().noneMatch(subject -> subject.startsWith(getSubjectPrefix()))) {
+    if (storedEntries.keySet().stream()
+        .noneMatch(subject -> subject.startsWith(getSubjectPrefix()))) {
       return;
     }
     producersBySubject.forEach(
         (subject, producer) -> {
-          if (!storedSubjects.contains(subject) && producer.startMillis < finalMillis) {
+          // A final time after the old start shows that the producer has a mark beyond it.
+          if (storedEntries.getOrDefault(subject, Long.MAX_VALUE) >= finalMillis
+              && producer.startMillis < finalMillis) {
             throw new StageFailure(
                 stageName,
                 "(none)",

@@ -53,6 +53,11 @@ public final class SharedColumn extends UpdatedColumn {
     }
   }
 
+  /** Drops an entry without logging that, since an import would apply it to other tasks' copies. */
+  public void discardEntry(Text name) {
+    applyEntry(ownSlot, name, null);
+  }
+
   /** Counts memory that the task keeps for its entries, until the store is closed. */
   public void addIndexBytes(int byteCount) {
     store.account.addBytes(byteCount);

@@ -95,7 +95,7 @@ final class ChainDriver implements TaskComponent {
     interruptions =
         store.getIdleTimers().stream()
                 .anyMatch(timers -> timers.getTimeoutMillis() > InputWatermark.MAX_GRACE_MILLIS)
-            ? new InterruptionHistory(store)
+            ? new InterruptionHistory(store, spec.id().toString())
             : null;
   }
 
@@ -244,7 +244,7 @@ final class ChainDriver implements TaskComponent {
         return true;
       }
     }
-    return false;
+    return chain.isBlockedByState();
   }
 
   private void scheduleContinuation() {

@@ -29,7 +29,8 @@ final class InterruptionHistory {
   /** The end of the stored interval that begins where the polls end. */
   private static final long OPEN_END = Long.MAX_VALUE;
 
-  private record Interval(long startMillis, long endMillis) {}
+  /** Names its task, so that no other imported log can delete it. */
+  private record Interval(String taskName, long startMillis, long endMillis) {}
 
   private static final Codec<Interval> INTERVAL_CODEC = Codecs.ofRecord(Interval.class);
 
@@ -37,13 +38,15 @@ final class InterruptionHistory {
   private final SharedColumn entries;
 
   private final KeyedStore store;
+  private final String taskName;
   private final NavigableMap<Long, Long> endsByStart = new TreeMap<>();
   private long polledUntilMillis;
   private long lastPollMillis;
   private long storedUntilMillis;
   private boolean hasStoredEntries;
 
-  InterruptionHistory(KeyedStore store) {
+  InterruptionHistory(KeyedStore store, String taskName) {
+    this.taskName = taskName;
     this.store = store;
     entries = store.getInternalColumns().createSharedEntries("#interruptions");
   }
@@ -112,8 +115,8 @@ final class InterruptionHistory {
     compactIntervals();
     if (store.getInternalColumns().isWritable()) {
       List<Interval> intervals = new ArrayList<>();
-      endsByStart.forEach((start, end) -> intervals.add(new Interval(start, end)));
-      intervals.add(new Interval(polledUntilMillis, OPEN_END));
+      endsByStart.forEach((start, end) -> intervals.add(new Interval(taskName, start, end)));
+      intervals.add(new Interval(taskName, polledUntilMillis, OPEN_END));
       writeIntervals(intervals);
       storedUntilMillis = polledUntilMillis;
     }

@@ -86,6 +86,14 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
     restoreChain();
   }
 
+  /** Imports the logs of other tasks, as after a repartitioning. */
+  void importState(EventTimeChain... sources) {
+    for (EventTimeChain source : sources) {
+      source.sections.forEach(section -> store.importSection(section, hash -> true));
+      store.finishReplay();
+    }
+  }
+
   void sendEvent(int inputIndex, Reading reading) {
     sendRecord(inputIndex, new EventCodec<>(READINGS).encode(new Event<>(reading.millis, reading)));
   }

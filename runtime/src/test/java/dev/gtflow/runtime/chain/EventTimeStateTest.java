@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,37 @@ class EventTimeStateTest {
   }
 
   @Test
+  void aBroadcastTableSurvivesTheImportOfATaskThatDroppedIt() {
+    Function<String, EventTimeChain> createTask =
+        stageName ->
+            new EventTimeChain(
+                stageName,
+                LIMIT_BYTES,
+                flow ->
+                    flow.joinBroadcast(
+                        "join",
+                        flow.keyBy(KEY, Reading::key),
+                        Reading::key,
+                        READINGS,
+                        (reading, row) -> row.orElse(reading)));
+    EventTimeChain first = createTask.apply("join");
+    first.sendEvent(1, new Reading("a", 1, "tariff"));
+    first.runUntilIdle();
+    EventTimeChain other = createTask.apply("in-progress");
+    other.importState(first);
+    other.runUntilIdle();
+    EventTimeChain task = createTask.apply("join");
+
+    task.importState(first, other);
+
+    task.sendEvent(0, new Reading("a", 1, ""));
+    task.sendMark(0, 2);
+    task.sendMark(1, 2);
+    task.runUntilIdle();
+    assertThat(task.results).map(Reading::text).containsExactly("tariff");
+  }
+
+  @Test
   void writesNoInternalStateBeforeTheClusterIsFinalized() {
     EventTimeChain task = createTaskWithDelayedEvents(FormatLevel.BASE);
 
@@ -90,7 +122,7 @@ class EventTimeStateTest {
 
     task.runUntilIdle();
 
-    assertThat(task.chain.hasResumptions()).isTrue();
+    assertThat(task.chain.isBlockedByState()).isTrue();
     assertThat(task.maxUsedBytes).isLessThan(LIMIT_BYTES * 5 / 4);
   }
 

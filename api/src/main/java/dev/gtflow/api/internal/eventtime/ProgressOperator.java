@@ -2,6 +2,7 @@ package dev.gtflow.api.internal.eventtime;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.operator.Emitter;
@@ -30,12 +31,13 @@ import java.util.function.Function;
  */
 public final class ProgressOperator<T> implements OneInputOperator<Report<T>>, StateEditHandler {
   /** Exposes the rule to the tasks that do not run this operator. */
-  public record Factory<T>(ProgressRule<T> rule, Output<Event<T>> events, Output<T> late)
+  public record Factory<T>(
+      Codec<String> keyCodec, ProgressRule<T> rule, Output<Event<T>> events, Output<T> late)
       implements Function<KeyedContext<String>, Operator> {
     @Override
     public Operator apply(KeyedContext<String> context) {
       return new ProgressOperator<>(
-          context, rule, context.getEmitter(events), context.getEmitter(late));
+          context, keyCodec, rule, context.getEmitter(events), context.getEmitter(late));
     }
   }
 
@@ -43,6 +45,7 @@ public final class ProgressOperator<T> implements OneInputOperator<Report<T>>, S
   private static final long GRANULARITY_MILLIS = 1000;
 
   private final KeyedContext<String> context;
+  private final Codec<String> keyCodec;
   private final ProgressRule<T> rule;
   private final Emitter<Event<T>> events;
   private final Emitter<T> lateRecords;
@@ -62,10 +65,12 @@ public final class ProgressOperator<T> implements OneInputOperator<Report<T>>, S
 
   public ProgressOperator(
       KeyedContext<String> context,
+      Codec<String> keyCodec,
       ProgressRule<T> rule,
       Emitter<Event<T>> events,
       Emitter<T> lateRecords) {
     this.context = context;
+    this.keyCodec = keyCodec;
     this.rule = rule;
     this.events = events;
     this.lateRecords = lateRecords;
@@ -125,7 +130,7 @@ public final class ProgressOperator<T> implements OneInputOperator<Report<T>>, S
   /** Other tasks may already have acted on the mark of a declared producer. */
   @Override
   public void editState(byte[] key, Runnable edit) {
-    String producer = Codecs.STRING.decode(key, 0, key.length);
+    String producer = keyCodec.decode(key, 0, key.length);
     long startMillis = rule.startMillisByProducer().getOrDefault(producer, Long.MAX_VALUE);
     long previousMillis = getMarkMillis(startMillis);
     edit.run();
