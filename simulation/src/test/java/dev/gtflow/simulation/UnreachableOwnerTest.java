@@ -2,15 +2,25 @@ package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.control.metadata.Failover;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UnreachableOwnerTest {
   @Test
@@ -44,6 +54,42 @@ class UnreachableOwnerTest {
         .containsExactly(owner.getId());
     workload.runFor(Duration.ofSeconds(6));
     assertThat(fetchWarnings(workload)).isEmpty();
+  }
+
+  /** The client prefers the first server, which is one end of the link. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 2", "2, 1", "2, 2", "3, 1", "3, 2"})
+  void flushAndUpgradeFinishWhileALinkBetweenServersIsBroken(long seed, int peerIndex) {
+    Simulator simulator = new Simulator(seed);
+    DeployedJob job =
+        new DeployedJob(
+            simulator,
+            (pipeline, parameters) ->
+                pipeline
+                    .readLines("in")
+                    .writeTo(
+                        parameters.getString("sink", "out"), Guarantee.unordered().exactlyOnce()),
+            new DeployOptions(Map.of(), Optional.of(3), Map.of(), true, Map.of()));
+    List<SimulatedNode> servers = job.getCluster().getServers();
+    AsyncProducer producer = job.openProducer("in");
+    simulator
+        .getNetwork()
+        .partition(
+            List.of(servers.get(0).getAddress()), List.of(servers.get(peerIndex).getAddress()));
+    for (int second = 0; second < 30; second++) {
+      producer.append(List.of(Bytes.encodeUtf8("line")));
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    job.flushChannels();
+    simulator.await(
+        job.getCluster()
+            .startAdminClient()
+            .upgradeJob("job", new UpgradeOptions(Map.of("sink", "out"), Map.of(), false)),
+        DeployedJob.TIMEOUT);
+
+    simulator.await(producer.flush(), DeployedJob.TIMEOUT);
+    assertThat(job.readSink("out", Codecs.STRING)).hasSize(30);
   }
 
   private static List<String> fetchWarnings(Workload workload) {

@@ -35,6 +35,11 @@ final class BrokenLinkTable {
     reportNanosByLink.put(new Link(reporter, peer), nowNanos);
   }
 
+  boolean hasBrokenLink(String nodeId) {
+    return reportNanosByLink.keySet().stream()
+        .anyMatch(link -> link.reporter().id().equals(nodeId) || link.peer().id().equals(nodeId));
+  }
+
   /**
    * Forgets reports before {@code oldestNanos}, and those that merely preceded a node's failure.
    */

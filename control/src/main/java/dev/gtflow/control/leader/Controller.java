@@ -191,7 +191,7 @@ public final class Controller {
     } else {
       // A successor would choose its own targets, and prepare the moves again.
       Optional<Voter> successor =
-          preparer.isPreparing() ? Optional.empty() : membership.findSuccessor();
+          preparer.isPreparing() ? Optional.empty() : membership.findSuccessor(health);
       successor.ifPresent(raft::transferLeadership);
       scheduleStep(context.timeouts().getStepNanos());
     }

@@ -177,6 +177,14 @@ final class HealthMonitor {
     return clientLinks.getCondition(node, jobId, replica.getNodes().size());
   }
 
+  boolean hasBrokenLink(String nodeId) {
+    return brokenLinks.hasBrokenLink(nodeId);
+  }
+
+  boolean isBlamedForBrokenLink(String nodeId) {
+    return model.isConfirmed(nodeId, Symptom.BROKEN_LINK);
+  }
+
   double getCapacity(String nodeId) {
     return slowNodes.getCapacity(nodeId);
   }

@@ -31,15 +31,23 @@ final class MembershipManager {
     raft.setTargetVoters(context.replica().getServers().stream().map(Voter::of).toList());
   }
 
-  /** Returns a successor if this leader is draining or slow. */
-  Optional<Voter> findSuccessor() {
+  /**
+   * Returns a successor if this leader is draining or slow, or if it must drive a reconfiguration
+   * but may not reach the job's tasks.
+   */
+  Optional<Voter> findSuccessor(HealthMonitor health) {
     Replica replica = context.replica();
-    if (replica
-        .findNode(replica.getLocalNodeId())
-        .filter(
-            node ->
-                node.state() == NodeState.DRAINING || replica.getSlowNodes().containsKey(node.id()))
-        .isEmpty()) {
+    boolean needsAllLinks =
+        health.isBlamedForBrokenLink(replica.getLocalNodeId())
+            && replica.getJobs().stream().anyMatch(job -> job.state().isReconfiguring());
+    if (!needsAllLinks
+        && replica
+            .findNode(replica.getLocalNodeId())
+            .filter(
+                node ->
+                    node.state() == NodeState.DRAINING
+                        || replica.getSlowNodes().containsKey(node.id()))
+            .isEmpty()) {
       return Optional.empty();
     }
     List<NodeInfo> servers =
@@ -47,6 +55,7 @@ final class MembershipManager {
             .filter(
                 server ->
                     server.state() == NodeState.UP
+                        && !(needsAllLinks && health.hasBrokenLink(server.id()))
                         && !replica.getSlowNodes().containsKey(server.id()))
             .toList();
     return servers.isEmpty()

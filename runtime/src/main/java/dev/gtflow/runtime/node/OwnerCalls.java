@@ -3,9 +3,11 @@ package dev.gtflow.runtime.node;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.RequestException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A node's requests to a task, which follow the task through changes of owner. */
 public final class OwnerCalls {
@@ -27,7 +29,22 @@ public final class OwnerCalls {
             services
                 .cluster()
                 .findOwner(task)
-                .map(attempt)
+                .map(
+                    owner ->
+                        attempt
+                            .apply(owner)
+                            .whenComplete(
+                                (response, failure) -> reportIfSilent(services, owner, failure)))
                 .orElseThrow(() -> TaskErrors.createUnavailableError(task, "has no owner")));
+  }
+
+  /** Starts the probes by which this node finds a broken link. */
+  private static void reportIfSilent(
+      NodeServices services, NodeInfo owner, @Nullable Throwable failure) {
+    if (failure != null
+        && RequestException.from(failure).getCode().equals(RequestException.TIMEOUT)
+        && !owner.id().equals(services.cluster().getLocalNodeId())) {
+      services.failureReporter().reportUnresponsive(owner.id());
+    }
   }
 }

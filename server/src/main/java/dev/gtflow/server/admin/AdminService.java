@@ -16,7 +16,9 @@ import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.admin.UploadChunk;
 import dev.gtflow.protocol.backup.BackupMessages;
+import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Permission;
@@ -26,11 +28,15 @@ import dev.gtflow.runtime.host.TaskHost;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /** Serves the requests of the administration client. Main loop only. */
 public final class AdminService {
   private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A failover normally replaces an unreachable owner within this many polls. */
+  private static final int MAX_UNREACHABLE_POLL_COUNT = 5;
 
   /** Begins an operation. It should stop retrying once {@code isActive} is false. */
   private interface Starter<O> {
@@ -42,6 +48,7 @@ public final class AdminService {
   private final Messenger messenger;
   private final EventLoop loop;
   private final UploadTable uploads;
+  private final ExpiringTable<AtomicInteger> unreachablePollCounts;
   private final ExpiringTable<CompletableFuture<?>> operations;
 
   public AdminService(AdminContext context, TaskHost taskHost) {
@@ -50,6 +57,7 @@ public final class AdminService {
     messenger = context.services().messenger();
     loop = context.services().getMainLoop();
     uploads = new UploadTable(loop);
+    unreachablePollCounts = new ExpiringTable<>(loop);
     operations = new ExpiringTable<>(loop);
   }
 
@@ -118,6 +126,7 @@ public final class AdminService {
         (peer, request) -> {
           requireController();
           long id = request.operationId();
+          requireReachableOwners(id);
           return awaitProgress(
               id,
               operations.getOrCreate(
@@ -159,6 +168,35 @@ public final class AdminService {
           context.getCluster().getLocalNodeId()
               + " has no contact with a controller; is a majority of machines up?");
     }
+  }
+
+  /** Sends the client to another node if an operation may be waiting behind a broken link. */
+  private void requireReachableOwners(long operationId) {
+    Optional<String> unreachableId =
+        operations.findValue(operationId).flatMap(operation -> findUnreachableOwner());
+    if (unreachableId.isEmpty()) {
+      unreachablePollCounts.removeValue(operationId);
+    } else if (unreachablePollCounts.getOrCreate(operationId, AtomicInteger::new).incrementAndGet()
+        > MAX_UNREACHABLE_POLL_COUNT) {
+      unreachablePollCounts.removeValue(operationId);
+      throw Retries.createUnavailable(
+          context.getCluster().getLocalNodeId()
+              + " cannot reach "
+              + unreachableId.get()
+              + ", which runs tasks");
+    }
+  }
+
+  private Optional<String> findUnreachableOwner() {
+    ClusterView cluster = context.getCluster();
+    return cluster.getJobs().stream()
+        .flatMap(job -> job.listTasks().stream())
+        .flatMap(task -> cluster.findOwner(task).stream())
+        .filter(
+            owner ->
+                owner.isRunning() && context.services().failureReporter().isSuspected(owner.id()))
+        .map(NodeInfo::id)
+        .findAny();
   }
 
   /** A request must see the effect of earlier ones, which other nodes may have served. */
