@@ -23,6 +23,10 @@ paths:
           in: query
           description: States that the client replays its own journal, so that repeats which are too old to compare are skipped.
           schema: { type: boolean, default: false }
+        - name: abandon
+          in: query
+          description: With an empty body, gives up the records before sequence that a failure has left unstored and that the client has lost.
+          schema: { type: boolean, default: false }
       requestBody:
         required: true
         content:

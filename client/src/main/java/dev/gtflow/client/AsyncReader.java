@@ -188,15 +188,28 @@ public final class AsyncReader {
           batch.firstOffset(),
           Math::min);
     }
+    Map<TaskId, Integer> historyIds = history.collectHistoryIds(positions);
+    // An id would mark a later generation as begun.
+    int firstGroupId =
+        batches.stream().mapToInt(SinkBatch::groupId).min().orElse(Integer.MAX_VALUE);
+    historyIds.keySet().removeIf(task -> task.groupId() > firstGroupId);
     Cursor current =
         new Cursor(
             routes.getClusterId(),
             routes.getJobId(),
             sinkName,
             positions,
-            history.collectHistoryIds(positions),
+            historyIds,
             selection.startGroupId());
     return sink == null ? options.cursor().orElse(current) : current;
+  }
+
+  /** Returns whether stored records may lie ahead that the reader has not fetched yet. */
+  public boolean isCatchingUp() {
+    return sink == null
+        || generationIndex < sink.generations().size() - 1
+        || unfinishedPartitions.stream()
+            .anyMatch(partition -> getOffset(partition) < partition.committedOffset);
   }
 
   public void allowBulkFetches() {

@@ -5,6 +5,8 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.HistoryRun;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
 import dev.gtflow.protocol.wire.WireFormat;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +32,7 @@ public record Cursor(
     String sinkName,
     Map<TaskId, Long> offsets,
     Map<TaskId, Integer> historyIds,
-    int startGroupId) {
+    @Since(FormatLevel.V3) int startGroupId) {
   private static final int FORMAT_VERSION = 3;
 
   /** Written only for a cursor that needs it, since earlier releases cannot read it. */

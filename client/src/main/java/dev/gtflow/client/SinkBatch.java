@@ -112,7 +112,7 @@ public record SinkBatch(
   }
 
   /** Returns the records up to the one that reaches {@code maxBytes}, and at least one. */
-  SinkBatch takePrefix(int maxBytes) {
+  public SinkBatch takePrefix(int maxBytes) {
     if (records.length() <= maxBytes) {
       return this;
     }
@@ -127,7 +127,7 @@ public record SinkBatch(
         groupId, partition, firstOffset, count, records.slice(0, length), schema, formerNames);
   }
 
-  SinkBatch removePrefix(SinkBatch prefix) {
+  public SinkBatch removePrefix(SinkBatch prefix) {
     int length = prefix.records.length();
     return new SinkBatch(
         groupId,

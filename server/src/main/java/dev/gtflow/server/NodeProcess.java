@@ -179,7 +179,12 @@ public final class NodeProcess {
                 .listRoutes());
     routes.addAll(DashboardFiles.listRoutes());
     routes.addAll(new StateEndpoints(node.createStateService()).listRoutes());
-    routes.addAll(new RecordEndpoints(environment, node.getConnection()).listRoutes());
+    routes.addAll(
+        new RecordEndpoints(
+                environment,
+                node.getConnection(),
+                () -> node.getControl().getClusterView().getFeatureLevel())
+            .listRoutes());
     TlsSettings tls = network.tls();
     return new HttpServer(
         routes,

@@ -92,8 +92,7 @@ class RelayTest {
     CompletableFuture<Long> successor = postLines("gateway", 6, "healthy,3");
     simulator.runFor(Duration.ofSeconds(1));
     assertThat(List.of(interrupted, successor)).noneMatch(CompletableFuture::isDone);
-    isCodeFixed.set(true);
-    restartNodes();
+    restartWithCorrectedCode();
     // These take the positions that the lost records had, if they share the relay.
     for (int relay = 0; relay < 3; relay++) {
       simulator.await(postLines("other" + relay, 0, "bad,x\nbad,x"), DeployedJob.TIMEOUT);
@@ -133,14 +132,52 @@ class RelayTest {
         .containsExactlyInAnyOrder("bad,0", "healthy,1", "bad,1");
   }
 
+  @Test
+  void producerThatHasLostABodyContinuesAfterAbandoningIt() {
+    interruptRequest();
+    assertThatThrownBy(() -> simulator.await(postLines("gateway", 1, "bad,3"), TIMEOUT))
+        .hasMessageContaining("abandon=true and sequence=3");
+    assertThat(abandonRecords(9)).isEqualTo(3);
+    assertThat(simulator.await(postLines("gateway", 3, "bad,3"), TIMEOUT)).isOne();
+
+    assertThat(abandonRecords(3)).isEqualTo(3);
+    restartNodes();
+
+    assertThat(simulator.await(postLines("gateway", 3, "bad,3"), DeployedJob.TIMEOUT)).isEqualTo(4);
+    assertThat(job.readSink("out", Codecs.STRING))
+        .containsExactlyInAnyOrder("bad,0", "healthy,1", "bad,3");
+  }
+
+  private long abandonRecords(long sequence) {
+    return simulator.await(
+        job.getCluster()
+            .getNodes()
+            .get(0)
+            .getNode()
+            .getConnection()
+            .watchRoutes("job")
+            .whenResolved()
+            .thenCompose(
+                routes ->
+                    RelayClient.abandonRecords(
+                        routes, routes.getSource("in"), "gateway", sequence)),
+        TIMEOUT);
+  }
+
   /** Of the unanswered records 1 and 2, only the first is stored. */
   private void interruptRequest() {
     simulator.await(postLines("gateway", 0, "bad,0"), TIMEOUT);
     CompletableFuture<Long> interrupted = postLines("gateway", 1, "healthy,1\nbad,1");
     simulator.runFor(Duration.ofSeconds(1));
     assertThat(interrupted).isNotDone();
+    restartWithCorrectedCode();
+  }
+
+  /** A suspension survives a restart. */
+  private void restartWithCorrectedCode() {
     isCodeFixed.set(true);
     restartNodes();
+    simulator.await(job.startChange(ChangeJob.Action.RESUME), DeployedJob.TIMEOUT);
   }
 
   private void restartNodes() {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gtflow.cli.local.ClusterLayout;
 import dev.gtflow.client.ClientConfig;
+import dev.gtflow.client.Cursor;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
@@ -26,6 +27,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -267,6 +270,36 @@ class RecordInterfacesTest {
     assertThat(callApi(path + 0, body).describe()).isEqualTo("200 40");
     assertThat(callApi(path + 0, body + "y\nlarge,new").describe()).isEqualTo("409 input_mismatch");
     assertThat(readOverHttp("large,")).isEqualTo(lines);
+  }
+
+  @Test
+  void waitingPageHasTheStoredRecordsAndNoTrimmedOnes() throws Exception {
+    product.runCommand("deploy --name paged gtflow/examples/fleet/target/fleet.jar --partitions 1");
+    String path = "paged/sinks/rejects/records?cursor=";
+    String waitingPath = path + callApi(path, "").body().get("cursor").asText() + "&waitMillis=1";
+    try (GtflowClient client = GtflowClient.connect(ClientConfig.load(configFile))) {
+      for (int partitionCount : List.of(2, 1, 2, 1)) {
+        client
+            .createAdminClient()
+            .repartitionJob("paged", Optional.of(partitionCount), Map.of())
+            .join();
+      }
+      String sourcePath = "paged/sources/telemetry/records?producer=web&sequence=";
+      assertThat(callApi(sourcePath + 0, "paged,1").describe()).isEqualTo("200 1");
+      assertThat(callApi(sourcePath + "1&abandon=true", "\n").describe()).isEqualTo("200 1");
+      assertThat(callApi(sourcePath + "1&abandon=true", "paged,2").describe())
+          .isEqualTo("400 bad_request");
+      for (String url : httpUrls) {
+        assertThat(callApi(waitingPath, "").body().get("records")).as(url).hasSize(1);
+      }
+
+      client.trimSink(
+          "paged",
+          "rejects",
+          Cursor.decode(callApi(waitingPath, "").body().get("cursor").asText()));
+    }
+
+    assertThat(callApi(waitingPath, "").describe()).isEqualTo("410 cursor_trimmed");
   }
 
   @Test

@@ -3,15 +3,15 @@ package dev.gtflow.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.cli.Main;
+import dev.gtflow.cli.records.SendExit;
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.StandardWatchEventKinds;
-import java.nio.file.WatchService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +26,17 @@ class SendRecoveryTest {
   @RegisterExtension final Scenario scenario = new Scenario();
   @TempDir Path directory;
   private final List<Process> processes = new ArrayList<>();
+
+  /** Runs a command, and then shuts down as SIGTERM does just before the exit. */
+  public static final class LateSignalMain {
+    private LateSignalMain() {}
+
+    public static void main(String[] arguments) {
+      SendExit.installShutdownHook();
+      Main.createCommandLine().execute(arguments);
+      System.exit(143);
+    }
+  }
 
   @AfterEach
   void killProcesses() {
@@ -68,16 +79,7 @@ class SendRecoveryTest {
     scenario.startCluster(1);
     scenario.deployFleetJob(true);
     Files.writeString(directory.resolve("input"), "invalid\n");
-    try (WatchService watcher = directory.getFileSystem().newWatchService()) {
-      Files.createDirectory(directory.resolve("gtflow"))
-          .register(watcher, StandardWatchEventKinds.ENTRY_DELETE);
-      Process send = startCommand("send fleet telemetry input");
-
-      assertThat(watcher.poll(2, TimeUnit.MINUTES)).isNotNull();
-      send.toHandle().destroy();
-
-      assertThat(send.waitFor()).isZero();
-    }
+    assertThat(startCommand(LateSignalMain.class, "send fleet telemetry input").waitFor()).isZero();
   }
 
   @Test
@@ -101,6 +103,24 @@ class SendRecoveryTest {
     runCommand("retire-producer fleet telemetry gateway");
     Files.writeString(directory.resolve("monday"), "later\n", StandardOpenOption.APPEND);
     assertFailure(retired, "is retired");
+  }
+
+  @Test
+  @KnownIssue(
+      title = "send without --producer cannot resume without its state file",
+      failurePattern = "but was: 3L")
+  void sendResumesWithoutItsStateFile() throws Exception {
+    scenario.startCluster(1);
+    scenario.deployFleetJob(true);
+    Files.write(directory.resolve("input"), List.of("first", "x".repeat(2 << 20)));
+    assertFailure(startCommand("send fleet telemetry input"), "line 2 is longer");
+    Files.move(directory.resolve("gtflow"), directory.resolve("other-user"));
+    Files.write(directory.resolve("input"), List.of("first", "second"));
+
+    runCommand("send fleet telemetry input");
+
+    scenario.job.flushJob(Scenario.PROGRESS_LIMIT);
+    assertThat(countArchivedLines()).isEqualTo(2);
   }
 
   private static void assertFailure(Process process, String expectedMessage) throws Exception {
@@ -130,6 +150,10 @@ class SendRecoveryTest {
   }
 
   private Process startCommand(String arguments) throws IOException {
+    return startCommand(Main.class, arguments);
+  }
+
+  private Process startCommand(Class<?> mainClass, String arguments) throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     ProcessBuilder builder =
         new ProcessBuilder(
@@ -137,7 +161,7 @@ class SendRecoveryTest {
             "-XX:TieredStopAtLevel=1",
             "-cp",
             System.getProperty("java.class.path"),
-            Main.class.getName());
+            mainClass.getName());
     builder.command().addAll(List.of(arguments.split(" ")));
     builder.environment().put("GTFLOW_CONFIG", scenario.cluster.getClientConfigFile().toString());
     builder.environment().put("XDG_STATE_HOME", directory.toString());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.client.RecordSplitter;
+import dev.gtflow.testsupport.KnownIssue;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.Writer;
@@ -61,6 +62,19 @@ class GrowingFileStreamTest {
           .hasMessageContaining("process " + ProcessHandle.current().pid() + " has the file open");
     }
     assertThat(lines).containsExactly("alice,1");
+  }
+
+  @Test
+  @KnownIssue(
+      title = "send stores half a line of a writer that it cannot see",
+      failurePattern = "bob,12")
+  void unterminatedLineWaitsForAWriterThatReopensTheFile() throws IOException {
+    Path path = Files.writeString(directory.resolve("input"), "bob,12");
+
+    splitFile(path, Optional.of(Duration.ZERO), "", StandardOpenOption.APPEND);
+    Files.writeString(path, "50\n", StandardOpenOption.APPEND);
+
+    assertThat(lines).isSubsetOf(Files.readAllLines(path));
   }
 
   @Test

@@ -11,9 +11,12 @@ import dev.gtflow.runtime.source.ProducerEntry.Kind;
 import dev.gtflow.runtime.source.ProducerEntry.Registration;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The positions of a relay task's HTTP producers for one source, which age like any others. */
 public final class HttpProducerTable {
@@ -24,13 +27,19 @@ public final class HttpProducerTable {
   private final ProducerTable table;
   private final ProducerRegistrar registrar;
 
-  /** Adds the table to the task's checkpoints. {@code archiveListener} receives idle ids. */
+  /**
+   * Adds the table to the task's checkpoints.
+   *
+   * @param boundaryFinder returns the earlier positions that are archived with an idle id
+   * @param archiveListener receives the id after that
+   */
   public HttpProducerTable(
       TaskContext context,
       String sourceName,
       SourceSettings settings,
       Metrics metrics,
       MemoryBudget archiveMemory,
+      Function<String, Set<StreamPosition>> boundaryFinder,
       Consumer<String> archiveListener) {
     table =
         new ProducerTable(
@@ -41,6 +50,7 @@ public final class HttpProducerTable {
                 archiveListener.accept(entry.id);
               }
             });
+    table.setBoundaryFinder(boundaryFinder);
     registrar = new ProducerRegistrar(context, table, metrics.getStaleEpochCounter("source"));
     context.addParticipant("relay-producers/" + sourceName, table);
   }
@@ -70,6 +80,10 @@ public final class HttpProducerTable {
     return isReserved
         ? Optional.of(table.register(producerId, RESERVED).received)
         : Optional.empty();
+  }
+
+  public List<StreamPosition> listArchivedBoundaries(String producerId) {
+    return table.listArchivedBoundaries(producerId);
   }
 
   public long getDurableCount(String producerId) {

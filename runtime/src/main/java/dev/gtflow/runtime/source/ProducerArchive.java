@@ -23,6 +23,9 @@ final class ProducerArchive {
   private static final int ROW_BYTES = 2 * Long.BYTES + Integer.BYTES;
   private static final int KIND_BITS = 2;
 
+  /** Marks a row that holds an earlier position of an id, and does not count as an id. */
+  static final Kind BOUNDARY_KIND = Kind.RELEASED;
+
   record Row(Kind kind, StreamPosition position) {}
 
   /** Unordered rows, by the low bits of their hash. A change copies the bucket. */
@@ -86,8 +89,18 @@ final class ProducerArchive {
 
   void setBucket(int index, byte[] rows) {
     memory.acquireBytes(rows.length - getBucket(index).length());
-    rowCount += (rows.length - getBucket(index).length()) / ROW_BYTES;
+    rowCount += countIds(Bytes.wrap(rows)) - countIds(getBucket(index));
     buckets.put(index, Bytes.wrap(rows));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The constants' order is a stored format.
+  private static int countIds(Bytes bucket) {
+    ByteBuffer rows = bucket.asByteBuffer();
+    int idCount = 0;
+    for (int offset = Long.BYTES; offset < rows.limit(); offset += ROW_BYTES) {
+      idCount += (rows.getLong(offset) & ((1 << KIND_BITS) - 1)) == BOUNDARY_KIND.ordinal() ? 0 : 1;
+    }
+    return idCount;
   }
 
   /** Moves to the row with {@code idHash}, or to the end. */

@@ -23,9 +23,12 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +85,8 @@ final class ProducerTable implements CheckpointParticipant {
   private final Deque<String> snapshotIds = new ArrayDeque<>();
   private final Deque<Integer> snapshotBucketIndexes = new ArrayDeque<>();
 
+  private Function<String, Set<StreamPosition>> boundaryFinder = producerId -> Set.of();
+
   /** Counted by the task's timer over all epochs, so that no wall clock can expire an id. */
   private long uptimeMinutes;
 
@@ -113,6 +118,19 @@ final class ProducerTable implements CheckpointParticipant {
                     new ProducerEntry(
                         producerId, Registration.createWithoutGrant(row.kind()), row.position()))
             .orElse(null);
+  }
+
+  /** Has earlier positions of an id archived with it, against which repeats can be verified. */
+  void setBoundaryFinder(Function<String, Set<StreamPosition>> finder) {
+    boundaryFinder = finder;
+  }
+
+  List<StreamPosition> listArchivedBoundaries(String producerId) {
+    return Stream.iterate(0, index -> index + 1)
+        .map(index -> archive.findRow(formatBoundaryId(producerId, index)))
+        .takeWhile(Optional::isPresent)
+        .map(row -> row.orElseThrow().position())
+        .toList();
   }
 
   Stream<ProducerEntry> streamEntries() {
@@ -336,7 +354,31 @@ final class ProducerTable implements CheckpointParticipant {
     entry.address = null;
     storeEntry(entry);
     markChanged(entry);
+    if (entry.registration.kind() == Kind.HTTP) {
+      archiveBoundaries(entry.id);
+    }
     return true;
+  }
+
+  private void archiveBoundaries(String producerId) {
+    int index = 0;
+    for (StreamPosition position : boundaryFinder.apply(producerId)) {
+      if (position.recordCount() > 0) {
+        ProducerEntry boundary =
+            new ProducerEntry(
+                formatBoundaryId(producerId, index++),
+                Registration.createWithoutGrant(ProducerArchive.BOUNDARY_KIND),
+                position);
+        boundary.isArchived = true;
+        storeEntry(boundary);
+        markChanged(boundary);
+      }
+    }
+  }
+
+  /** No new producer id may contain the replacement character. */
+  private static String formatBoundaryId(String producerId, int index) {
+    return producerId + "\uFFFD/" + index;
   }
 
   private void ensureCapacity(String producerId) {

@@ -11,6 +11,7 @@ import dev.gtflow.runtime.source.ProducerEntry.Kind;
 import dev.gtflow.runtime.source.ProducerEntry.Registration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ProducerTableTest {
@@ -106,6 +107,23 @@ class ProducerTableTest {
     restoreTable(10);
 
     assertThat(table.getIdleMinutes(table.findEntry("connected"))).isZero();
+  }
+
+  @Test
+  void archiveKeepsTheRequestBoundariesOfHttpProducersWithoutCountingThem() {
+    restoreTable(1);
+    Set<StreamPosition> boundaries = Set.of(new StreamPosition(2, 7), new StreamPosition(4, 8));
+    table.setBoundaryFinder(producerId -> boundaries);
+
+    // The archive's limit is 50.
+    for (int index = 0; index <= 50; index++) {
+      storeRecords("truck" + index, Registration.createWithoutGrant(Kind.HTTP), 6);
+      writeCheckpoint();
+    }
+    restoreTable(1);
+
+    assertThat(table.listArchivedBoundaries("truck49")).hasSameElementsAs(boundaries);
+    assertThat(table.listArchivedBoundaries("truck50")).isEmpty();
   }
 
   private void storeRecords(String producerId, Registration registration, long recordCount) {

@@ -12,7 +12,9 @@ import java.util.concurrent.Executor;
  *
  * @param executor the HTTP thread, for work that must stay off the main loop
  * @param memory lends what the handler needs while it builds a large reply
- * @param disconnection completes on the HTTP thread if the client leaves before the reply
+ * @param disconnection completes on the HTTP thread if the client leaves before the reply, or other
+ *     requests need the body's memory
+ * @param isStalled whether this producer's last request waited for the cluster in vain
  */
 public record HttpCall(
     Map<String, String> pathParameters,
@@ -20,7 +22,8 @@ public record HttpCall(
     Bytes body,
     Executor executor,
     HttpMemory memory,
-    CompletableFuture<Void> disconnection) {
+    CompletableFuture<Void> disconnection,
+    boolean isStalled) {
 
   /** Returns the decoded path segment that the route's template calls {@code name}. */
   public String getPathParameter(String name) {

@@ -103,6 +103,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void acceptHead(ChannelHandlerContext context, HttpRequest request) {
     exchange.isKeepAlive = HttpUtil.isKeepAlive(request);
     exchange.match = router.matchRequest(request);
+    lease.beginRequest(exchange.match.hashProducer());
     long declaredLength = HttpUtil.getContentLength(request, 0L);
     checkBodyLength(declaredLength);
     exchange.maxBodyLength = declaredLength > 0 ? declaredLength : HttpServer.MAX_BODY_BYTES;
@@ -172,10 +173,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     context.channel().config().setAutoRead(false);
     Bytes body = takeBody();
     lease.resetTo(body.array().length);
+    CompletableFuture<Void> disconnection = exchange.disconnection;
+    if (!body.isEmpty()) {
+      lease.beginHandling(() -> disconnection.complete(null));
+    }
     Futures.reportFailure(
         request
-            .invokeHandler(body, context.executor(), memory, exchange.disconnection)
-            .thenAcceptAsync(reply -> writeReply(context, reply), context.executor()));
+            .invokeHandler(body, context.executor(), memory, disconnection, lease.isStalled())
+            .thenAcceptAsync(
+                reply -> {
+                  lease.recordOutcome(
+                      reply.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code());
+                  writeReply(context, reply);
+                },
+                context.executor()));
   }
 
   private Bytes takeBody() {

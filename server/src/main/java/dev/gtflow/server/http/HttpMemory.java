@@ -12,12 +12,14 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lends the memory of request bodies and replies. Large and small ones have separate pools, so that
  * backlogs do not delay live clients. When a pool is exhausted, new transfers wait, and those that
- * their clients have stalled are aborted. HTTP thread only.
+ * their clients or the cluster have stalled are aborted. The repeats of the latter have a third
+ * pool, so that they delay only each other. HTTP thread only.
  */
 final class HttpMemory {
   static final int MAX_SMALL_BYTES = 256 << 10;
@@ -41,9 +43,20 @@ final class HttpMemory {
 
   private static final long MAX_FAST_LARGE_BYTES = 40 << 20;
 
-  private record Waiter(Lease lease, long byteCount, long arrivalNumber, Runnable onGranted) {
-    long getSizeClass() {
-      return Long.highestOneBit(byteCount - 1);
+  /** A body that has no reply after this long yields its memory to one that waits. */
+  private static final long HANDLING_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** A waiter overtakes those of twice its size that have waited for less than this. */
+  private static final long OVERTAKING_NANOS = SECONDS.toNanos(3);
+
+  private static final int MIN_SIZE_CLASS_BYTES = 16 << 10;
+  private static final int MAX_STALLED_PRODUCER_COUNT = 1 << 16;
+
+  private record Waiter(
+      Lease lease, long byteCount, long arrivalNanos, long arrivalNumber, Runnable onGranted) {
+    long computeDueNanos() {
+      int sizeClass = Long.SIZE - Long.numberOfLeadingZeros((byteCount - 1) / MIN_SIZE_CLASS_BYTES);
+      return arrivalNanos + sizeClass * OVERTAKING_NANOS;
     }
   }
 
@@ -51,11 +64,14 @@ final class HttpMemory {
     final MemoryBudget budget;
     final NavigableSet<Waiter> waiters =
         new TreeSet<>(
-            Comparator.comparingLong(Waiter::getSizeClass)
+            Comparator.comparingLong(Waiter::computeDueNanos)
                 .thenComparingLong(Waiter::arrivalNumber));
 
     /** The leases that wait for their clients, in the order of their last progress. */
     final Set<Lease> transfers = new LinkedHashSet<>();
+
+    /** The leases that wait for their handlers, oldest first. */
+    final Set<Lease> handledBodies = new LinkedHashSet<>();
 
     boolean isPollScheduled;
 
@@ -67,6 +83,11 @@ final class HttpMemory {
   private final ScheduledExecutorService executor;
   private final Pool smallPool;
   private final Pool largePool;
+  private final Pool stalledPool;
+  private final LongSupplier nanoClock;
+
+  /** The producers whose last request timed out, oldest first. */
+  private final Set<Integer> stalledProducerHashes = new LinkedHashSet<>();
 
   /** How many leases hold each reply body, which counts once however many clients receive it. */
   private final IdentityHashMap<byte[], Integer> holderCounts = new IdentityHashMap<>();
@@ -75,23 +96,21 @@ final class HttpMemory {
   private long waiterCount;
   private long pollCount;
 
-  HttpMemory(MemoryBudget budget, ScheduledExecutorService executor) {
+  HttpMemory(MemoryBudget budget, ScheduledExecutorService executor, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.executor = executor;
     smallPool = new Pool(budget.createShare());
     largePool = new Pool(budget.createShare());
+    stalledPool = new Pool(budget.createShare());
   }
 
   Lease createLease() {
     return new Lease();
   }
 
-  private Pool selectPool(long byteCount) {
-    return byteCount <= MAX_SMALL_BYTES ? smallPool : largePool;
-  }
-
   private long sumRecentLargeBytes() {
     recentLargeLeases.removeIf(
-        lease -> System.nanoTime() - lease.grantNanos >= FAST_TRANSFER_NANOS);
+        lease -> nanoClock.getAsLong() - lease.grantNanos >= FAST_TRANSFER_NANOS);
     return recentLargeLeases.stream().mapToLong(lease -> lease.heldBytes).sum();
   }
 
@@ -102,6 +121,10 @@ final class HttpMemory {
         waiter.lease().cancelWait();
         executor.execute(waiter.onGranted());
       } else if (!abortStalledTransfer(pool)) {
+        if (waiter != null
+            && nanoClock.getAsLong() - waiter.arrivalNanos() >= STALL_TIMEOUT_NANOS) {
+          abortStalledHandlers(pool);
+        }
         schedulePoll(pool);
         return;
       }
@@ -111,7 +134,7 @@ final class HttpMemory {
   private boolean abortStalledTransfer(Pool pool) {
     Lease lease = pool.transfers.isEmpty() ? null : pool.transfers.iterator().next();
     if (lease == null
-        || System.nanoTime() - lease.progressNanos < STALL_TIMEOUT_NANOS
+        || nanoClock.getAsLong() - lease.progressNanos < STALL_TIMEOUT_NANOS
         || pollCount - lease.progressPollCount < MIN_STALLED_POLL_COUNT) {
       return false;
     }
@@ -120,6 +143,16 @@ final class HttpMemory {
     lease.endTransfer();
     lease.moveBytes(0);
     return true;
+  }
+
+  /** Each frees its memory with its error reply. */
+  private void abortStalledHandlers(Pool pool) {
+    while (!pool.handledBodies.isEmpty()
+        && pool.handledBodies.iterator().next().isHandlingOverdue()) {
+      Lease lease = pool.handledBodies.iterator().next();
+      executor.execute(requireNonNull(lease.abortAction));
+      lease.endTransfer();
+    }
   }
 
   private void schedulePoll(Pool pool) {
@@ -146,6 +179,40 @@ final class HttpMemory {
     private long progressNanos;
     private long progressPollCount;
     private long progressBytes;
+    private long handlingStartNanos;
+    private int producerHash;
+    private boolean hasBody;
+    private boolean isStalled;
+
+    /** Selects the pool for the body of a producer's request. */
+    void beginRequest(int requestProducerHash) {
+      resetTo(0);
+      producerHash = requestProducerHash;
+      hasBody = false;
+      isStalled = stalledProducerHashes.contains(producerHash);
+    }
+
+    boolean isStalled() {
+      return isStalled;
+    }
+
+    /** From now on the cluster sets the pace. {@code onStalled} must lead to a reply. */
+    void beginHandling(Runnable onStalled) {
+      abortAction = onStalled;
+      hasBody = true;
+      handlingStartNanos = nanoClock.getAsLong();
+      selectPool(heldBytes).handledBodies.add(this);
+    }
+
+    void recordOutcome(boolean isUnavailable) {
+      if (!isUnavailable) {
+        stalledProducerHashes.remove(producerHash);
+      } else if (isHandlingOverdue()
+          && stalledProducerHashes.add(producerHash)
+          && stalledProducerHashes.size() > MAX_STALLED_PRODUCER_COUNT) {
+        stalledProducerHashes.remove(stalledProducerHashes.iterator().next());
+      }
+    }
 
     /** Grows to {@code byteCount} and returns true, or returns false and calls back later. */
     boolean growTo(long byteCount, Runnable onGranted) {
@@ -154,7 +221,7 @@ final class HttpMemory {
         return true;
       }
       cancelWait();
-      waiter = new Waiter(this, byteCount, waiterCount++, onGranted);
+      waiter = new Waiter(this, byteCount, nanoClock.getAsLong(), waiterCount++, onGranted);
       pool.waiters.add(waiter);
       serveWaiters(pool);
       return false;
@@ -172,6 +239,7 @@ final class HttpMemory {
     /** Like {@link #resetTo}, for a body that other replies may share. */
     void holdReply(byte[] body) {
       resetTo(0);
+      isStalled = false;
       heldBytes = body.length;
       replyBody = body;
       if (holderCounts.merge(body, 1, Integer::sum) == 1) {
@@ -190,14 +258,26 @@ final class HttpMemory {
       progressBytes += byteCount;
       if (progressBytes >= MIN_PROGRESS_BYTES && abortAction != null) {
         progressBytes = 0;
-        progressNanos = System.nanoTime();
+        progressNanos = nanoClock.getAsLong();
         progressPollCount = pollCount;
         selectPool(heldBytes).transfers.remove(this);
         selectPool(heldBytes).transfers.add(this);
       }
     }
 
+    private Pool selectPool(long byteCount) {
+      if (isStalled) {
+        return stalledPool;
+      }
+      return byteCount <= MAX_SMALL_BYTES ? smallPool : largePool;
+    }
+
+    private boolean isHandlingOverdue() {
+      return hasBody && nanoClock.getAsLong() - handlingStartNanos >= HANDLING_TIMEOUT_NANOS;
+    }
+
     private void endTransfer() {
+      selectPool(heldBytes).handledBodies.remove(this);
       selectPool(heldBytes).transfers.remove(this);
       abortAction = null;
     }
@@ -222,7 +302,7 @@ final class HttpMemory {
       }
       moveBytes(byteCount);
       if (isLarge) {
-        grantNanos = System.nanoTime();
+        grantNanos = nanoClock.getAsLong();
         recentLargeLeases.add(this);
       }
       return true;

@@ -10,6 +10,7 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -31,11 +32,27 @@ final class HttpRouter {
       Map<String, String> queryParameters,
       Charset charset) {
 
+    /** Returns a hash that is equal for all requests of one producer to one source. */
+    int hashProducer() {
+      return Objects.hash(pathParameters, queryParameters.get("producer"));
+    }
+
     /** Runs the handler; a failure becomes an error reply. */
     CompletableFuture<HttpReply> invokeHandler(
-        Bytes body, Executor executor, HttpMemory memory, CompletableFuture<Void> disconnection) {
+        Bytes body,
+        Executor executor,
+        HttpMemory memory,
+        CompletableFuture<Void> disconnection,
+        boolean isStalled) {
       return CompletableFuture.completedFuture(
-              new HttpCall(pathParameters, queryParameters, body, executor, memory, disconnection))
+              new HttpCall(
+                  pathParameters,
+                  queryParameters,
+                  body,
+                  executor,
+                  memory,
+                  disconnection,
+                  isStalled))
           .thenCompose(
               call -> {
                 BodyEncoding.checkCharset(body, charset);

@@ -57,7 +57,7 @@ public final class HttpServer implements AutoCloseable {
       Metrics metrics) {
     router = new HttpRouter(List.copyOf(routes), authenticator);
     connectionMemory = nodeMemory.createShare();
-    bodyMemory = new HttpMemory(nodeMemory.createShare(), group);
+    bodyMemory = new HttpMemory(nodeMemory.createShare(), group, System::nanoTime);
     refusalCounter =
         metrics.counter(
             "gtflow_http_refused_connections_total",

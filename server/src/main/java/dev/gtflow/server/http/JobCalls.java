@@ -82,9 +82,7 @@ record JobCalls(ClusterConnection connection) {
                 step.completeExceptionally(
                     new RequestException(
                         RequestException.TIMEOUT,
-                        "the job did not respond within "
-                            + TIMEOUT_SECONDS
-                            + " s; repeat the same request"))));
+                        "the job did not respond in time; repeat the same request"))));
     return step;
   }
 }

@@ -9,23 +9,28 @@ import dev.gtflow.client.Cursor;
 import dev.gtflow.client.RecordSplitter;
 import dev.gtflow.client.UnsupportedInputException;
 import dev.gtflow.client.route.ClusterConnection;
+import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.NumberedRecords;
 import dev.gtflow.server.relay.RelayClient;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
 
 /** The HTTP endpoints that send lines to sources and read records from sinks. */
 public final class RecordEndpoints {
 
-  private static final long MAX_WAIT_MILLIS = 20_000;
   private static final long MAX_BODY_EXPANSION = 4;
 
   /** The body of a successful send. */
@@ -34,14 +39,24 @@ public final class RecordEndpoints {
   /** The body of a refused send that would leave a gap. */
   record SequenceGap(String code, String message, long expectedSequence) {}
 
+  /** Bodies that wait for a stalled partition take no turns from other jobs or producers. */
+  private record SubmissionQueue(String jobName, boolean isStalled) {}
+
   private final JobCalls calls;
   private final SinkPages pages;
-  private final BulkSubmissions submissions;
+  private final IntSupplier featureLevel;
 
-  /** Creates the endpoints on the node's own connection to its cluster. */
-  public RecordEndpoints(Environment environment, ClusterConnection connection) {
+  /** Main loop only. */
+  private final Map<SubmissionQueue, BulkSubmissions> submissions = new HashMap<>();
+
+  /**
+   * Creates the endpoints on the node's own connection to its cluster. {@code featureLevel} is
+   * called on the main loop.
+   */
+  public RecordEndpoints(
+      Environment environment, ClusterConnection connection, IntSupplier featureLevel) {
     calls = new JobCalls(connection);
-    submissions = new BulkSubmissions(connection.getLoop());
+    this.featureLevel = featureLevel;
     pages = new SinkPages(environment, calls);
   }
 
@@ -51,7 +66,7 @@ public final class RecordEndpoints {
             "POST",
             "/v1/jobs/{job}/sources/{source}/records",
             Permission.PRODUCE,
-            List.of("producer", "sequence", "replay"),
+            List.of("producer", "sequence", "replay", "abandon"),
             this::sendRecords),
         new HttpRoute(
             "GET",
@@ -73,14 +88,28 @@ public final class RecordEndpoints {
     } catch (IllegalArgumentException e) {
       throw createBadRequest(requireNonNull(e.getMessage()));
     }
-    String replay = call.findQueryParameter("replay").orElse("false");
-    boolean isReplay = replay.equalsIgnoreCase("true");
-    if (!isReplay && !replay.equalsIgnoreCase("false")) {
-      throw createBadRequest("replay must be true or false, got \"" + replay + "\"");
-    }
+    boolean isReplay = getFlag(call, "replay");
+    boolean isAbandoning = getFlag(call, "abandon");
     NumberedRecords lines = splitBody(call.body(), Optional.empty(), sequence);
     String jobName = call.getPathParameter("job");
     String sourceName = call.getPathParameter("source");
+    BiFunction<RouteWatcher, NumberedRecords, CompletableFuture<Long>> submitBody =
+        (routes, body) -> {
+          JobEndpoints.Endpoint source = routes.getSource(sourceName);
+          if (isAbandoning) {
+            checkAbandonment(body);
+            return RelayClient.abandonRecords(routes, source, producerId, sequence);
+          }
+          return submissions
+              .computeIfAbsent(
+                  new SubmissionQueue(jobName, call.isStalled()),
+                  unused -> new BulkSubmissions(calls.connection().getLoop()))
+              .submitBody(
+                  body,
+                  isReplay,
+                  (slice, skipsOld) ->
+                      RelayClient.submitRecords(routes, source, producerId, slice, skipsOld));
+        };
     return calls
         .callWithRoutes(
             jobName,
@@ -96,11 +125,7 @@ public final class RecordEndpoints {
               }
               Optional<SourceFormat> format = source.keyRule().format();
               if (format.isEmpty() || format.get().syntax() != SourceFormat.Syntax.CSV) {
-                return submissions.submitBody(
-                    lines,
-                    isReplay,
-                    (slice, skipsOld) ->
-                        RelayClient.submitRecords(routes, source, producerId, slice, skipsOld));
+                return submitBody.apply(routes, lines);
               }
               // Only the main loop knows that rows are not lines here, but it must not split them.
               return CompletableFuture.supplyAsync(
@@ -111,13 +136,7 @@ public final class RecordEndpoints {
                               jobName,
                               sourceName,
                               call.disconnection(),
-                              current ->
-                                  submissions.submitBody(
-                                      rows,
-                                      isReplay,
-                                      (slice, skipsOld) ->
-                                          RelayClient.submitRecords(
-                                              current, source, producerId, slice, skipsOld))));
+                              current -> submitBody.apply(current, rows)));
             })
         .thenApply(
             nextSequence ->
@@ -133,7 +152,7 @@ public final class RecordEndpoints {
   }
 
   private CompletableFuture<HttpReply> readRecords(HttpCall call) {
-    long waitMillis = Math.min(findNumber(call, "waitMillis").orElse(0L), MAX_WAIT_MILLIS);
+    long waitMillis = Math.min(findNumber(call, "waitMillis").orElse(0L), SinkPage.MAX_WAIT_MILLIS);
     Optional<Cursor> cursor;
     try {
       cursor =
@@ -174,6 +193,23 @@ public final class RecordEndpoints {
     }
     return new NumberedRecords(
         sequence, RecordCursor.countRecords(lines.toBytes()), lines.toBytes());
+  }
+
+  private void checkAbandonment(NumberedRecords body) {
+    if (body.recordCount() > 0) {
+      throw createBadRequest("a request with abandon=true must have an empty body");
+    }
+    if (featureLevel.getAsInt() < FormatLevel.V3) {
+      throw createBadRequest("abandon=true works only after \"gtflow cluster finalize\"");
+    }
+  }
+
+  private static boolean getFlag(HttpCall call, String name) {
+    String text = call.findQueryParameter(name).orElse("false");
+    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+      throw createBadRequest(name + " must be true or false, got \"" + text + "\"");
+    }
+    return text.equalsIgnoreCase("true");
   }
 
   private static Optional<Long> findNumber(HttpCall call, String name) {

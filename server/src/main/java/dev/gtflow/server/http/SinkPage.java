@@ -9,6 +9,8 @@ import dev.gtflow.client.Cursor;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.route.ClusterConnection;
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Futures;
@@ -17,14 +19,24 @@ import dev.gtflow.protocol.wire.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
-/** The records of one HTTP read, and the cursor after them. */
-record SinkPage(List<SinkBatch> batches, Cursor cursor) {
+/**
+ * The records of one HTTP read.
+ *
+ * @param cursorFactory returns the cursor before the given last batches, on any thread
+ */
+record SinkPage(List<SinkBatch> batches, Function<Collection<SinkBatch>, Cursor> cursorFactory) {
   private static final JsonFactory JSON = new JsonFactory();
 
   /** In encoded form; the JSON is several times larger. */
@@ -35,6 +47,13 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
 
   private static final long LONG_POLL_LINGER_MILLIS = 10;
   private static final long LAGGING_PARTITION_MILLIS = 100;
+
+  /** The size of the JSON is checked after this many encoded bytes. */
+  private static final int RENDER_STEP_BYTES = 8 << 10;
+
+  private static final long CATCH_UP_CHECK_MILLIS = 50;
+
+  static final long MAX_WAIT_MILLIS = 20_000;
 
   /**
    * Reads one page on the main loop. If {@code waitMillis} is 0, an empty page means that the
@@ -74,22 +93,39 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
                 })
             .thenRunAsync(reader::allowBulkFetches, connection.getLoop()));
     if (isLongPoll) {
-      collector.finishAfter(waitMillis);
+      collector.waitForRecords(waitMillis, MAX_WAIT_MILLIS, /* wasCatchingUp= */ false);
     }
     collector.collectBatches();
     return collector.page;
   }
 
-  Bytes toJson() {
+  Map<TaskId, Long> collectFirstOffsets() {
+    long jobId = cursorFactory.apply(List.of()).jobId();
+    return batches.stream()
+        .collect(
+            Collectors.toMap(
+                batch -> new TaskId(jobId, batch.groupId(), batch.partition()),
+                SinkBatch::firstOffset,
+                Math::min));
+  }
+
+  /** Renders the first records, until they exceed {@code maxBytes}, and the cursor after them. */
+  Bytes renderJson(int maxBytes) {
+    Deque<SinkBatch> rest = new ArrayDeque<>(batches);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = JSON.createGenerator(output)) {
       generator.writeStartObject();
       generator.writeArrayFieldStart("records");
-      for (SinkBatch batch : batches) {
-        batch.writeJson(generator);
+      while (!rest.isEmpty() && output.size() < maxBytes) {
+        SinkBatch batch = rest.remove();
+        SinkBatch prefix = batch.takePrefix(RENDER_STEP_BYTES);
+        if (prefix.recordCount() < batch.recordCount()) {
+          rest.addFirst(batch.removePrefix(prefix));
+        }
+        prefix.writeJson(generator);
       }
       generator.writeEndArray();
-      generator.writeStringField("cursor", cursor.encode());
+      generator.writeStringField("cursor", cursorFactory.apply(rest).encode());
       generator.writeEndObject();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -106,6 +142,7 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
     private Cancellable timer = Cancellable.NONE;
     private long lingerMillis;
     private long byteCount;
+    private boolean isFinished;
 
     Collector(EventLoop loop, AsyncReader reader, long lingerMillis) {
       this.loop = loop;
@@ -122,6 +159,28 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
     void finishAfter(long delayMillis) {
       timer.cancel();
       timer = loop.schedule(MILLISECONDS.toNanos(delayMillis), this::finishPage);
+    }
+
+    /**
+     * An empty page would tell the client that there are no records, so stored ones extend the
+     * wait.
+     */
+    void waitForRecords(long delayMillis, long maxMillis, boolean wasCatchingUp) {
+      timer =
+          loop.schedule(
+              MILLISECONDS.toNanos(delayMillis),
+              () -> {
+                boolean isCatchingUp = reader.isCatchingUp();
+                if ((isCatchingUp || wasCatchingUp) && delayMillis < maxMillis) {
+                  waitForRecords(CATCH_UP_CHECK_MILLIS, maxMillis - delayMillis, isCatchingUp);
+                } else if (isCatchingUp) {
+                  page.completeExceptionally(
+                      Retries.createUnavailable(
+                          "the sink's stored records could not be read in time; repeat the same request"));
+                } else {
+                  finishPage();
+                }
+              });
     }
 
     void extendLinger(long minMillis) {
@@ -147,12 +206,17 @@ record SinkPage(List<SinkBatch> batches, Cursor cursor) {
         }
         finishPage();
       } catch (RequestException e) {
-        page.completeExceptionally(e);
+        if (!isFinished) {
+          page.completeExceptionally(e);
+        }
       }
     }
 
     private void finishPage() {
-      page.complete(new SinkPage(batches, reader.getCursor()));
+      isFinished = true;
+      // A closed reader no longer changes.
+      reader.close();
+      page.complete(new SinkPage(batches, reader::getCursorBefore));
     }
   }
 }

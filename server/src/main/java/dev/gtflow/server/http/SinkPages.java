@@ -3,17 +3,23 @@ package dev.gtflow.server.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.gtflow.client.Cursor;
+import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.client.route.TaskCall;
+import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.net.Futures;
+import dev.gtflow.protocol.read.FindOffset;
 import dev.gtflow.protocol.wire.Bytes;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads pages as JSON within the memory budget. Equal long polls share one page, which stays cached
@@ -21,8 +27,6 @@ import java.util.function.Supplier;
  * thread only.
  */
 final class SinkPages {
-  /** Covers the blocks that are fetched for one page, and then its JSON. */
-  private static final int BULK_PAGE_BYTES = 8 << 20;
 
   private static final long CACHE_MILLIS = 1_000;
 
@@ -37,9 +41,14 @@ final class SinkPages {
     final CompletableFuture<Void> abandonment = new CompletableFuture<>();
     final CompletableFuture<Bytes> json = new CompletableFuture<>();
     int clientCount;
-  }
 
-  private record RenderedPage(Bytes json, boolean hasRecords) {}
+    /** The first offset of each partition with records in the page. */
+    volatile Map<TaskId, Long> firstOffsets = Map.of();
+
+    // Whether those records are still stored: the running check, and one that has not begun.
+    CompletableFuture<?> lastCheck = json;
+    @Nullable CompletableFuture<Boolean> nextCheck;
+  }
 
   private final JobCalls calls;
   private final EventLoop jsonLoop;
@@ -66,7 +75,66 @@ final class SinkPages {
                     read.abandonment.complete(null);
                   }
                 }));
-    return read.json;
+    if (shared == null) {
+      return read.json;
+    }
+    return checkStored(query, read, call.executor())
+        .thenCompose(
+            isStored ->
+                isStored || call.disconnection().isDone() ? read.json : readPage(query, call));
+  }
+
+  /**
+   * A trim may have ended between the fetch and a later request, so a check must begin after that.
+   */
+  private CompletableFuture<Boolean> checkStored(Query query, Read read, Executor executor) {
+    if (read.nextCheck != null) {
+      return read.nextCheck;
+    }
+    CompletableFuture<Boolean> check =
+        read.lastCheck
+            .thenComposeAsync(
+                unused -> {
+                  read.nextCheck = null;
+                  return calls.callWithRoutes(
+                      query.jobName(),
+                      query.sinkName(),
+                      new CompletableFuture<>(),
+                      routes -> areStored(routes, query.sinkName(), read.firstOffsets));
+                },
+                executor)
+            .whenCompleteAsync(
+                (isStored, cause) -> {
+                  if (cause != null || !isStored) {
+                    sharedReads.remove(query, read);
+                  }
+                },
+                executor);
+    read.lastCheck = check;
+    read.nextCheck = check;
+    return check;
+  }
+
+  private static CompletableFuture<Boolean> areStored(
+      RouteWatcher routes, String sinkName, Map<TaskId, Long> offsets) {
+    if (offsets.keySet().stream().anyMatch(task -> routes.findOwner(task) == null)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    CompletableFuture<Map<TaskId, FindOffset.Response>> lookup =
+        TaskCall.startAll(
+            routes,
+            List.copyOf(offsets.keySet()),
+            task -> new FindOffset(task, sinkName, FindOffset.FIRST_STORED),
+            FindOffset.Response.class);
+    CompletableFuture<Boolean> result =
+        lookup.thenApply(
+            responses ->
+                responses.entrySet().stream()
+                    .allMatch(
+                        first ->
+                            first.getValue().offset() <= offsets.getOrDefault(first.getKey(), 0L)));
+    Futures.onCompletion(result, (unused, cause) -> lookup.cancel(false));
+    return result;
   }
 
   private Read startRead(Query query, HttpMemory.Lease lease, Executor executor) {
@@ -74,49 +142,45 @@ final class SinkPages {
     if (query.isShareable()) {
       sharedReads.put(query, read);
     }
-    Supplier<CompletableFuture<Void>> reserveMemory =
-        () -> {
-          CompletableFuture<Void> granted = new CompletableFuture<>();
-          executor.execute(
-              () -> {
-                if (!read.json.isDone()
-                    && lease.growTo(BULK_PAGE_BYTES, () -> granted.complete(null))) {
-                  granted.complete(null);
-                }
-              });
-          return granted;
-        };
+    PageRead.Fetcher fetcher =
+        reserveMemory ->
+            calls
+                .callWithRoutes(
+                    query.jobName(),
+                    query.sinkName(),
+                    read.abandonment,
+                    routes ->
+                        SinkPage.read(
+                            calls.connection(),
+                            query.jobName(),
+                            routes.getSink(query.sinkName()).name(),
+                            query.cursor(),
+                            query.waitMillis(),
+                            reserveMemory))
+                .thenApply(
+                    page -> {
+                      read.firstOffsets = page.collectFirstOffsets();
+                      return page;
+                    });
+    CompletableFuture<Bytes> result = PageRead.readJson(fetcher, lease, executor, jsonLoop);
     Futures.onCompletion(
-        calls
-            .callWithRoutes(
-                query.jobName(),
-                query.sinkName(),
-                read.abandonment,
-                routes ->
-                    SinkPage.read(
-                        calls.connection(),
-                        query.jobName(),
-                        routes.getSink(query.sinkName()).name(),
-                        query.cursor(),
-                        query.waitMillis(),
-                        reserveMemory))
-            .thenApplyAsync(
-                page -> new RenderedPage(page.toJson(), !page.batches().isEmpty()), jsonLoop),
-        (page, cause) -> {
+        read.abandonment,
+        (unused, cause) ->
+            result.completeExceptionally(Retries.createUnavailable("the client has left")));
+    Futures.onCompletion(
+        result,
+        (json, cause) -> {
           if (cause == null) {
-            read.json.complete(page.json());
+            read.json.complete(json);
           } else {
             read.json.completeExceptionally(cause);
           }
-          // After the replies have taken their own memory.
-          executor.execute(() -> lease.resetTo(0));
           if (cause != null
-              || !page.hasRecords()
-              || !tryCachePage(query, read, page.json().length(), executor)) {
+              || read.firstOffsets.isEmpty()
+              || !tryCachePage(query, read, json.length(), executor)) {
             sharedReads.remove(query, read);
           }
-        },
-        executor);
+        });
     return read;
   }
 

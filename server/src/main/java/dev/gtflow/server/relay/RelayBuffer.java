@@ -186,8 +186,14 @@ final class RelayBuffer {
                   () ->
                       new RequestException(
                           RelayRequest.NOT_RESERVED, "the producer id is not reserved"));
-      RequestHistory.Comparison comparison =
-          history.compareRepeat(request.producerId(), request.body(), stored);
+      if (request.isAbandoning() && request.body().sequence() > stored.recordCount()) {
+        confirmPosition(call, stored, () -> respond(call, stored.recordCount()));
+        return;
+      }
+      if (request.isAbandoning()) {
+        outbox.abandonRecords(request.producerId(), request.body().sequence());
+      }
+      RequestHistory.Comparison comparison = compareRepeat(request, stored);
       long nextSequence =
           transfers
               .findMissingRecords(request.producerId())
@@ -218,6 +224,19 @@ final class RelayBuffer {
     }
   }
 
+  private RequestHistory.Comparison compareRepeat(RelayRequest request, StreamPosition stored) {
+    RequestHistory.Comparison comparison =
+        history.compareRepeat(request.producerId(), request.body(), stored);
+    return comparison == RequestHistory.Comparison.UNKNOWN
+        ? history.compareRepeat(
+            request.producerId(),
+            request.body(),
+            stored,
+            producers.listArchivedBoundaries(request.producerId()),
+            request.isReplay())
+        : comparison;
+  }
+
   /** A superseded relay, or a position that is lost in a failover, would give a false answer. */
   private void confirmPosition(Call call, StreamPosition stored, Runnable action) {
     if (producers.getDurableCount(call.request().producerId()) < stored.recordCount()) {
@@ -237,6 +256,7 @@ final class RelayBuffer {
           producerId,
           history.addRequest(
               producerId,
+              body.sequence(),
               stored,
               new NumberedRecords(
                   stored.recordCount(),
@@ -281,11 +301,16 @@ final class RelayBuffer {
             ? "new records start at sequence " + nextSequence
             : "repeat the unanswered records from sequence "
                 + nextSequence
-                + ", or use a new producer id";
+                + ", or if they are lost, post an empty body with abandon=true and sequence="
+                + stored.recordCount();
     return new RequestException(
         ProducerErrors.INPUT_MISMATCH,
-        "the body differs from what producer \"%s\" already sent from sequence %s; %s"
-            .formatted(request.producerId(), request.body().sequence(), remedy));
+        "the body%s differs from what producer \"%s\" already sent from sequence %s; %s"
+            .formatted(
+                request.isReplay() ? ", or one that was replayed before it," : "",
+                request.producerId(),
+                request.body().sequence(),
+                remedy));
   }
 
   private static RequestException createUnverifiableError(RelayRequest request) {

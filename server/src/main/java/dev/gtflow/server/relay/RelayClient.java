@@ -7,6 +7,7 @@ import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -26,6 +27,16 @@ public final class RelayClient {
       String producerId,
       NumberedRecords body,
       boolean isReplay) {
+    return submitRecords(routes, source, producerId, body, isReplay, /* isAbandoning= */ false);
+  }
+
+  private static CompletableFuture<Long> submitRecords(
+      RouteWatcher routes,
+      JobEndpoints.Endpoint source,
+      String producerId,
+      NumberedRecords body,
+      boolean isReplay,
+      boolean isAbandoning) {
     ProducerIds ids = new ProducerIds(routes, source);
     SourcePartition relay = new SourcePartition(ids.selectRelay(producerId), source.name());
     CompletableFuture<Long> result = new CompletableFuture<>();
@@ -40,7 +51,12 @@ public final class RelayClient {
                             callRelay(
                                 routes,
                                 new RelayRequest(
-                                    relay, producerId, body, isReplay, /* isReserved= */ true))));
+                                    relay,
+                                    producerId,
+                                    body,
+                                    isReplay,
+                                    /* isReserved= */ true,
+                                    isAbandoning))));
     CompletableFuture<RelayRequest.Response> call =
         body.sequence() == 0
             ? reserveAndCall.get()
@@ -49,7 +65,12 @@ public final class RelayClient {
                     callRelay(
                         routes,
                         new RelayRequest(
-                            relay, producerId, body, isReplay, /* isReserved= */ false)))
+                            relay,
+                            producerId,
+                            body,
+                            isReplay,
+                            /* isReserved= */ false,
+                            isAbandoning)))
                 .exceptionallyCompose(
                     cause ->
                         RequestException.from(cause).getCode().equals(RelayRequest.NOT_RESERVED)
@@ -58,6 +79,22 @@ public final class RelayClient {
     call.thenApply(response -> result.complete(response.nextSequence()))
         .exceptionally(result::completeExceptionally);
     return result;
+  }
+
+  /**
+   * Gives up those records before {@code sequence} that a failure has left unstored.
+   *
+   * @return the producer's record count; if it is below {@code sequence}, nothing was given up
+   */
+  public static CompletableFuture<Long> abandonRecords(
+      RouteWatcher routes, JobEndpoints.Endpoint source, String producerId, long sequence) {
+    return submitRecords(
+        routes,
+        source,
+        producerId,
+        new NumberedRecords(sequence, 0, Bytes.EMPTY),
+        /* isReplay= */ false,
+        /* isAbandoning= */ true);
   }
 
   private static CompletableFuture<Void> reserveId(ProducerIds ids, String producerId) {

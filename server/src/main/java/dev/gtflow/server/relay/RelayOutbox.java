@@ -207,6 +207,28 @@ final class RelayOutbox implements CheckpointParticipant {
     scheduleCheckpoint();
   }
 
+  /** Stops waiting for the producer's missing records below {@code endSequence}. */
+  void abandonRecords(String producerId, long endSequence) {
+    long firstSequence =
+        transfers
+            .findMissingRecords(producerId)
+            .map(MissingRecords::firstSequence)
+            .orElse(endSequence);
+    if (firstSequence < endSequence) {
+      transfers.addTransfer(
+          new Transfer(
+              transfers.takeNumber(),
+              producerId,
+              firstSequence,
+              source.getCurrentGeneration().groupId(),
+              Bytes.EMPTY,
+              new int[0],
+              new long[0]),
+          endSequence);
+      scheduleCheckpoint();
+    }
+  }
+
   /** Has this task and then the source's tasks checkpoint the accepted records at once. */
   void flushRecords() {
     isFlushDue = true;

@@ -94,6 +94,7 @@ public final class RelayPlugin implements TaskPlugin {
               settings,
               metrics,
               archiveMemory.createShare(),
+              history::listBoundaries,
               history::removeProducer);
       TransferTable transfers = new TransferTable();
       RelayOutbox outbox =

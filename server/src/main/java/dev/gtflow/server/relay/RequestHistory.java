@@ -16,8 +16,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -47,6 +51,7 @@ final class RequestHistory implements CheckpointParticipant {
   /**
    * The new records of one request.
    *
+   * @param start where the request began, if that is known, or else its new records
    * @param isContinuation whether it is a later slice of its request
    * @param hashes the running checksum after each of its last records, four bytes each
    */
@@ -86,6 +91,12 @@ final class RequestHistory implements CheckpointParticipant {
     final Deque<Row> unhashedRows = new ArrayDeque<>(1);
 
     final Deque<Row> hashedRows = new ArrayDeque<>(1);
+
+    /**
+     * The running checksum of replayed records at both ends of the last such request. Not stored.
+     */
+    List<StreamPosition> replayedPositions = List.of();
+
     int hashCost;
     int unhashedRequestCount;
 
@@ -110,8 +121,19 @@ final class RequestHistory implements CheckpointParticipant {
   private int hashCost;
   private boolean isSnapshotDue;
 
-  /** Records the new records of a request, and returns the position after them. */
-  StreamPosition addRequest(String producerId, StreamPosition start, NumberedRecords request) {
+  /**
+   * Records the new records of a request, and returns the position after them.
+   *
+   * @param bodySequence where the request began, with records that were stored already
+   */
+  StreamPosition addRequest(
+      String producerId, long bodySequence, StreamPosition start, NumberedRecords request) {
+    StreamPosition bodyStart =
+        bodySequence == start.recordCount()
+            ? start
+            : streamPositions(producerId, bodySequence, bodySequence, List.of())
+                .findAny()
+                .orElse(start);
     Bytes records = request.records();
     int recordCount = request.recordCount();
     int hashCount = Math.min(recordCount, MAX_HASHES_PER_PRODUCER - REQUEST_OVERHEAD);
@@ -129,7 +151,7 @@ final class RequestHistory implements CheckpointParticipant {
     Row row =
         new Row(
             producerId,
-            start,
+            bodyStart,
             position.toPosition(),
             request.isContinuation(),
             Bytes.wrap(hashes.array()));
@@ -143,28 +165,36 @@ final class RequestHistory implements CheckpointParticipant {
    * position, with those that were stored.
    */
   Comparison compareRepeat(String producerId, NumberedRecords request, StreamPosition stored) {
+    return compareRepeat(producerId, request, stored, List.of(), /* isReplay= */ false);
+  }
+
+  /**
+   * Also uses {@code boundaries} from elsewhere. Consecutive replays carry their running checksum
+   * along, so that a difference shows when they reach a known position.
+   */
+  Comparison compareRepeat(
+      String producerId,
+      NumberedRecords request,
+      StreamPosition stored,
+      List<StreamPosition> boundaries,
+      boolean isReplay) {
     long startCount = request.sequence();
     long endCount = Math.min(startCount + request.recordCount(), stored.recordCount());
     if (startCount >= endCount) {
       return Comparison.EQUAL;
     }
-    Stream<StreamPosition> rowPositions =
-        producers
-            .getOrDefault(producerId, new ProducerHistory())
-            .streamRows()
-            .flatMap(
-                row ->
-                    Stream.of(
-                        row.start(),
-                        row.findNearestHashedPosition(startCount),
-                        row.findNearestHashedPosition(endCount)));
     List<StreamPosition> known =
-        Stream.concat(Stream.of(StreamPosition.START, stored), rowPositions)
-            .filter(
-                position ->
-                    position.recordCount() >= startCount && position.recordCount() <= endCount)
+        streamPositions(
+                producerId,
+                startCount,
+                endCount,
+                Stream.concat(Stream.of(StreamPosition.START, stored), boundaries.stream())
+                    .toList())
             .sorted(Comparator.comparingLong(StreamPosition::recordCount))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (isReplay) {
+      continueReplay(producerId, request, known);
+    }
     if (known.isEmpty()) {
       return Comparison.UNKNOWN;
     }
@@ -176,6 +206,26 @@ final class RequestHistory implements CheckpointParticipant {
       return Comparison.DIFFERENT;
     }
     return comparedCount == endCount - startCount ? Comparison.EQUAL : Comparison.UNKNOWN;
+  }
+
+  /** Returns the positions at both ends of a producer's last requests. */
+  Set<StreamPosition> listBoundaries(String producerId) {
+    List<Row> rows =
+        producers.getOrDefault(producerId, new ProducerHistory()).streamRows().toList();
+    Set<StreamPosition> boundaries = new LinkedHashSet<>();
+    int requestCount = 0;
+    for (int index = rows.size() - 1;
+        index >= 0 && requestCount < MIN_REQUESTS_PER_PRODUCER;
+        index--) {
+      if (!rows.get(index).isContinuation()) {
+        requestCount++;
+        boundaries.add(rows.get(index).start());
+        if (index > 0) {
+          boundaries.add(rows.get(index - 1).end());
+        }
+      }
+    }
+    return boundaries;
   }
 
   void removeProducer(String producerId) {
@@ -242,6 +292,40 @@ final class RequestHistory implements CheckpointParticipant {
             producers.values().stream().flatMap(history -> history.unhashedRows.stream()),
             hashedRowsByAge.values().stream())
         .toList();
+  }
+
+  /** Returns known positions between two record counts, among them the lowest and the highest. */
+  private Stream<StreamPosition> streamPositions(
+      String producerId, long startCount, long endCount, List<StreamPosition> otherPositions) {
+    Stream<StreamPosition> rowPositions =
+        producers
+            .getOrDefault(producerId, new ProducerHistory())
+            .streamRows()
+            .flatMap(
+                row ->
+                    Stream.of(
+                        row.start(),
+                        row.findNearestHashedPosition(startCount),
+                        row.findNearestHashedPosition(endCount)));
+    return Stream.concat(otherPositions.stream(), rowPositions)
+        .filter(
+            position -> position.recordCount() >= startCount && position.recordCount() <= endCount);
+  }
+
+  /** Adds the start of {@code request} to {@code known} if an earlier replay leads there. */
+  private void continueReplay(
+      String producerId, NumberedRecords request, List<StreamPosition> known) {
+    ProducerHistory history =
+        producers.computeIfAbsent(producerId, unused -> new ProducerHistory());
+    Optional<StreamPosition> start =
+        Stream.concat(known.stream(), history.replayedPositions.stream())
+            .filter(position -> position.recordCount() == request.sequence())
+            .findFirst();
+    if (start.isPresent()) {
+      known.add(0, start.get());
+      history.replayedPositions =
+          List.of(start.get(), start.get().advance(request.records(), request.recordCount()));
+    }
   }
 
   private void addRow(Row row) {

@@ -6,7 +6,10 @@ import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.RequestHistory.Comparison;
+import dev.gtflow.testsupport.KnownIssue;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +87,56 @@ class RequestHistoryTest {
     assertThat(compareRecords("a", 13, 25, -1)).isEqualTo(Comparison.EQUAL);
   }
 
+  @Test
+  void requestThatBeganWithAnOverlapCanBeRepeatedWithoutRecordHashes() {
+    addRecords("a", 10);
+    positions.put(
+        "a",
+        history.addRequest(
+            "a", 5, positions.get("a"), new NumberedRecords(10, 10, encodeRecords(10, 20, -1))));
+    for (int index = 0; index < 8; index++) {
+      addRecords("bulk" + index, 140_000);
+    }
+
+    assertThat(compareRecords("a", 5, 20, -1)).isEqualTo(Comparison.EQUAL);
+    assertThat(compareRecords("a", 5, 20, 6)).isEqualTo(Comparison.DIFFERENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 3})
+  void consecutiveReplaysAreComparedAtTheFirstKnownPosition(int changedIndex) {
+    for (int index = 0; index < 300; index++) {
+      addRecords("a", 2);
+    }
+
+    List<Comparison> comparisons = new ArrayList<>();
+    for (int start = 0; start < 600; start += 10) {
+      NumberedRecords body =
+          new NumberedRecords(start, 10, encodeRecords(start, start + 10, changedIndex));
+      for (int attempt = 0; attempt < 2; attempt++) {
+        comparisons.add(
+            history.compareRepeat("a", body, positions.get("a"), List.of(), /* isReplay= */ true));
+      }
+    }
+
+    assertThat(comparisons)
+        .filteredOn(Comparison.DIFFERENT::equals)
+        .hasSize(changedIndex < 0 ? 0 : 2);
+  }
+
+  @Test
+  @KnownIssue(title = "replay=true skips old records unverified", failurePattern = "UNKNOWN")
+  void firstDifferentReplayIsRefused() {
+    for (int index = 0; index < 300; index++) {
+      addRecords("a", 2);
+    }
+    NumberedRecords body = new NumberedRecords(2, 2, encodeRecords(2, 4, 3));
+
+    assertThat(
+            history.compareRepeat("a", body, positions.get("a"), List.of(), /* isReplay= */ true))
+        .isEqualTo(Comparison.DIFFERENT);
+  }
+
   private void addRecords(String producerId, int recordCount) {
     StreamPosition start = positions.getOrDefault(producerId, StreamPosition.START);
     Bytes records =
@@ -91,7 +144,10 @@ class RequestHistoryTest {
     positions.put(
         producerId,
         history.addRequest(
-            producerId, start, new NumberedRecords(start.recordCount(), recordCount, records)));
+            producerId,
+            start.recordCount(),
+            start,
+            new NumberedRecords(start.recordCount(), recordCount, records)));
   }
 
   private Comparison compareRecords(String producerId, int start, int end, int changedIndex) {
