@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -51,10 +52,10 @@ final class CopyJobDriver {
 
   /** The clusters of one simulator differ in {@code hostPrefix}. */
   CopyJobDriver(Simulator simulator, String hostPrefix) {
-    this(simulator, hostPrefix, Duration.ZERO);
+    this(simulator, hostPrefix, server -> {});
   }
 
-  CopyJobDriver(Simulator simulator, String hostPrefix, Duration clockOffset) {
+  CopyJobDriver(Simulator simulator, String hostPrefix, Consumer<SimulatedNode> serverSetup) {
     this.simulator = simulator;
     cluster =
         new SimulatedCluster(
@@ -63,7 +64,7 @@ final class CopyJobDriver {
                 .withStorage(StorageSettings.DEFAULT.withJournalFileBytes(4 << 20)),
             (jar, parameters) -> Jobs.build(this::defineJob, parameters),
             hostPrefix);
-    cluster.getServers().forEach(server -> server.setClockOffset(clockOffset));
+    cluster.getServers().forEach(serverSetup);
     admin = cluster.startAdminClient();
     awaitResult(cluster.waitUntilServersConnected());
   }

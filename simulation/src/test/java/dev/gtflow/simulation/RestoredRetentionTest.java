@@ -1,6 +1,7 @@
 package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.client.backup.BackupManifest;
 import dev.gtflow.client.backup.BackupRepository;
@@ -8,6 +9,7 @@ import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.backup.JobCut;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -41,7 +43,8 @@ class RestoredRetentionTest {
     simulator.runFor(Duration.ofSeconds(1));
     rewriteManifest(original.backUpJob(repository), formatLevel);
 
-    CopyJobDriver restored = new CopyJobDriver(simulator, "target-", step);
+    CopyJobDriver restored =
+        new CopyJobDriver(simulator, "target-", server -> server.setClockOffset(step));
     restored.restoreJob(repository, false);
 
     assertThat(restored.readLines()).containsExactly("older", "newer");
@@ -64,6 +67,29 @@ class RestoredRetentionTest {
     assertThat(original.readLines()).containsExactly("expired");
     original.changeJob(ChangeJob.Action.RESUME);
     assertThat(original.readLines()).isEmpty();
+  }
+
+  @Test
+  void aClusterThatCannotStoreTheAgesRefusesUntilItIsFinalized() {
+    original.deployJob(Map.of(CopyJobDriver.SINK, RETENTION.toMillis()));
+    original.sendLines(List.of("line"));
+    rewriteManifest(original.backUpJob(repository), FormatLevel.V2);
+    CopyJobDriver restored =
+        new CopyJobDriver(
+            simulator,
+            "target-",
+            server -> {
+              server.setFormatLevel(FormatLevel.V2);
+              server.restartProcess();
+            });
+    restored.cluster.getServers().forEach(server -> server.setFormatLevel(FormatLevel.CURRENT));
+    restored.restartServers();
+
+    assertThatThrownBy(() -> restored.restoreJob(repository, false))
+        .hasMessageContaining("cluster finalize");
+    restored.awaitResult(restored.admin.finalizeUpgrade());
+    restored.restoreJob(repository, false);
+    assertThat(restored.readLines()).containsExactly("line");
   }
 
   /** Stores the manifest as a cluster at {@code formatLevel} writes it. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.SinkTrimmer;
+import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.wire.Bytes;
@@ -109,6 +110,22 @@ class SinkDeletionTest {
     sendUnconfirmedLines(producer, "third", 8);
 
     assertThat(job.readLines()).startsWith("first", "second");
+  }
+
+  @Test
+  void aBackupOnFullDisksHasTheAcknowledgedRecords() {
+    job.deployJob(Map.of());
+    AsyncProducer producer = job.sendLines(List.of("first"));
+    job.cluster.getServers().forEach(this::fillDisk);
+    sendUnconfirmedLines(producer, "pending", 8);
+    BackupRepository repository = new BackupRepository(new MemoryStore());
+    job.backUpJob(repository);
+    CopyJobDriver restored = new CopyJobDriver(simulator, "target-");
+    restored.restoreJob(repository, false);
+
+    assertThat(restored.readLines())
+        .startsWith("first")
+        .hasSize((int) producer.getAcknowledgedCount());
   }
 
   @Test

@@ -152,20 +152,14 @@ public final class BackupRepository {
     return chunk -> isStored(chunk, sizes) && !announcedNames.contains(chunk.objectName());
   }
 
-  /** Returns the chunks of the latest backup, if that has logs of the cluster of {@code cut}. */
-  Map<LogId, List<BackupManifest.Chunk>> findReusableChunks(JobCut cut) throws IOException {
-    BackupManifest latest = findLatestIntactManifest().orElse(null);
-    if (latest == null) {
-      return Map.of();
+  /** A damaged manifest must not prevent the next backup. */
+  Optional<BackupManifest> findLatestIntactManifest() throws IOException {
+    List<String> ids = listBackupIds();
+    Optional<BackupManifest> manifest = Optional.empty();
+    for (int index = ids.size() - 1; index >= 0 && manifest.isEmpty(); index--) {
+      manifest = findIntactManifest(ids.get(index));
     }
-    JobCut previous = latest.cut();
-    if (previous.lineageId() != cut.lineageId()
-        && !previous.job().name().equals(cut.job().name())) {
-      throw new IOException(
-          "%s holds the backups of job \"%s\"; give each job its own location"
-              .formatted(store, previous.job().name()));
-    }
-    return previous.clusterId() == cut.clusterId() ? latest.chunksByLog() : Map.of();
+    return manifest;
   }
 
   /** {@code runId} tells the chunk from an equal one that an unfinished deletion has announced. */
@@ -245,13 +239,9 @@ public final class BackupRepository {
         .toList();
   }
 
-  /** A damaged manifest must not prevent the next backup. */
-  private Optional<BackupManifest> findLatestIntactManifest() throws IOException {
-    List<String> ids = listBackupIds();
+  private Optional<BackupManifest> findIntactManifest(String backupId) throws IOException {
     try {
-      return ids.isEmpty()
-          ? Optional.empty()
-          : findManifest(MANIFEST_DIRECTORY, ids.get(ids.size() - 1));
+      return findManifest(MANIFEST_DIRECTORY, backupId);
     } catch (DamagedBackupException e) {
       return Optional.empty();
     }

@@ -1,12 +1,18 @@
 package dev.gtflow.client.backup;
 
+import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.backup.BackupMessages;
 import dev.gtflow.protocol.backup.JobCut;
 import dev.gtflow.protocol.backup.LogRange;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.route.JobRoutes;
+import dev.gtflow.protocol.route.RouteRequest;
+import dev.gtflow.protocol.route.RouteVersion;
+import dev.gtflow.protocol.wire.WireFormat;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -90,9 +96,13 @@ final class JobBackup {
               if (repository.computeNextSequence() != sequence) {
                 throw createOverlapError();
               }
-              return repository.findReusableChunks(cut);
+              return repository.findLatestIntactManifest();
             })
-        .thenAccept(reusable -> reusable.forEach(this::addReusableChunks))
+        .thenCompose(
+            latest ->
+                latest
+                    .map(manifest -> continueAfter(manifest, cut))
+                    .orElseGet(() -> CompletableFuture.completedFuture(null)))
         .thenCompose(unused -> transfer.callRepository(BackupRepository::findUsableChunks))
         .thenAccept(
             isUsable ->
@@ -124,6 +134,48 @@ final class JobBackup {
     return new RequestException(
         AdminErrors.CONCURRENT_CHANGE,
         "other commands keep changing the backup location; try again when they have ended");
+  }
+
+  /**
+   * Fails unless the job has all that {@code latest} holds, since a restore and a deletion prefer
+   * the new backup. A clone, or a new job of the same name, does not replace the original.
+   */
+  private CompletableFuture<Void> continueAfter(BackupManifest latest, JobCut cut) {
+    JobInfo owner = latest.cut().job();
+    if (latest.cut().clusterId() == cut.clusterId() && owner.id() == jobId) {
+      latest.chunksByLog().forEach(this::addReusableChunks);
+      return CompletableFuture.completedFuture(null);
+    }
+    return transfer
+        .callAnyServer(
+            Transfer.REQUEST_TIMEOUT,
+            new RouteRequest(cut.job().name(), RouteVersion.NONE, 0),
+            RouteRequest.Response.class)
+        .thenAccept(
+            response -> {
+              JobRoutes routes =
+                  response
+                      .routes()
+                      .filter(found -> found.version().jobId() == jobId)
+                      .orElseThrow(
+                          () ->
+                              new RequestException(
+                                  AdminErrors.CONCURRENT_CHANGE,
+                                  "a server does not know the job; try again"));
+              boolean isSuccessor =
+                  owner.name().equals(cut.job().name())
+                      && WireFormat.of(JobEndpoints.class)
+                          .decode(routes.endpoints())
+                          .origins()
+                          .stream()
+                          .anyMatch(origin -> origin.backupId().equals(latest.id()));
+              if (!isSuccessor) {
+                throw new RequestException(
+                    AdminErrors.INVALID_REQUEST,
+                    "the location holds the backups of job \"%s\", and this job was not restored under that name from the latest one, %s; give each job its own location"
+                        .formatted(owner.name(), latest.id()));
+              }
+            });
   }
 
   private void addReusableChunks(LogId log, List<BackupManifest.Chunk> chunks) {

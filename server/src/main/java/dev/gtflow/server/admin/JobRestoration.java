@@ -10,6 +10,7 @@ import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,10 +68,17 @@ final class JobRestoration {
     } catch (IllegalArgumentException | IllegalStateException e) {
       throw new RequestException(AdminErrors.INVALID_JOB, String.valueOf(e.getMessage()));
     }
-    if (JobDefinitions.getFormatLevel(original) > context.getCluster().getFeatureLevel()) {
+    // Without a stored clock offset, the retention would misjudge the age of another cluster's
+    // records.
+    boolean needsClock =
+        request.cut().clusterId() != context.getCluster().getClusterId()
+            && !definition.retentionMillis().isEmpty();
+    if (Math.max(
+            JobDefinitions.getFormatLevel(original), needsClock ? FormatLevel.V3 : FormatLevel.BASE)
+        > context.getCluster().getFeatureLevel()) {
       throw new RequestException(
           AdminErrors.INVALID_REQUEST,
-          "the backup has a newer format than this cluster writes; run \"gtflow cluster finalize\" first");
+          "the backup needs a newer format than this cluster writes; run \"gtflow cluster finalize\" first");
     }
     JobInfo job = context.getCluster().findJob(request.name()).orElse(null);
     if (job == null) {

@@ -21,7 +21,7 @@ final class CopyableLog implements Log {
   /** The results of the last appends, which have not been completed yet. */
   private final Deque<CompletableFuture<Void>> pendingAppends = new ArrayDeque<>();
 
-  /** The end index at the start of each hold, oldest first. */
+  /** The durable index at the start of each hold, oldest first. */
   private final Deque<Long> holdIndexes = new ArrayDeque<>();
 
   private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
@@ -104,9 +104,9 @@ final class CopyableLog implements Log {
     }
   }
 
-  /** Until the result is cancelled, later appends become durable but do not complete. */
+  /** Until the result is cancelled, appends become durable but do not complete. */
   Cancellable holdAppends() {
-    Long holdIndex = log.getEndIndex();
+    Long holdIndex = getDurableIndex();
     holdIndexes.add(holdIndex);
     return () -> {
       holdIndexes.remove(holdIndex);

@@ -27,7 +27,9 @@ import java.util.stream.Stream;
 final class LogExporter {
   private static final int READ_BYTES = 2 << 20;
 
-  /** Returns the logs' ranges, and holds their later appends for at most {@code holdNanos}. */
+  /**
+   * Returns the logs' durable ranges, and holds their other appends for at most {@code holdNanos}.
+   */
   @MessageType(id = 607)
   record HoldLogs(long pinId, List<TaskId> tasks, long holdNanos) implements Message {}
 
@@ -87,7 +89,7 @@ final class LogExporter {
             .map(
                 id ->
                     new LogRange(
-                        id, logs.getLog(id).getFirstIndex(), logs.getLog(id).getEndIndex()))
+                        id, logs.getLog(id).getFirstIndex(), logs.getLog(id).getDurableIndex()))
             .toList());
   }
 
@@ -111,7 +113,7 @@ final class LogExporter {
                         "a node did not answer in time for a consistent cut"));
     return CompletableFuture.allOf(
             hold.logs().stream()
-                .flatMap(log -> Stream.of(log.whenDurable(), log.confirmOwnership()))
+                .map(CopyableLog::confirmOwnership)
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> new BackupMessages.Done());
   }
