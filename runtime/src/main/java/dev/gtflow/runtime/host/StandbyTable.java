@@ -133,8 +133,8 @@ final class StandbyTable {
   /** A hot standby must not pause the input of running tasks. Any other one expires. */
   private void reviewStandby(Standby standby, long expiryNanos) {
     TaskId task = standby.getSpec().id();
-    if (hotEpochs.containsKey(task) && stateMemory.isExhausted()) {
-      discardStandby(standby, stateMemory.describeLimit());
+    if (hotEpochs.containsKey(task) && stateMemory.isScarce()) {
+      discardStandby(standby, "the keyed state of this node is near its limit");
     } else if (!hotEpochs.containsKey(task) && services.getMainLoop().nowNanos() >= expiryNanos) {
       discardStandby(standby, "its move has expired");
     } else if (standbys.get(task) == standby) {

@@ -21,6 +21,8 @@ final class BucketTable {
   private final List<byte[]> buckets = new ArrayList<>();
   private final BitSet changedBuckets = new BitSet();
   private final ToIntFunction<Text> hasher;
+  private final CellSpiller spiller;
+  private int spillIndex;
   private long entryCount;
   private long presentCount;
   private long usedBytes;
@@ -29,7 +31,8 @@ final class BucketTable {
   /** The first bucket that the snapshot lacks. A split moves entries only to a later bucket. */
   private int snapshotIndex = NO_SNAPSHOT;
 
-  BucketTable(byte[] bucket, ToIntFunction<Text> hasher) {
+  BucketTable(byte[] bucket, ToIntFunction<Text> hasher, CellSpiller spiller) {
+    this.spiller = spiller;
     this.hasher = hasher;
     buckets.add(bucket);
     addToTotals(bucket, 1);
@@ -60,14 +63,26 @@ final class BucketTable {
 
   void putEntry(Text key, int hash, @Nullable Text value, boolean isChange) {
     int index = computeIndex(hash);
+    boolean wasSpilled = MapBucket.isStub(buckets.get(index));
     setBucket(index, MapBucket.putEntry(takeBucket(index), key, hash, value, isChange));
     if (isChange) {
       changedBuckets.set(index);
+    }
+    if (wasSpilled && spiller.isSpillNeeded()) {
+      // One invocation or restored section may touch every bucket.
+      spillBucket(index);
     }
     if (isOverloaded(entryCount, usedBytes, buckets.size())) {
       splitBucket();
     } else if (value == null) {
       mergeSparseBuckets();
+    }
+  }
+
+  void spillBuckets() {
+    for (int remaining = buckets.size(); remaining > 0 && spiller.isSpillNeeded(); remaining--) {
+      spillIndex = (spillIndex + 1) % buckets.size();
+      spillBucket(spillIndex);
     }
   }
 
@@ -102,6 +117,11 @@ final class BucketTable {
     int count = MapBucket.writeEntries(bucket, isFull, encoder);
     setBucket(index, MapBucket.trim(bucket));
     return count;
+  }
+
+  private void spillBucket(int index) {
+    addToTotals(buckets.get(index), -1);
+    setBucket(index, spiller.spillBucket(buckets.get(index)));
   }
 
   private int computeIndex(int hash) {
@@ -147,7 +167,7 @@ final class BucketTable {
   /** Returns a bucket to be changed. The totals exclude it until {@link #setBucket}. */
   private byte[] takeBucket(int index) {
     addToTotals(buckets.get(index), -1);
-    return buckets.get(index);
+    return spiller.loadBucket(buckets.get(index));
   }
 
   private void setBucket(int index, byte[] bucket) {

@@ -42,6 +42,7 @@ public final class KeyedStore implements CheckpointParticipant {
   final MemoryAccount account;
   final SpillFile spillFile;
   final StringCache strings;
+  final CellSpiller spiller = new CellSpiller(this);
 
   /** The table's rows and the selected key's position in them, which columns read directly. */
   long[] rows = new long[0];
@@ -297,6 +298,7 @@ public final class KeyedStore implements CheckpointParticipant {
     Bytes section = writer.writeSection(snapshotSliceBytes, formatLevelSource.getAsInt());
     // Hundreds of tasks must not each keep a buffer that is larger than their state.
     writer.trimBuffer(account.isNodeUnderPressure() ? account.getUsedBytes() / 4 : Long.MAX_VALUE);
+    spillCells();
     return new CheckpointSection(section, changes.finishSection());
   }
 
@@ -304,6 +306,7 @@ public final class KeyedStore implements CheckpointParticipant {
   public void restoreSection(Bytes section) {
     table.reserveSlots(reader.readSection(section, /* isImport= */ false, key -> true));
     rows = table.rows;
+    spillCells();
   }
 
   /**
@@ -435,6 +438,10 @@ public final class KeyedStore implements CheckpointParticipant {
     return table.hashKey(
         table.computeFirstWord(bytes.getArray(), bytes.getOffset(), bytes.getLength()),
         KeyTable.computeSecondWord(bytes.getArray(), bytes.getOffset(), bytes.getLength()));
+  }
+
+  private void spillCells() {
+    spiller.spillCells(columns.cellColumns, table.getSlotLimit());
   }
 
   private void createTable() {

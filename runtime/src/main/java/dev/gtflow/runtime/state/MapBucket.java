@@ -11,6 +11,7 @@ import static dev.gtflow.runtime.state.PackedBytes.skipItem;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * bucket = end position, entry count, count of present entries, last found entry or 0, entry*
  * entry  = six hash bits and two flags, key, value
+ * stub   = the counts of a spilled bucket, -1, block position, checksum
  * </pre>
  */
 final class MapBucket {
@@ -31,6 +33,7 @@ final class MapBucket {
   private static final int ENTRY_COUNT = Integer.BYTES;
   private static final int PRESENT_COUNT = 2 * Integer.BYTES;
   private static final int LAST_FOUND = 3 * Integer.BYTES;
+  private static final int STUB_MARKER = -1;
   private static final int CHANGED = 1;
   private static final int REMOVED = 2;
   private static final int FLAGS = CHANGED | REMOVED;
@@ -41,6 +44,26 @@ final class MapBucket {
     byte[] bucket = new byte[FIRST_ENTRY + entryBytes];
     setInt(bucket, END, FIRST_ENTRY);
     return bucket;
+  }
+
+  static byte[] createStub(byte[] bucket, CellSpiller.Block block) {
+    byte[] stub =
+        ByteBuffer.allocate(FIRST_ENTRY + Long.BYTES + Integer.BYTES)
+            .put(bucket, 0, FIRST_ENTRY)
+            .putLong(block.position())
+            .putInt(block.checksum())
+            .array();
+    setInt(stub, LAST_FOUND, STUB_MARKER);
+    return stub;
+  }
+
+  static boolean isStub(byte[] bucket) {
+    return getLastFound(bucket) == STUB_MARKER;
+  }
+
+  static CellSpiller.Block getBlock(byte[] stub) {
+    ByteBuffer fields = ByteBuffer.wrap(stub).position(FIRST_ENTRY);
+    return new CellSpiller.Block(fields.getLong(), getEnd(stub), fields.getInt());
   }
 
   static int getEnd(byte[] bucket) {

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * changed entries and, during a snapshot, a slice of the others.
  */
 final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V> {
+  private static final byte[] VISITED_BUCKET = {};
+
   private final StateCodec<M> keyCodec;
   private final StateCodec<V> valueCodec;
   private final @Nullable MapEntryCache<V> cache;
@@ -96,6 +98,19 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
   }
 
   @Override
+  void spillCell(int slot) {
+    if (cells.contains(slot)) {
+      Object cell = takeCell(slot);
+      if (cell instanceof BucketTable table) {
+        table.spillBuckets();
+      } else {
+        cell = store.spiller.spillBucket((byte[]) cell);
+      }
+      setCell(slot, cell);
+    }
+  }
+
+  @Override
   long prefetchCells(int[] slots, int slotCount) {
     return super.prefetchCells(slots, slotCount)
         + (cache == null ? 0 : cache.prefetchEntries(slots, slotCount));
@@ -108,7 +123,7 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
     int count = 0;
     for (BucketTable cleared : takeClearedTables(slot)) {
       for (byte[] bucket : cleared.getBuckets()) {
-        MapBucket.writeRemovals(bucket, encoder);
+        MapBucket.writeRemovals(store.spiller.readBucket(bucket), encoder);
         count += MapBucket.getEntryCount(bucket);
       }
     }
@@ -122,6 +137,7 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
         store.continueSnapshotWith(() -> markChanged(slot));
       }
     } else {
+      cell = store.spiller.loadBucket((byte[]) cell);
       count += MapBucket.writeEntries((byte[]) cell, isFull, encoder);
       cell = MapBucket.trim((byte[]) cell);
     }
@@ -141,6 +157,14 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
 
   @Override
   public void discard(int slot) {
+    Object cell = cells.get(slot);
+    if (cell != null) {
+      listBuckets(cell).forEach(store.spiller::releaseBucket);
+    }
+    removeCell(slot);
+  }
+
+  private void removeCell(int slot) {
     invalidateCache(slot);
     takeCell(slot);
     setCell(slot, null);
@@ -148,7 +172,7 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
 
   /** Takes constant time and memory, also in a transaction. */
   private void detachTable(int slot, BucketTable table) {
-    discard(slot);
+    removeCell(slot);
     store.account.addBytes(table.getHeapBytes());
     Deque<BucketTable> clearedTables =
         clearedTablesBySlot.computeIfAbsent(slot, unused -> new ArrayDeque<>(1));
@@ -173,6 +197,7 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
       return List.of();
     }
     tables.forEach(table -> store.account.addBytes(-table.getHeapBytes()));
+    tables.forEach(table -> table.getBuckets().forEach(store.spiller::releaseBucket));
     return tables;
   }
 
@@ -201,8 +226,13 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
     }
   }
 
-  private static byte[] selectBucket(Object cell, int hash) {
-    return cell instanceof BucketTable table ? table.getBucket(hash) : (byte[]) cell;
+  private byte[] selectBucket(Object cell, int hash) {
+    return store.spiller.readBucket(
+        cell instanceof BucketTable table ? table.getBucket(hash) : (byte[]) cell);
+  }
+
+  private static List<byte[]> listBuckets(Object cell) {
+    return cell instanceof BucketTable table ? table.getBuckets() : List.of((byte[]) cell);
   }
 
   private void visitEntries(BiConsumer<Text, Text> visitor) {
@@ -210,12 +240,11 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
     if (cell == null) {
       return;
     }
-    List<byte[]> buckets =
-        new ArrayList<>(
-            cell instanceof BucketTable table ? table.getBuckets() : List.of((byte[]) cell));
+    List<byte[]> buckets = new ArrayList<>(listBuckets(cell));
     scans.add(buckets);
     try {
       for (int index = 0; index < buckets.size(); index++) {
+        buckets.set(index, store.spiller.readBucket(buckets.get(index)));
         for (int entry = MapBucket.FIRST_ENTRY;
             entry < MapBucket.getEnd(buckets.get(index));
             entry = MapBucket.skipEntry(buckets.get(index), entry)) {
@@ -224,6 +253,8 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
             visitor.accept(MapBucket.getKey(bucket, entry), MapBucket.getValue(bucket, entry));
           }
         }
+        // A spilled map may not fit in the heap.
+        buckets.set(index, VISITED_BUCKET);
       }
     } finally {
       // A change has removed this scan already, and the enclosing ones with it.
@@ -247,7 +278,10 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
       Text savedValue = previous == null ? null : copyText(previous);
       store.addUndoAction(() -> putEntry(slot, savedKey, savedValue, /* isChange= */ true));
     }
+    long previousLoadedBytes = store.spiller.getLoadedBytes();
     putEntry(slot, key, value, /* isChange= */ true);
+    // A loaded bucket stays in memory until the next checkpoint.
+    store.countChangedBytes((int) (store.spiller.getLoadedBytes() - previousLoadedBytes));
     store.countChangedBytes(key.getLength() + (value == null ? 0 : value.getLength()));
     markChanged(slot);
   }
@@ -265,10 +299,12 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
     if (cell instanceof BucketTable table) {
       table.putEntry(key, store.hashBytes(key), value, isChange);
     } else {
-      byte[] bucket = MapBucket.putEntry((byte[]) cell, key, store.hashBytes(key), value, isChange);
+      byte[] bucket =
+          MapBucket.putEntry(
+              store.spiller.loadBucket((byte[]) cell), key, store.hashBytes(key), value, isChange);
       cell =
           BucketTable.isOverloaded(MapBucket.getEntryCount(bucket), MapBucket.getEnd(bucket), 1)
-              ? new BucketTable(bucket, hasher)
+              ? new BucketTable(bucket, hasher, store.spiller)
               : bucket;
     }
     setCell(slot, cell);

@@ -12,6 +12,8 @@ public final class StateMemory {
   /** Jobs within their share may exceed the limit by this fraction of it. */
   private static final int OVERDRAFT_DIVISOR = 4;
 
+  private static final int HEADROOM_DIVISOR = 16;
+
   private final long limitBytes;
   private final AtomicLong usedBytes;
   private final AtomicLong uncommittedBytes;
@@ -57,9 +59,23 @@ public final class StateMemory {
    * there is none, only those above an equal share pause at once.
    */
   public boolean isShareExhausted() {
-    return isExhausted()
-        && (bytesByJob.getOrDefault(jobName, 0L) > limitBytes / Math.max(1, bytesByJob.size())
-            || usedBytes.get() - limitBytes > limitBytes / OVERDRAFT_DIVISOR);
+    return exceedsShare(limitBytes);
+  }
+
+  /** Returns whether more state would soon make tasks spill or pause. */
+  public boolean isScarce() {
+    return usedBytes.get() > limitBytes - limitBytes / HEADROOM_DIVISOR * 2;
+  }
+
+  /** Leaves room for the changes of one checkpoint. */
+  boolean isShareNearlyExhausted() {
+    return exceedsShare(limitBytes - limitBytes / HEADROOM_DIVISOR);
+  }
+
+  private boolean exceedsShare(long maxBytes) {
+    return usedBytes.get() > maxBytes
+        && (bytesByJob.getOrDefault(jobName, 0L) > maxBytes / Math.max(1, bytesByJob.size())
+            || usedBytes.get() - maxBytes > maxBytes / OVERDRAFT_DIVISOR);
   }
 
   /** Returns the stall cause of an input that the limit has paused. */

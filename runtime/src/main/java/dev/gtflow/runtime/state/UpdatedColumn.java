@@ -41,6 +41,9 @@ abstract class UpdatedColumn implements Column {
     }
   }
 
+  /** Moves the slot's content to the disk, if this column can; see {@link CellSpiller}. */
+  void spillCell(int slot) {}
+
   final void markChanged(int slot) {
     activate();
     changedSlots.add(slot);

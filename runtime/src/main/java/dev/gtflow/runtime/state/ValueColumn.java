@@ -6,10 +6,14 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ValueState;
+import dev.gtflow.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/** Value state. Values are kept encoded, so that they pin no input batch and have a known size. */
-final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
+/**
+ * Value state. Values are kept encoded, so that they pin no input batch and have a known size. A
+ * cell is that array, or its {@link CellSpiller.Block}.
+ */
+final class ValueColumn<T> extends CellColumn<Object> implements ValueState<T> {
   private final StateCodec<T> codec;
   private final @Nullable ValueCache<T> cache;
 
@@ -25,9 +29,9 @@ final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
 
   @Override
   public @Nullable T get() {
-    byte[] encoded = findCurrentCell();
-    if (encoded == null) {
-      return null;
+    Object cell = findCurrentCell();
+    if (!(cell instanceof byte[] encoded)) {
+      return cell == null ? null : decode(store.spiller.readBlock((CellSpiller.Block) cell));
     }
     if (cache == null || !cache.touchSlot(store.currentSlot)) {
       return decode(encoded);
@@ -45,7 +49,7 @@ final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
   public void set(T value) {
     Text encoded = codec.encode(value);
     boolean wasCached = cache != null && cache.find(store.currentSlot) != null;
-    byte[] cell = findCurrentCell();
+    byte[] cell = findCurrentCell() instanceof byte[] resident ? resident : null;
     // Only a key's last value reaches the checkpoint.
     store.countChangedBytes(
         encoded.getLength() - (cell != null && hasChanges(store.currentSlot) ? cell.length : 0));
@@ -70,7 +74,7 @@ final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
 
   @Override
   void writeCell(int slot, boolean isFull, Encoder encoder) {
-    byte[] cell = cells.get(slot);
+    byte[] cell = readCell(slot);
     writeOptionalBytes(encoder, cell == null ? null : Text.wrap(cell, 0, cell.length));
   }
 
@@ -85,6 +89,28 @@ final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
     replace(slot, null);
   }
 
+  @Override
+  void spillCell(int slot) {
+    CellSpiller.Block block =
+        cells.get(slot) instanceof byte[] encoded
+            ? store.spiller.writeBlock(Bytes.wrap(encoded))
+            : null;
+    if (block != null) {
+      replace(slot, block);
+    }
+  }
+
+  private byte @Nullable [] readCell(int slot) {
+    Object cell = cells.get(slot);
+    return cell instanceof CellSpiller.Block block ? store.spiller.readBlock(block) : (byte[]) cell;
+  }
+
+  private static long estimateBytes(@Nullable Object cell) {
+    return cell instanceof CellSpiller.Block
+        ? CellSpiller.BLOCK_HANDLE_BYTES
+        : SlotArray.estimateBytes((byte[]) cell);
+  }
+
   private T decode(byte[] encoded) {
     return codec.decode(Text.wrap(encoded, 0, encoded.length));
   }
@@ -92,17 +118,20 @@ final class ValueColumn<T> extends CellColumn<byte[]> implements ValueState<T> {
   private void update(byte @Nullable [] encoded) {
     int slot = store.currentSlot;
     if (store.isInTransaction()) {
-      byte[] previous = cells.get(slot);
+      byte[] previous = readCell(slot);
       store.addUndoAction(() -> replace(slot, previous));
     }
     replace(slot, encoded);
     markChanged(slot);
   }
 
-  private void replace(int slot, byte @Nullable [] encoded) {
-    store.account.addBytes(
-        SlotArray.estimateBytes(encoded) - SlotArray.estimateBytes(cells.get(slot)));
-    cells.set(slot, encoded);
+  private void replace(int slot, @Nullable Object cell) {
+    Object previous = cells.get(slot);
+    if (previous instanceof CellSpiller.Block block) {
+      store.spiller.releaseBlock(block);
+    }
+    store.account.addBytes(estimateBytes(cell) - estimateBytes(previous));
+    cells.set(slot, cell);
     if (cache != null) {
       cache.remove(slot);
     }

@@ -26,6 +26,7 @@ import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.Simulator;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
   final StateMemory memory;
   KeyedStore store;
   OperatorChain chain;
+  final SimulatedDisk disk = new Simulator(0).createDisk();
   long maxUsedBytes;
   int maxSectionBytes;
   int formatLevel = FormatLevel.CURRENT;
@@ -157,8 +159,7 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
 
   private void restoreChain() {
     store =
-        new KeyedStore(
-            memory, new SpillFile(new Simulator(0).createDisk(), "spill"), sections.size());
+        new KeyedStore(memory, new SpillFile(disk, "spill-" + sections.size()), sections.size());
     store.setFormatLevelSource(() -> formatLevel);
     chain = new OperatorChain(plan, plan.getChainOf(stageName).groupId(), 0, job, this, store);
     sections.forEach(store::restoreSection);

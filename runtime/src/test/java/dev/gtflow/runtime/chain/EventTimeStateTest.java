@@ -119,6 +119,8 @@ class EventTimeStateTest {
   void pausesABacklogWhoseWindowsExceedTheStateLimit() {
     EventTimeChain task =
         createTaskWithBacklog(EventWindows.ofHopping(Duration.ofMillis(100), Duration.ofMillis(1)));
+    // The windows would otherwise spill.
+    task.disk.failWritesIf(path -> true);
 
     task.runUntilIdle();
 

@@ -177,7 +177,7 @@ class KeyedStoreTest {
   @Property(tries = 100)
   void clearsOfALargeMapSurviveRollbacksSnapshotsAndRestores(@ForAll long seed) {
     Random random = new Random(seed);
-    States states = new States(1);
+    States states = new States(seed);
     Model model = new Model();
     List<Bytes> log = new ArrayList<>();
     int passStart = 0;
@@ -201,7 +201,7 @@ class KeyedStoreTest {
       }
       states.formatLevel = random.nextBoolean() ? FormatLevel.V2 : FormatLevel.V3;
       log.add(states.writeSection());
-      States restored = new States(3);
+      States restored = new States(random.nextLong());
       log.forEach(restored.store::restoreSection);
       assertMatches(restored, Map.of("key", model));
       assertThat(states.store.getMapSize("map")).isEqualTo(model.map().size());
@@ -225,6 +225,40 @@ class KeyedStoreTest {
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(1 << 20);
     assertThat(states.writeSection().length()).isLessThan(100);
+  }
+
+  @Test
+  void valuesAndMapsBeyondTheLimitStayOnDiskAlsoInARestore() {
+    States states = new States(1);
+    States restored = new States(3);
+    Map<String, Model> models = new TreeMap<>();
+    for (long index = 0; index < 3000; index++) {
+      String key = "key-" + (index % 2 == 0 ? 0 : index % 400);
+      String text = index + "x".repeat(1000);
+      Model model = models.computeIfAbsent(key, unused -> new Model());
+      states.selectKey(key);
+      states.value.set(text);
+      states.map.put(index, text);
+      model.value().clear();
+      model.value().add(text);
+      model.map().put(index, text);
+      restored.store.restoreSection(states.writeSection());
+      assertThat(states.memory.isExhausted() || restored.memory.isExhausted()).isFalse();
+    }
+    assertMatches(states, models);
+    assertMatches(restored, models);
+
+    states.selectKey("key-0");
+    Map<Long, String> scanned = new TreeMap<>();
+    states.map.forEach(
+        (mapKey, text) -> {
+          scanned.put(mapKey, text);
+          states.map.remove(2998 - mapKey);
+          states.list.add(text);
+        });
+    assertThat(scanned).isEqualTo(models.get("key-0").map());
+    assertClearingFreesEverything(states, models.keySet());
+    assertThat(states.disk.getUsedBytes()).isZero();
   }
 
   @Test

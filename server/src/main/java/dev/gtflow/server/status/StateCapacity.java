@@ -73,7 +73,7 @@ final class StateCapacity {
           long limitBytes = cluster.findNode(nodeId).orElseThrow().profile().stateLimitBytes();
           if (usedBytes > limitBytes / 100 * WARNING_PERCENT) {
             warnings.add(
-                "%s: keyed state uses about %d of %d MiB, and input pauses at that limit"
+                "%s: keyed state uses about %d of %d MiB, and at that limit it spills to disk or input pauses"
                     .formatted(nodeId, usedBytes >> 20, limitBytes >> 20));
           }
         });
