@@ -62,6 +62,7 @@ public final class KeyedStore implements CheckpointParticipant {
   private final ArrayDeque<Runnable> undoActions = new ArrayDeque<>();
   private final ArrayDeque<Integer> transactionStarts = new ArrayDeque<>();
   private final List<IdleTimerColumn> idleTimers = new ArrayList<>();
+  private long writtenSliceBytes;
   private int rowLength = KeyTable.KEY_WORD_COUNT;
   private Supplier<@Nullable String> stringKeySource = () -> null;
   private IntSupplier formatLevelSource = () -> FormatLevel.BASE;
@@ -295,6 +296,7 @@ public final class KeyedStore implements CheckpointParticipant {
     if (!reader.isReplayFinished()) {
       throw new IllegalStateException("writeSection was called before finishReplay");
     }
+    writtenSliceBytes = 0;
     Bytes section = writer.writeSection(snapshotSliceBytes, formatLevelSource.getAsInt());
     // Hundreds of tasks must not each keep a buffer that is larger than their state.
     writer.trimBuffer(account.isNodeUnderPressure() ? account.getUsedBytes() / 4 : Long.MAX_VALUE);
@@ -416,10 +418,14 @@ public final class KeyedStore implements CheckpointParticipant {
 
   /** Returns a large list's or map's slice, which must outpace the changes to bound the log. */
   int getSnapshotSliceBytes() {
-    return (int)
-        Math.max(
-            snapshotSliceBytes,
-            Math.min(changes.getChangedBytes(), (long) MAX_SLICE_GROWTH * snapshotSliceBytes));
+    long totalBytes =
+        Math.min(changes.getChangedBytes(), (long) MAX_SLICE_GROWTH * snapshotSliceBytes);
+    return (int) Math.max(snapshotSliceBytes, totalBytes - writtenSliceBytes);
+  }
+
+  /** The lists of one key share the larger slice, since a sort may have many of them. */
+  void countSliceBytes(int byteCount) {
+    writtenSliceBytes += byteCount;
   }
 
   void continueSnapshotWith(Runnable continuation) {

@@ -137,7 +137,9 @@ final class ListColumn<T> extends CellColumn<Object> implements ListState<T> {
     cell.snapshotEndIndex = elements.findRangeStart(sliceEndIndex, store.getSnapshotSliceBytes());
 
     writeRange(elements, appendedIndex, elements.getEndIndex(), encoder);
+    int sliceOffset = encoder.getLength();
     writeRange(elements, cell.snapshotEndIndex, sliceEndIndex, encoder);
+    store.countSliceBytes(encoder.getLength() - sliceOffset);
     if (cell.snapshotEndIndex > headIndex) {
       store.continueSnapshotWith(() -> markChanged(slot));
     }
