@@ -179,12 +179,12 @@ public final class NodeProcess {
                 .listRoutes());
     routes.addAll(DashboardFiles.listRoutes());
     routes.addAll(new StateEndpoints(node.createStateService()).listRoutes());
-    routes.addAll(
-        new RecordEndpoints(
-                environment,
-                node.getConnection(),
-                () -> node.getControl().getClusterView().getFeatureLevel())
-            .listRoutes());
+    new RecordEndpoints(
+            environment,
+            node.getConnection(),
+            () -> node.getControl().getClusterView().getFeatureLevel())
+        .listRoutes()
+        .forEach(route -> routes.add(route.withListener(node.getControl()::trackHttpRequest)));
     TlsSettings tls = network.tls();
     return new HttpServer(
         routes,

@@ -11,6 +11,7 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.library.StateExpiry;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.runtime.spec.TaskSettings;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,14 @@ class StateLimitTest {
   @Test
   void largeValuesSpillAndTheTaskContinues() {
     assertBurstIsProcessed(2000, 4000);
+  }
+
+  @Test
+  @KnownIssue(
+      title = "Keys that fill the state limit stop their task",
+      failurePattern = "above the limit")
+  void manySmallKeysExpireAndTheTaskContinues() {
+    assertBurstIsProcessed(100_000, 1);
   }
 
   private void assertBurstIsProcessed(int keyCount, int valueBytes) {
