@@ -17,23 +17,25 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Gives the records of a sink's earlier generations its current schema. */
-final class SinkConversion {
+public final class SinkConversion {
   private final NavigableMap<Integer, ValueConverter> convertersByFirstGroupId = new TreeMap<>();
   private final Map<String, String> formerNames = new HashMap<>();
   private final Schema schema;
 
-  SinkConversion(Schema schema, List<JobEndpoints.SchemaChange> changes) {
+  /** Takes the changes of one sink, oldest first. */
+  public SinkConversion(Schema schema, List<JobEndpoints.SchemaChange> changes) {
+
     this.schema = schema;
     for (JobEndpoints.SchemaChange change : changes) {
       MigrationRules rules = change.migration().rules();
       convertersByFirstGroupId.put(
           change.migration().firstGroupId(),
-          new SchemaResolver(rules).resolveRecordForm("the sink", change.from(), change.to()));
+          new SchemaResolver(rules).resolveSinkRecords("the sink", change.from(), change.to()));
       formerNames.putAll(rules.invertRenames());
     }
   }
 
-  SinkBatch createBatch(TaskId task, SinkChunk chunk) {
+  public SinkBatch createBatch(TaskId task, SinkChunk chunk) {
     Bytes records = chunk.records();
     for (ValueConverter converter :
         convertersByFirstGroupId.tailMap(task.groupId(), false).values()) {

@@ -96,7 +96,7 @@ final class JobExecution {
             .map(
                 old ->
                     new SchemaResolver(rules)
-                        .resolveRecordForm(
+                        .resolveSinkRecords(
                             sink.name(), old.getExternalSchema(), sink.getExternalSchema()))
             .ifPresent(
                 converter ->

@@ -13,7 +13,6 @@ import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
-import dev.gtflow.api.internal.plan.MigrationChecker;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateAccessor;
 import java.util.ArrayList;
@@ -161,7 +160,7 @@ public final class StateMigration {
     }
     if (from.kind() == StateSpec.Kind.ROW) {
       List<Integer> newIndexes =
-          MigrationChecker.mapRowFields(from.schemas().get(0), to.schemas().get(0), rules);
+          new SchemaResolver(rules).mapMembers(from.schemas().get(0), to.schemas().get(0));
       List<Integer> oldIndexes =
           IntStream.range(0, to.schemas().get(0).constants().size())
               .mapToObj(newIndexes::indexOf)

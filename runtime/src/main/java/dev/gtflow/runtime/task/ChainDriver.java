@@ -1,11 +1,13 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.spec.TaskPhase;
@@ -14,11 +16,14 @@ import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.runtime.task.InputSelector.Input;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a task's operator chain: its inputs in turn, its timers and its deferred work. It yields the
@@ -26,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChainDriver implements TaskComponent {
 
+  private static final Logger LOG = LoggerFactory.getLogger(ChainDriver.class);
   private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Also ends a time slice where time stands still, as in a simulation. */
@@ -43,6 +49,7 @@ final class ChainDriver implements TaskComponent {
 
   private static final long NO_TIMER = Long.MAX_VALUE;
 
+  private final JobGraph graph;
   private final EventLoop loop;
   private final ChainPorts ports;
   private final StateMemory memory;
@@ -74,6 +81,7 @@ final class ChainDriver implements TaskComponent {
     this.loop = loop;
     this.memory = memory;
     this.ports = ports;
+    graph = spec.plan().graph();
 
     int snapshotSliceBytes = spec.settings().checkpointLimits().maxEntryBytes() / 4;
     store =
@@ -109,6 +117,19 @@ final class ChainDriver implements TaskComponent {
 
   KeyedStore getStore() {
     return store;
+  }
+
+  KeyImage.Response accessState(KeyImage.Request request, String jobName) {
+    KeyImage.Response response =
+        KeyImage.accessImage(store, graph.getStage(request.stageName()), request);
+    if (request.replacement().isPresent()) {
+      LOG.warn(
+          "an administrator replaces the state of key 0x{} in stage {} of job {}",
+          HexFormat.of().formatHex(request.key().toArray()),
+          request.stageName(),
+          jobName);
+    }
+    return response;
   }
 
   long getProcessedRecordCount() {

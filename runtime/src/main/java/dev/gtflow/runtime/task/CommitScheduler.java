@@ -48,6 +48,10 @@ final class CommitScheduler {
     return committer.hasChanges() ? nextCommit : lastCommit;
   }
 
+  boolean isCommitInFlight() {
+    return !inFlightStartNanos.isEmpty();
+  }
+
   CommitTiming getTiming() {
     return timing;
   }

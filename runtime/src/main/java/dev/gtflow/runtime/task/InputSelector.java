@@ -124,10 +124,6 @@ final class InputSelector {
         .anyMatch(entry -> !entry.getValue().isEmpty() && !isCarried(entry.getKey()));
   }
 
-  long countUncarriedRecords() {
-    return backlog.countRecords(phase.carriedChannelNames());
-  }
-
   void close() {
     addBacklogBytes(-backlogBytes);
   }

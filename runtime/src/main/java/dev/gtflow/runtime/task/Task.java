@@ -36,7 +36,6 @@ import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -174,6 +173,18 @@ public final class Task implements TaskContext, ChannelContext {
     return !phase.isOpen() || (chain != null && chain.getInputs().getBacklogBytes() > 0);
   }
 
+  /** Returns empty unless the restore has succeeded. */
+  Optional<CommitScheduler> findCommits() {
+    return Optional.ofNullable(commits);
+  }
+
+  /** Counts the part of the backlog that the next tasks cannot take over. */
+  long countUncarriedRecords() {
+    return participants.get(InputBacklog.SECTION_NAME) instanceof InputBacklog backlog
+        ? backlog.countRecords(phase.carriedChannelNames())
+        : 0;
+  }
+
   public CompletableFuture<DrainTask.Response> drain(DrainTask request) {
     loop.checkCurrentThread();
     if (request.jobVersion() != phase.jobVersion() || request.epoch() != spec.epoch()) {
@@ -184,7 +195,7 @@ public final class Task implements TaskContext, ChannelContext {
       return CompletableFuture.completedFuture(DrainTask.Response.UNKNOWN);
     }
     if (drain == null) {
-      drain = new TaskDrain(this);
+      drain = new TaskDrain(this, spec.isCheckpointed());
     }
     return drain.awaitResponse(request.round());
   }
@@ -396,6 +407,8 @@ public final class Task implements TaskContext, ChannelContext {
           monitor.setHotKeys(driver.getOperators()::describeHotKeys);
           executeOnMainLoop(() -> host.addChainGauges(driver.getStore(), driver::getRecordCounts));
         });
+    // A drain must count the backlog also if the job's code could not start.
+    participants.putIfAbsent(InputBacklog.SECTION_NAME, new InputBacklog());
     created.complete(null);
   }
 
@@ -450,16 +463,7 @@ public final class Task implements TaskContext, ChannelContext {
     if (!phase.isOpen()) {
       throw TaskErrors.createUnavailableError(spec.id(), "is being reconfigured");
     }
-    KeyImage.Response response =
-        KeyImage.accessImage(
-            chain.getStore(), spec.plan().graph().getStage(request.stageName()), request);
-    if (request.replacement().isPresent()) {
-      LOG.warn(
-          "an administrator replaces the state of key 0x{} in stage {} of job {}",
-          HexFormat.of().formatHex(request.key().toArray()),
-          request.stageName(),
-          spec.job().name());
-    }
+    KeyImage.Response response = chain.accessState(request, spec.job().name());
     return commits.flush().thenCombine(confirmOwnership(), (committed, confirmed) -> response);
   }
 
@@ -524,7 +528,7 @@ public final class Task implements TaskContext, ChannelContext {
       chain.processInput();
     }
     if (drain != null) {
-      drain.makeProgress(scheduler, checkpointLog != null);
+      drain.makeProgress(scheduler);
     }
     if (checkpointLog == null
         || channels.isCheckpointNeeded()

@@ -16,13 +16,15 @@ final class TaskDrain {
   }
 
   private final Task task;
+  private final boolean isCheckpointed;
   private final List<OutboundChannel> channels;
   private final Optional<InputSelector> inputs;
   private CompletableFuture<Void> waiter = CompletableFuture.completedFuture(null);
   private Step step = Step.PROCESSING_BACKLOG;
   private long round;
 
-  TaskDrain(Task task) {
+  TaskDrain(Task task, boolean isCheckpointed) {
+    this.isCheckpointed = isCheckpointed;
     this.task = task;
     channels = task.getChannels().getOutboundChannels();
     inputs = task.findComponent(ChainDriver.class).map(ChainDriver::getInputs);
@@ -37,7 +39,7 @@ final class TaskDrain {
   }
 
   /** Called after every action of a task that may commit. */
-  void makeProgress(CommitScheduler commits, boolean isCheckpointed) {
+  void makeProgress(CommitScheduler commits) {
     if (step != Step.PROCESSING_BACKLOG
         || inputs.filter(InputSelector::hasUncarriedBacklog).isPresent()) {
       return;
@@ -76,13 +78,19 @@ final class TaskDrain {
     return waiter.thenApply(unused -> createResponse());
   }
 
-  /** A suspended task commits nothing more, so only the output that it has released counts. */
+  /**
+   * A suspended task commits nothing more, so only its last checkpoint counts. The content of that
+   * is unknown while a commit is in flight, and after a failed restore.
+   */
   private DrainTask.Response createResponse() {
     long waitingCount =
         channels.stream().mapToLong(OutboundChannel::countReleasedRecords).sum()
-            + inputs.map(InputSelector::countUncarriedRecords).orElse(0L);
-    boolean isSuspended = !task.isProcessing();
-    return new DrainTask.Response(
-        isSuspended ? waitingCount == 0 : step == Step.DRAINED, isSuspended, waitingCount);
+            + task.countUncarriedRecords();
+    Optional<CommitScheduler> commits = task.findCommits();
+    if (task.isProcessing()
+        || (isCheckpointed && commits.filter(CommitScheduler::isCommitInFlight).isPresent())) {
+      return new DrainTask.Response(step == Step.DRAINED, false, waitingCount);
+    }
+    return new DrainTask.Response(commits.isPresent() && waitingCount == 0, true, waitingCount);
   }
 }

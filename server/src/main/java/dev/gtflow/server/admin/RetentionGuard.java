@@ -3,32 +3,29 @@ package dev.gtflow.server.admin;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.api.internal.plan.JobEndpoints;
-import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.Ages;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.TaskId;
-import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.OwnerCalls;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses to shorten the retention of a sink that has records, as a mistyped unit would. */
+/** Finds the sinks with records whose retention an upgrade shortens, as a mistyped unit would. */
 final class RetentionGuard {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private RetentionGuard() {}
 
-  /**
-   * Fails with {@link AdminErrors#DATA_LOSS} if {@code retentionMillis} deletes records earlier.
-   */
-  static CompletableFuture<Void> checkRetention(
+  /** Describes the records that {@code retentionMillis} deletes earlier than the job does now. */
+  static CompletableFuture<List<String>> listLosses(
       NodeServices services, JobInfo job, Map<String, Long> retentionMillis) {
     Map<String, Long> oldRetentionMillis = JobDefinitions.decodeDefinition(job).retentionMillis();
     CompletableFuture<String> losses = CompletableFuture.completedFuture("");
@@ -44,13 +41,7 @@ final class RetentionGuard {
                 String::concat);
       }
     }
-    return losses.thenAccept(
-        text -> {
-          if (!text.isEmpty()) {
-            throw new RequestException(
-                AdminErrors.DATA_LOSS, text + "This needs --allow-data-loss.");
-          }
-        });
+    return losses.thenApply(text -> text.lines().toList());
   }
 
   private static CompletableFuture<Long> countRecords(

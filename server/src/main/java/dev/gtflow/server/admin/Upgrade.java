@@ -24,7 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Checks and stores a job's new code while the old code runs, then begins the change that {@link
@@ -36,7 +36,6 @@ final class Upgrade {
   private static final String RUNTIME_PARAMETER_PREFIX = "gtflow.";
 
   private static final long COMPARISON_TIMEOUT_NANOS = SECONDS.toNanos(10);
-  private static final long MAX_UNRECORDED_CHECK_NANOS = SECONDS.toNanos(1);
 
   private final AdminContext context;
   private final UpgradeJob request;
@@ -66,13 +65,16 @@ final class Upgrade {
     if (hasBegun(context.getJob(request.job()))) {
       return awaitOutcome();
     }
-    boolean hasSameParameters = parameters.equals(oldDefinition.parameters());
+    boolean keepsCodeSettings =
+        parameters.equals(oldDefinition.parameters())
+            && options.renames().isEmpty()
+            && options.defaults().isEmpty();
     if (uploadedJar.isEmpty()) {
-      return hasSameParameters
+      return keepsCodeSettings
           ? changeRetention()
           : fetchOldJar(isActive).thenCompose(jar -> changeCode(jar, /* isOldJar= */ true));
     }
-    boolean changesOnlyRetention = hasSameParameters && !options.retentionMillis().isEmpty();
+    boolean changesOnlyRetention = keepsCodeSettings && !options.retentionMillis().isEmpty();
     return matchesOldJar(uploadedJar.get())
         .thenCompose(
             isOldJar ->
@@ -107,7 +109,12 @@ final class Upgrade {
     } catch (IllegalArgumentException e) {
       throw JobBuilder.convertFailure(e);
     }
-    return applyUnlessRefused(() -> context.retryConflicts(isActive, this::storeRetention));
+    CompletableFuture<Void> check = checkLosses(List.of());
+    return options.isDryRun()
+        ? check
+        : check
+            .thenCompose(checked -> context.retryConflicts(isActive, this::storeRetention))
+            .thenRun(() -> {});
   }
 
   private CompletableFuture<JobInfo> storeRetention() {
@@ -123,40 +130,27 @@ final class Upgrade {
   }
 
   private CompletableFuture<Void> changeCode(Bytes jar, boolean isOldJar) {
-    return checkJar(jar)
+    CompletableFuture<UpgradePlanner.Result> check = checkJar(jar);
+    return options.isDryRun()
+        ? check.thenRun(() -> {})
+        : recordCheck(check)
+            .thenCompose(
+                plan -> context.retryConflicts(isActive, () -> storeCode(plan, jar, isOldJar)))
+            .thenCompose(begun -> awaitOutcome());
+  }
+
+  private CompletableFuture<UpgradePlanner.Result> checkJar(Bytes jar) {
+    return context
+        .builder()
+        .buildJob(jar, parameters, job -> createPlan(job.graph()))
         .thenCompose(
             plan -> {
               TaskLimit.checkPlanChange(context.getCluster(), oldDefinition.plan(), plan.plan());
-              if (!plan.losses().isEmpty() && !options.allowsDataLoss()) {
-                throw new RequestException(
-                    AdminErrors.DATA_LOSS,
-                    "the upgrade deletes:\n  "
-                        + String.join("\n  ", plan.losses())
-                        + "\nThis needs --allow-data-loss.");
-              }
-              return applyUnlessRefused(
-                  () ->
-                      context
-                          .retryConflicts(isActive, () -> storeCode(plan, jar, isOldJar))
-                          .thenCompose(begun -> awaitOutcome()));
+              return checkLosses(plan.losses()).thenApply(checked -> plan);
             });
   }
 
-  /** A long check is recorded in the metadata as an upload is, so that an abort finds it. */
-  private CompletableFuture<UpgradePlanner.Result> checkJar(Bytes jar) {
-    CompletableFuture<UpgradePlanner.Result> check =
-        context.builder().buildJob(jar, parameters, job -> createPlan(job.graph()));
-    CompletableFuture<Boolean> isLong = new CompletableFuture<>();
-    check.whenComplete((plan, failure) -> isLong.complete(false));
-    if (!options.isDryRun()) {
-      context
-          .services()
-          .getMainLoop()
-          .schedule(MAX_UNRECORDED_CHECK_NANOS, () -> isLong.complete(true));
-    }
-    return isLong.thenCompose(mustRecord -> mustRecord ? recordCheck(check) : check);
-  }
-
+  /** The check is recorded in the metadata as an upload is, so that an abort finds it. */
   private CompletableFuture<UpgradePlanner.Result> recordCheck(
       CompletableFuture<UpgradePlanner.Result> check) {
     JobInfo job = context.getJob(request.job());
@@ -191,15 +185,25 @@ final class Upgrade {
         .updateJob(job.withContent(job.state(), groups, job.definition()), false);
   }
 
-  private CompletableFuture<Void> applyUnlessRefused(Supplier<CompletableFuture<?>> change) {
-    CompletableFuture<Void> checked =
-        options.allowsDataLoss()
-            ? CompletableFuture.completedFuture(null)
-            : RetentionGuard.checkRetention(
-                context.services(), context.getJob(request.job()), retentionMillis);
-    return options.isDryRun()
-        ? checked
-        : checked.thenCompose(unused -> change.get().thenRun(() -> {}));
+  private CompletableFuture<Void> checkLosses(List<String> schemaLosses) {
+    return options.allowsDataLoss()
+        ? CompletableFuture.completedFuture(null)
+        : RetentionGuard.listLosses(
+                context.services(), context.getJob(request.job()), retentionMillis)
+            .thenAccept(
+                losses ->
+                    refuseLosses(Stream.concat(schemaLosses.stream(), losses.stream()).toList()));
+  }
+
+  /** One consent covers all losses, so one refusal must list them all. */
+  private static void refuseLosses(List<String> losses) {
+    if (!losses.isEmpty()) {
+      throw new RequestException(
+          AdminErrors.DATA_LOSS,
+          "the upgrade deletes:\n  "
+              + String.join("\n  ", losses)
+              + "\nThis needs --allow-data-loss.");
+    }
   }
 
   private UpgradePlanner.Result createPlan(JobGraph graph) {

@@ -2,6 +2,7 @@ package dev.gtflow.server.salvage;
 
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.SinkConversion;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.raft.StoredMetadata;
 import dev.gtflow.protocol.cluster.JobInfo;
@@ -106,16 +107,11 @@ public final class SinkSalvage {
       TaskId task,
       Consumer<SinkBatch> onRecords,
       Consumer<String> onGap) {
+    SinkConversion conversion =
+        new SinkConversion(
+            sink.schema(), RouteService.describeEndpoints(job).listSchemaChanges(sink.name()));
     return new PartitionSalvage(
-            chunk ->
-                onRecords.accept(
-                    new SinkBatch(
-                        task.groupId(),
-                        task.partition(),
-                        chunk.firstOffset(),
-                        chunk.recordCount(),
-                        chunk.records(),
-                        sink.schema())),
+            chunk -> onRecords.accept(conversion.createBatch(task, chunk)),
             gap ->
                 onGap.accept(
                     "partition %d of group %d: %s"

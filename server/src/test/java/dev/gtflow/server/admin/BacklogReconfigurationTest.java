@@ -2,6 +2,7 @@ package dev.gtflow.server.admin;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Job;
@@ -10,7 +11,9 @@ import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Output;
+import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.Simulator;
@@ -24,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +41,7 @@ class BacklogReconfigurationTest {
   record Charge(String key, long sequence) {}
 
   private final AtomicBoolean isFactoryBroken = new AtomicBoolean();
+  private final AtomicBoolean isSlow = new AtomicBoolean(true);
   private final AdminCluster cluster =
       new AdminCluster(1, false, TaskSettings.DEFAULT, this::createJob);
 
@@ -56,6 +61,39 @@ class BacklogReconfigurationTest {
     assertThat(readCharges().size()).isEqualTo(2 * chargeCount);
     assertThat(cluster.readSink("errors", DeadLetter.class).size())
         .isEqualTo(2 * (LINE_COUNT - chargeCount));
+  }
+
+  @Test
+  void upgradeCountsTheBacklogOfATaskWhoseFactoryFailed() {
+    deployJob(Map.of("delayMillis", "50"));
+    sendLines(index -> "k" + index % 97);
+    repartitionJob(4);
+    cluster.awaitResult(cluster.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.STOP));
+    isFactoryBroken.set(true);
+
+    assertThatThrownBy(() -> cluster.awaitResult(cluster.upgradeJob(Map.of("isFixed", "true"))))
+        .hasMessageFindingMatch("[1-9][0-9]+ records wait.*suspended");
+
+    isFactoryBroken.set(false);
+    cluster.awaitResult(cluster.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.RESUME));
+    assertThat(readCharges()).hasSize(LINE_COUNT).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void upgradeCountsTheUncommittedBacklogOfASuspendedTask() {
+    deployJob(Map.of("delayMillis", "3", "resumingSequence", "" + (LINE_COUNT - 1)));
+    sendLines(index -> "k");
+    repartitionJob(4);
+    // Without a delay, no checkpoint separates the last records from the failure.
+    isSlow.set(false);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    UpgradeOptions fix = new UpgradeOptions(Map.of("isFixed", "true"), Map.of(), false);
+
+    assertThatThrownBy(() -> cluster.awaitResult(cluster.admin.upgradeJob(AdminCluster.JOB, fix)))
+        .hasMessageFindingMatch("[1-9][0-9]* records wait.*suspended");
+
+    cluster.awaitResult(cluster.admin.upgradeJob(AdminCluster.JOB, fix.withMixedVersions()));
+    assertThat(readCharges()).hasSize(LINE_COUNT).doesNotHaveDuplicates();
   }
 
   @ParameterizedTest
@@ -103,7 +141,7 @@ class BacklogReconfigurationTest {
                     return new OneInputOperator<Charge>() {
                       @Override
                       public void process(Charge charge) {
-                        simulator.chargeTime(delayNanos);
+                        simulator.chargeTime(isSlow.get() ? delayNanos : 0);
                         emitter.emit(charge);
                         if (charge.sequence() == resumingSequence) {
                           context.resumeLater();
@@ -113,7 +151,8 @@ class BacklogReconfigurationTest {
                       @Override
                       public void onResume() {
                         if (!isFixed) {
-                          throw new IllegalStateException("onResume fails");
+                          // An exception would become a dead letter.
+                          throw new AssertionError("onResume fails");
                         }
                       }
                     };

@@ -156,6 +156,18 @@ class ReconfigurationTest {
   }
 
   @Test
+  void abortCancelsAnUpgradeAtTheStartOfItsCheck() {
+    deployAndSend(Map.of());
+    CompletableFuture<Void> upgrade =
+        cluster.upgradeJob(Map.of("version", "2", "defineMillis", "900"));
+    cluster.simulator.runFor(Duration.ofMillis(300));
+
+    changeJob(ChangeJob.Action.ABORT);
+
+    assertThatThrownBy(() -> cluster.awaitResult(upgrade)).hasMessageContaining("aborted");
+  }
+
+  @Test
   void shorterRetentionNeedsConsentAndRestartsNoTask() {
     deployAndSend(Map.of());
     readCharges(LINE_COUNT);

@@ -2,16 +2,20 @@ package dev.gtflow.api.internal.evolution;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.codec.Text;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,7 +29,15 @@ public final class SchemaResolver {
   private final Set<String> violations = new LinkedHashSet<>();
   private final Set<String> losses = new LinkedHashSet<>();
   private final Set<String> usedRuleNames = new HashSet<>();
+  private final Map<String, Set<TypeChange>> changesByRenameName = new TreeMap<>();
   private String subject = "";
+  private boolean isSink;
+
+  /** Counts the conversions that can make different values equal. */
+  private int mergeCount;
+
+  /** A type that a rename applies to, before and after the upgrade. */
+  private record TypeChange(Schema from, Schema to) {}
 
   public SchemaResolver(MigrationRules rules) {
     this.rules = rules;
@@ -44,8 +56,92 @@ public final class SchemaResolver {
     return usedRuleNames;
   }
 
-  /** Returns a converter of the record form. {@code newSubject} names the data in messages. */
+  /**
+   * Adds a violation for each rename that matches several types of one simple name, of which one
+   * still has the old member. It might change values that the user did not mean.
+   */
+  public void checkAmbiguousRenames() {
+    changesByRenameName.forEach(
+        (name, changes) -> {
+          String member = name.substring(name.lastIndexOf('.') + 1);
+          if (changes.size() > 1
+              && changes.stream().anyMatch(change -> listMembers(change.to()).contains(member))) {
+            violations.add(
+                "the rename of %s matches different types: %s; give the intended class a unique name, and use that name in the option"
+                    .formatted(
+                        name,
+                        changes.stream().map(change -> change.to().describeStructure()).toList()));
+          }
+        });
+  }
+
+  /** Returns the index in {@code to} of each field, constant or subtype of {@code from}, or -1. */
+  public List<Integer> mapMembers(Schema from, Schema to) {
+    List<String> newNames = listMembers(to);
+    return listMembers(from).stream()
+        .map(name -> newNames.indexOf(mapName(from, to, name, newNames)))
+        .toList();
+  }
+
+  static List<String> listMembers(Schema schema) {
+    return schema.kind() == Schema.Kind.ENUM
+        ? schema.constants()
+        : schema.fields().stream().map(Schema.Field::name).toList();
+  }
+
+  /** Describes the encoding and the names of fields and constants, without the names of classes. */
+  public static String describeLayout(Schema schema) {
+    return removeClassNames(schema).describeStructure();
+  }
+
+  private static Schema removeClassNames(Schema schema) {
+    return new Schema(
+        schema.kind(),
+        isClass(schema) ? "" : schema.name(),
+        schema.fields().stream()
+            .map(field -> new Schema.Field(field.name(), removeClassNames(field.schema())))
+            .toList(),
+        schema.constants());
+  }
+
+  /**
+   * Returns whether unconverted bytes keep their meaning. Subtypes are numbered in the order of
+   * their names, so a renamed one must keep its position, which only the other names can prove.
+   */
+  public boolean keepsEncoding(Schema from, Schema to) {
+    if (!describeLayout(from).equals(describeLayout(to))) {
+      return false;
+    }
+    List<Integer> indexes = isClass(from) ? mapMembers(from, to) : List.of();
+    return Collections.frequency(indexes, -1) <= 1
+        && IntStream.range(0, indexes.size())
+            .allMatch(index -> indexes.get(index) == index || indexes.get(index) < 0)
+        && IntStream.range(0, from.fields().size())
+            .allMatch(
+                index ->
+                    keepsEncoding(
+                        from.fields().get(index).schema(), to.fields().get(index).schema()));
+  }
+
+  /**
+   * Returns a converter of the record form, which throws if two keys of a map become equal. {@code
+   * newSubject} names the data in messages.
+   */
   public ValueConverter resolveRecordForm(String newSubject, Schema from, Schema to) {
+    isSink = false;
+    return resolveRoot(newSubject, from, to);
+  }
+
+  /**
+   * Like {@link #resolveRecordForm}, but keeps all entries of a map. Sink records are converted
+   * when they are read, so a failure would block readers after the upgrade has committed.
+   */
+  public ValueConverter resolveSinkRecords(String newSubject, Schema from, Schema to) {
+    isSink = true;
+    return resolveRoot(newSubject, from, to);
+  }
+
+  private ValueConverter resolveRoot(String newSubject, Schema from, Schema to) {
     subject = newSubject;
     if (from.equals(to) && (from.isByteSequence() || rules.renames().isEmpty())) {
       return (source, target) -> Codecs.TEXT.writeRecord(target, Codecs.TEXT.readRecord(source));
@@ -80,7 +176,8 @@ public final class SchemaResolver {
           copyWith(Encodings.getValueCodec(from.kind()));
       case ENUM -> resolveEnum(from, to);
       case UNION -> resolveUnion(path, from, to);
-      case OPTIONAL, LIST, MAP -> resolveContainer(path, from, to);
+      case OPTIONAL, LIST -> resolveContainer(path, from, to);
+      case MAP -> resolveMap(path, from, to);
       case RECORD -> resolveRecord(from, to);
     };
   }
@@ -91,20 +188,64 @@ public final class SchemaResolver {
 
   /** An optional's flag has the bytes of a count of 0 or 1. */
   private ValueConverter resolveContainer(String path, Schema from, Schema to) {
-    List<ValueConverter> parts =
-        IntStream.range(0, from.fields().size())
-            .mapToObj(
-                index ->
-                    resolve(
-                        path, from.fields().get(index).schema(), to.fields().get(index).schema()))
-            .toList();
+    ValueConverter element =
+        resolve(path, from.fields().get(0).schema(), to.fields().get(0).schema());
+    boolean isSet = to.name().equals("set");
     return (source, target) -> {
+      Set<Text> elements = new HashSet<>();
+      int countPosition = target.reserveCount();
+      int count = 0;
+      for (long remaining = source.readUnsigned(); remaining > 0; remaining--) {
+        Text converted = convertToBytes(element, source);
+        if (!isSet || elements.add(converted)) {
+          Codecs.TEXT.writeRecord(target, converted);
+          count++;
+        }
+      }
+      target.setCount(countPosition, count);
+    };
+  }
+
+  private ValueConverter resolveMap(String path, Schema from, Schema to) {
+    int previousMergeCount = mergeCount;
+    ValueConverter key = resolve(path, from.fields().get(0).schema(), to.fields().get(0).schema());
+    boolean mayMergeKeys = mergeCount > previousMergeCount;
+    ValueConverter value =
+        resolve(path, from.fields().get(1).schema(), to.fields().get(1).schema());
+    if (mayMergeKeys && isSink) {
+      losses.add(
+          "map entries whose keys become equal in %s of %s: a Java reader gets only the last"
+              .formatted(path, subject));
+    }
+    boolean checksKeys = mayMergeKeys && !isSink;
+    String failure =
+        "%s: two entries of a map in %s would have the same key; keep the keys distinct, or first merge the entries in the job's code"
+            .formatted(subject, path);
+    return (source, target) -> {
+      Set<Text> keys = new HashSet<>();
       long count = source.readUnsigned();
       target.writeUnsigned(count);
       for (long index = 0; index < count; index++) {
-        parts.forEach(part -> part.convertValue(source, target));
+        Text converted = convertToBytes(key, source);
+        if (checksKeys && !keys.add(converted)) {
+          throw new IllegalArgumentException(failure);
+        }
+        Codecs.TEXT.writeRecord(target, converted);
+        value.convertValue(source, target);
       }
     };
+  }
+
+  private static Text convertToBytes(ValueConverter converter, Decoder source) {
+    Encoder target = new Encoder();
+    converter.convertValue(source, target);
+    return Text.wrap(target.getArray(), 0, target.getLength());
+  }
+
+  private List<Integer> mapVariants(Schema from, Schema to) {
+    List<Integer> ordinals = mapMembers(from, to);
+    mergeCount += ordinals.size() - Set.copyOf(ordinals).size();
+    return ordinals;
   }
 
   private static <T> ValueConverter copyWith(Codec<T> codec) {
@@ -112,10 +253,10 @@ public final class SchemaResolver {
   }
 
   private ValueConverter resolveUnion(String path, Schema from, Schema to) {
-    List<String> newNames = to.fields().stream().map(Schema.Field::name).toList();
+    List<Integer> ordinals = mapVariants(from, to);
     List<ValueConverter> writers = new ArrayList<>();
     for (Schema.Field variant : from.fields()) {
-      int ordinal = newNames.indexOf(mapName(from, to, variant.name(), newNames));
+      int ordinal = ordinals.get(writers.size());
       ValueConverter content =
           ordinal >= 0
               ? resolve(path, variant.schema(), to.fields().get(ordinal).schema())
@@ -134,8 +275,9 @@ public final class SchemaResolver {
 
   private ValueConverter resolveEnum(Schema from, Schema to) {
     List<ValueConverter> writers = new ArrayList<>();
+    List<Integer> ordinals = mapVariants(from, to);
     for (String constant : from.constants()) {
-      int ordinal = to.constants().indexOf(mapName(from, to, constant, to.constants()));
+      int ordinal = ordinals.get(writers.size());
       writers.add(
           ordinal >= 0
               ? (source, target) -> target.writeUnsigned(ordinal)
@@ -156,6 +298,7 @@ public final class SchemaResolver {
       int index = newNames.indexOf(mapName(from, to, field.name(), newNames));
       if (index < 0) {
         losses.add(path + " of " + subject);
+        mergeCount++;
         fields.add(
             new SchemaResolver(MigrationRules.NONE).resolve(path, field.schema(), field.schema()));
       } else if (targetIndexes.contains(index)) {
@@ -224,6 +367,11 @@ public final class SchemaResolver {
         findRuleName(rules.renames(), from, to, oldName)
             .filter(name -> newNames.contains(rules.renames().get(name)));
     ruleName.ifPresent(usedRuleNames::add);
+    ruleName.ifPresent(
+        name ->
+            changesByRenameName
+                .computeIfAbsent(name, unused -> new LinkedHashSet<>())
+                .add(new TypeChange(from, to)));
     return ruleName.map(rules.renames()::get).orElse(oldName);
   }
 

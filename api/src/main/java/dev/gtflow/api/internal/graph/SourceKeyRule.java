@@ -6,6 +6,7 @@ import dev.gtflow.api.format.FieldSpec;
 import dev.gtflow.api.format.LineEncoder;
 import dev.gtflow.api.format.RecordParser;
 import dev.gtflow.api.format.SourceFormat;
+import dev.gtflow.api.format.ValueLimits;
 import java.util.Optional;
 
 /**
@@ -89,10 +90,26 @@ public record SourceKeyRule(
           case DELIMITED_FIELD -> "field %d between '%c'".formatted(fieldIndex, delimiter);
           case DECODED_FIELD -> {
             FieldSpec field = format.orElseThrow().fields().get(fieldIndex);
-            yield "field \"" + field.name() + "\"";
+            // A line whose key violates its annotations is routed by the empty key.
+            yield "field \"" + field.name() + "\"" + describeAnnotations(field);
           }
         };
     return key + format.map(lines -> " in " + lines.describeLayout()).orElse("");
+  }
+
+  private static String describeAnnotations(FieldSpec field) {
+    ValueLimits limits = field.limits();
+    StringBuilder text = new StringBuilder();
+    if (limits.isIdentifier()) {
+      text.append(" @Identifier(maxLength = %d)".formatted(limits.maximum()));
+    } else if (limits.minimum() != Long.MIN_VALUE || limits.maximum() != Long.MAX_VALUE) {
+      text.append(" @Range(min = %d, max = %d)".formatted(limits.minimum(), limits.maximum()));
+    }
+    if (field.scale() != 0 || field.isTruncated()) {
+      text.append(
+          " @Decimal(scale = %d, truncate = %b)".formatted(field.scale(), field.isTruncated()));
+    }
+    return text.toString();
   }
 
   private Text extractDelimitedKey(Text line) {

@@ -52,6 +52,11 @@ public record JobEndpoints(
     }
   }
 
+  /** Returns the migrations of one source or sink, oldest first. */
+  public List<SchemaChange> listSchemaChanges(String endpointName) {
+    return schemaChanges.stream().filter(change -> change.sinkName().equals(endpointName)).toList();
+  }
+
   public static JobEndpoints describe(JobDefinition definition) {
     ExecutionPlan plan = definition.plan();
     List<ExecutionPlan> history = new ArrayList<>(definition.retiredPlans());

@@ -1,5 +1,7 @@
 package dev.gtflow.api.internal.plan;
 
+import static dev.gtflow.api.internal.evolution.SchemaResolver.describeLayout;
+
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.graph.JobRejectedException;
 import dev.gtflow.api.internal.evolution.MigrationRules;
@@ -33,6 +35,7 @@ public final class MigrationChecker {
     MigrationChecker checker = new MigrationChecker(newGraph, rules);
     oldGraph.stages().forEach(checker::checkStage);
     SchemaResolver resolver = checker.resolver;
+    resolver.checkAmbiguousRenames();
     Stream.concat(rules.renames().entrySet().stream(), rules.defaults().entrySet().stream())
         .filter(rule -> !resolver.getUsedRuleNames().contains(rule.getKey()))
         .forEach(
@@ -44,18 +47,6 @@ public final class MigrationChecker {
       throw new JobRejectedException(List.copyOf(resolver.getViolations()));
     }
     return List.copyOf(resolver.getLosses());
-  }
-
-  /**
-   * Returns the index in the row {@code to} of each field of {@code from}, or -1 if it has none.
-   */
-  public static List<Integer> mapRowFields(Schema from, Schema to, MigrationRules rules) {
-    return from.constants().stream()
-        .map(
-            field ->
-                to.constants()
-                    .indexOf(rules.renames().getOrDefault(from.name() + "." + field, field)))
-        .toList();
   }
 
   /** Throws if tasks of {@code graph} hold marks and broadcast rows, which are not converted. */
@@ -97,18 +88,24 @@ public final class MigrationChecker {
       checkUnchanged("the kind of " + subject, oldStage.kind(), newStage.kind());
     }
     checkUnchanged("the key of " + subject, describeKey(oldStage), describeKey(newStage));
+    if (oldStage.key().isPresent() && describeKey(oldStage).equals(describeKey(newStage))) {
+      checkEncoding(
+          "the key of " + subject,
+          oldStage.key().get().schema(),
+          newStage.key().orElseThrow().schema());
+    }
     checkUnchanged(
         "the key rule of " + subject,
         oldStage.keyRule().describeRouting(),
         newStage.keyRule().describeRouting());
     if (oldStage.kind() == StageKind.SOURCE && newStage.kind() == StageKind.SOURCE) {
       // Producers may repeat records in the old encoding.
-      checkUnchanged(
-          "the schema of " + subject,
-          describeLayout(oldStage.getExternalSchema()),
-          describeLayout(newStage.getExternalSchema()));
+      if (!oldStage.getExternalSchema().equals(newStage.getExternalSchema())) {
+        checkEncoding(
+            "the schema of " + subject, oldStage.getExternalSchema(), newStage.getExternalSchema());
+      }
     } else if (oldStage.kind() == StageKind.SINK && newStage.kind() == StageKind.SINK) {
-      resolver.resolveRecordForm(
+      resolver.resolveSinkRecords(
           subject, oldStage.getExternalSchema(), newStage.getExternalSchema());
     }
     oldStage.states().forEach(state -> checkState(oldStage, state, newStage));
@@ -136,21 +133,38 @@ public final class MigrationChecker {
   }
 
   private void checkRow(String subject, Schema from, Schema to) {
-    List<Integer> indexes = mapRowFields(from, to, rules);
+    List<Integer> indexes = resolver.mapMembers(from, to);
     for (int index = 0; index < indexes.size(); index++) {
       String field = from.name() + "." + from.constants().get(index);
       if (indexes.get(index) < 0) {
         resolver.getLosses().add("field " + field + " of " + subject);
       } else {
-        recordTarget(field, to.constants().get(indexes.get(index)) + " of " + subject);
+        addTarget(to.constants().get(indexes.get(index)) + " of " + subject);
       }
     }
   }
 
   private void recordTarget(String oldName, String newName) {
     resolver.getUsedRuleNames().add(oldName);
+    addTarget(newName);
+  }
+
+  private void addTarget(String newName) {
     if (!targetNames.add(newName)) {
       resolver.getViolations().add("a rename would merge other data into " + newName);
+    }
+  }
+
+  /** Keys and a source's records are not converted. */
+  private void checkEncoding(String subject, Schema from, Schema to) {
+    if (!describeLayout(from).equals(describeLayout(to))) {
+      checkUnchanged(subject, describeLayout(from), describeLayout(to));
+    } else if (!resolver.keepsEncoding(from, to)) {
+      resolver
+          .getViolations()
+          .add(
+              "%s changes its encoding from %s to %s; a rename must keep the position of each field and constant, and the alphabetical order of subtypes, and more than one renamed subtype needs --rename Type.SUBTYPE=NAME"
+                  .formatted(subject, from.describeStructure(), to.describeStructure()));
     }
   }
 
@@ -169,10 +183,5 @@ public final class MigrationChecker {
         .key()
         .map(key -> key.name() + ": " + describeLayout(key.schema()))
         .orElse("nothing");
-  }
-
-  /** Omits the names of classes. */
-  private static String describeLayout(Schema schema) {
-    return schema.describeStructure().replaceAll("\\b\\p{Lu}[\\w$]*(?=[({])", "");
   }
 }
