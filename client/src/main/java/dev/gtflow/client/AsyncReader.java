@@ -166,7 +166,10 @@ public final class AsyncReader {
           .forEach(task -> offsets.put(task, firstStoredOffsets.getOrDefault(task, 0L)));
     }
     continuePartition(partition);
-    return Optional.of(requireNonNull(conversion).createBatch(partition.task, chunk));
+    return Optional.of(
+        requireNonNull(conversion)
+            .createBatch(partition.task, chunk)
+            .withLegacyEndOffset(history.findLegacyEndOffset(partition.task)));
   }
 
   /** Returns whether a reader that does not follow has returned its last batch. */

@@ -5,6 +5,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.HistoryRun;
 import dev.gtflow.protocol.read.ReadRequest;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,6 +35,18 @@ final class ReadHistory {
         .filter(ids -> offset > 0)
         .map(ids -> ids.floorEntry(offset - 1))
         .map(Map.Entry::getValue);
+  }
+
+  /** Returns the offset before which the fetched records are from release 0.1.0 or earlier. */
+  long findLegacyEndOffset(TaskId task) {
+    return historyIdsByFirstOffset
+        .getOrDefault(task, Collections.emptyNavigableMap())
+        .entrySet()
+        .stream()
+        .filter(run -> run.getValue() != HistoryRun.INITIAL_HISTORY_ID)
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   Map<TaskId, Integer> collectHistoryIds(Map<TaskId, Long> offsets) {

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.CodecException;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.evolution.SchemaResolver;
@@ -28,6 +30,7 @@ import java.util.Map;
  * @param records length-prefixed records, for a {@link RecordCursor}
  * @param schema the sink's current one, also for records from before a migration
  * @param formerNames the previous names of renamed fields and constants
+ * @param legacyEndOffset the records before this offset are from release 0.1.0 or earlier
  */
 public record SinkBatch(
     int groupId,
@@ -36,12 +39,24 @@ public record SinkBatch(
     int recordCount,
     Bytes records,
     Schema schema,
-    Map<String, String> formerNames) {
+    Map<String, String> formerNames,
+    long legacyEndOffset) {
   private static final JsonFactory JSON = new JsonFactory();
 
   public SinkBatch(
       int groupId, int partition, long firstOffset, int recordCount, Bytes records, Schema schema) {
     this(groupId, partition, firstOffset, recordCount, records, schema, Map.of());
+  }
+
+  SinkBatch(
+      int groupId,
+      int partition,
+      long firstOffset,
+      int recordCount,
+      Bytes records,
+      Schema schema,
+      Map<String, String> formerNames) {
+    this(groupId, partition, firstOffset, recordCount, records, schema, formerNames, 0);
   }
 
   /**
@@ -69,9 +84,12 @@ public record SinkBatch(
           .decode(codec);
     }
     Codec<T> recordCodec = Codecs.normalize(codec);
+    int fieldFormCount = recordCodec.equals(codec) ? 0 : countFieldFormRecords();
     List<T> values = new ArrayList<>(recordCount);
     for (RecordCursor cursor = new RecordCursor(records); cursor.advance(); ) {
-      values.add(recordCodec.decode(cursor.getArray(), cursor.getOffset(), cursor.getLength()));
+      values.add(
+          (values.size() < fieldFormCount ? codec : recordCodec)
+              .decode(cursor.getArray(), cursor.getOffset(), cursor.getLength()));
     }
     return values;
   }
@@ -124,7 +142,14 @@ public record SinkBatch(
       length = cursor.getOffset() + cursor.getLength() - records.offset();
     }
     return new SinkBatch(
-        groupId, partition, firstOffset, count, records.slice(0, length), schema, formerNames);
+        groupId,
+        partition,
+        firstOffset,
+        count,
+        records.slice(0, length),
+        schema,
+        formerNames,
+        legacyEndOffset);
   }
 
   public SinkBatch removePrefix(SinkBatch prefix) {
@@ -136,7 +161,34 @@ public record SinkBatch(
         recordCount - prefix.recordCount,
         records.slice(length, records.length() - length),
         schema,
-        formerNames);
+        formerNames,
+        legacyEndOffset);
+  }
+
+  SinkBatch withLegacyEndOffset(long offset) {
+    return new SinkBatch(
+        groupId, partition, firstOffset, recordCount, records, schema, formerNames, offset);
+  }
+
+  /**
+   * Release 0.1.0 stored the records of a custom text or byte codec with their length. A sink had
+   * one codec, so either all of its legacy records start with their length, or none does.
+   */
+  private int countFieldFormRecords() {
+    int count = 0;
+    for (RecordCursor cursor = new RecordCursor(records);
+        firstOffset + count < legacyEndOffset && cursor.advance();
+        count++) {
+      Decoder decoder =
+          new Decoder().reset(cursor.getArray(), cursor.getOffset(), cursor.getLength());
+      try {
+        Codecs.TEXT.read(decoder);
+        decoder.requireEnd();
+      } catch (CodecException e) {
+        return 0;
+      }
+    }
+    return count;
   }
 
   private void writeRecords(RecordJsonWriter writer, JsonGenerator generator) throws IOException {

@@ -19,6 +19,7 @@ import java.util.zip.ZipException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A jar in memory, all of whose entries matched their checksums. The JDK's class loaders check
@@ -67,7 +68,7 @@ final class VerifiedJar {
               "entry \"" + entry.getName() + "\" does not match its header or checksum");
         }
       }
-      ZipArchiveEntry manifestEntry = archive.getEntry(JarFile.MANIFEST_NAME);
+      ZipArchiveEntry manifestEntry = findLastEntry(JarFile.MANIFEST_NAME);
       if (manifestEntry != null) {
         manifest.read(new ByteArrayInputStream(readEntry(manifestEntry)));
       }
@@ -86,14 +87,14 @@ final class VerifiedJar {
       for (int version = Runtime.version().feature();
           version >= FIRST_MULTI_RELEASE_VERSION;
           version--) {
-        ZipArchiveEntry entry = archive.getEntry("META-INF/versions/" + version + "/" + name);
+        ZipArchiveEntry entry = findLastEntry("META-INF/versions/" + version + "/" + name);
         if (entry != null) {
           return Optional.of(entry);
         }
       }
     }
-    return Optional.ofNullable(archive.getEntry(name))
-        .or(() -> Optional.ofNullable(archive.getEntry(name + "/")));
+    return Optional.ofNullable(findLastEntry(name))
+        .or(() -> Optional.ofNullable(findLastEntry(name + "/")));
   }
 
   InputStream openEntry(ZipArchiveEntry entry) throws IOException {
@@ -104,6 +105,15 @@ final class VerifiedJar {
     try (InputStream input = openEntry(entry)) {
       return input.readAllBytes();
     }
+  }
+
+  /** Of several entries with one name, the JDK takes the last, and the library the first. */
+  private @Nullable ZipArchiveEntry findLastEntry(String name) {
+    ZipArchiveEntry last = null;
+    for (ZipArchiveEntry entry : archive.getEntries(name)) {
+      last = entry;
+    }
+    return last;
   }
 
   private static void checkSize(ZipArchiveEntry entry, long remainingBytes) {
