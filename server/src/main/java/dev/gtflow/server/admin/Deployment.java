@@ -13,7 +13,9 @@ import dev.gtflow.protocol.admin.Names;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.spec.JobDefinitions;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deploys one job: type check, reserve the name, store the jar, create the tasks. Each step is
@@ -75,10 +78,25 @@ final class Deployment {
         });
   }
 
-  /** Returns a group for a jar. A job version adds at most one, so no id is ever reused. */
-  static TaskGroup createArtifactGroup(long jobVersion) {
-    return new TaskGroup(
-        Math.toIntExact(JobDefinition.RELAY_GROUP_ID + 1 + jobVersion), TaskGroup.Kind.ARTIFACT, 1);
+  /**
+   * Returns a group for a jar, with an id that the job has never had. A restored job's versions
+   * start again, so its jar may have a higher id than its version gives.
+   */
+  static TaskGroup createArtifactGroup(AdminContext context, @Nullable JobInfo job) {
+    int groupId = JobDefinition.RELAY_GROUP_ID + 1;
+    if (job != null) {
+      groupId =
+          Math.max(
+              Math.toIntExact(groupId + job.version()),
+              job.groups().stream().mapToInt(TaskGroup::id).max().orElse(0) + 1);
+      while (context
+          .control()
+          .getLogCatalog()
+          .isDeleted(new LogId(new TaskId(job.id(), groupId, 0), LogId.Kind.CHECKPOINT))) {
+        groupId++;
+      }
+    }
+    return new TaskGroup(groupId, TaskGroup.Kind.ARTIFACT, 1);
   }
 
   private ExecutionPlan createPlan(JobGraph graph, int defaultPartitionCount) {
@@ -110,7 +128,7 @@ final class Deployment {
     int addedArtifactCount = job == null ? 1 : 0;
     TaskLimit.checkAddedTasks(
         context.getCluster(), plan.countTasks() + countRelays() + addedArtifactCount);
-    TaskGroup group = createArtifactGroup(job == null ? 0 : job.version());
+    TaskGroup group = createArtifactGroup(context, job);
     Bytes definition =
         context.encodeDefinition(
             new JobDefinition(

@@ -173,7 +173,7 @@ final class Upgrade {
 
   /** Each attempt gets a fresh group, which replaces that of an abandoned attempt. */
   private CompletableFuture<JobInfo> stageArtifactGroup(JobInfo job) {
-    return replaceStagedGroups(job, List.of(Deployment.createArtifactGroup(job.version())));
+    return replaceStagedGroups(job, List.of(Deployment.createArtifactGroup(context, job)));
   }
 
   private CompletableFuture<JobInfo> replaceStagedGroups(JobInfo job, List<TaskGroup> staged) {
@@ -236,8 +236,7 @@ final class Upgrade {
       return beginChange(job, plan, oldDefinition.artifact());
     }
     JobDefinition.Artifact artifact =
-        new JobDefinition.Artifact(
-            Deployment.createArtifactGroup(job.version()).id(), jar.length());
+        new JobDefinition.Artifact(Deployment.createArtifactGroup(context, job).id(), jar.length());
     return stageArtifactGroup(job)
         .thenCompose(
             staged ->
