@@ -21,8 +21,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** The tasks, queues and virtual clock of one seeded run. */
 final class JobExecution {
   private static final long START_TIME_MILLIS = 1_700_000_000_000L;
+  private static final int MAX_GROUP_COUNT = 256;
 
   private record SourceRoute(String sourceName, int partition, @Nullable Text key) {}
 
@@ -42,7 +45,7 @@ final class JobExecution {
   private final SplittableRandom random;
   private final ExecutionPlan plan;
   private final long deploymentId;
-  private final List<List<RestartingTask>> tasksByGroup = new ArrayList<>();
+  private final Map<Integer, List<RestartingTask>> tasksByGroup = new LinkedHashMap<>();
   private final Map<Record, RecordQueue> queuesByRoute = new HashMap<>();
   private final List<RecordQueue> pendingQueues = new ArrayList<>();
   private final Map<String, List<byte[]>> recordsBySink = new HashMap<>();
@@ -54,9 +57,20 @@ final class JobExecution {
     this.deploymentId = deploymentId;
     random = new SplittableRandom(seed);
     JobGraph graph = jobLoader.get().graph();
-    plan = Planner.createPlan(graph, options == null ? drawOptions(graph, seed) : options);
+    PlanOptions chosen = options == null ? drawOptions(graph, seed) : options;
+    // As on a cluster, tasks that import state have new group ids.
+    plan =
+        Planner.createPlan(
+            graph,
+            new PlanOptions(
+                chosen.defaultPartitionCount(),
+                chosen.stagePartitionCounts(),
+                chosen.fusion(),
+                Math.toIntExact(deploymentId * MAX_GROUP_COUNT),
+                chosen.checksRecords()));
     for (ChainPlan chain : plan.chains()) {
-      tasksByGroup.add(
+      tasksByGroup.put(
+          chain.groupId(),
           IntStream.range(0, chain.partitionCount())
               .mapToObj(
                   partition ->
@@ -76,9 +90,9 @@ final class JobExecution {
     timeMillis = previous.timeMillis;
     for (ChainPlan chain : plan.chains()) {
       for (int partition = 0; partition < chain.partitionCount(); partition++) {
-        RestartingTask task = tasksByGroup.get(chain.groupId()).get(partition);
+        RestartingTask task = getTasks(chain.groupId()).get(partition);
         for (ChainPlan oldChain : StateMigration.listSources(previous.plan, chain, rules)) {
-          for (RestartingTask oldTask : previous.tasksByGroup.get(oldChain.groupId())) {
+          for (RestartingTask oldTask : previous.getTasks(oldChain.groupId())) {
             if (convertsState) {
               task.migrateFrom(oldTask, oldChain, chain, partition, rules);
             } else {
@@ -111,7 +125,7 @@ final class JobExecution {
   }
 
   void addSourceRecord(String sourceName, byte @Nullable [] key, byte[] record) {
-    List<RestartingTask> tasks = tasksByGroup.get(plan.getChainOf(sourceName).groupId());
+    List<RestartingTask> tasks = getTasks(plan.getChainOf(sourceName).groupId());
     int partition =
         key == null
             ? random.nextInt(tasks.size())
@@ -148,12 +162,16 @@ final class JobExecution {
     runUntilIdle();
     while (timeMillis < endMillis) {
       timeMillis =
-          tasksByGroup.stream()
+          tasksByGroup.values().stream()
               .flatMap(List::stream)
               .mapToLong(RestartingTask::getNextTimerMillis)
               .reduce(endMillis, Math::min);
       runUntilIdle();
     }
+  }
+
+  private List<RestartingTask> getTasks(int groupId) {
+    return Objects.requireNonNull(tasksByGroup.get(groupId));
   }
 
   private PlanOptions drawOptions(JobGraph graph, long seed) {
@@ -181,7 +199,7 @@ final class JobExecution {
 
   private boolean runCallbacks() {
     boolean hasRun = false;
-    for (List<RestartingTask> tasks : tasksByGroup) {
+    for (List<RestartingTask> tasks : tasksByGroup.values()) {
       for (RestartingTask task : tasks) {
         hasRun |= task.runCallbacks();
       }
@@ -191,7 +209,7 @@ final class JobExecution {
 
   private void addChannelRecord(
       ChannelPlan channel, int sender, int requestedPartition, byte[] record) {
-    List<RestartingTask> tasks = tasksByGroup.get(channel.toGroupId());
+    List<RestartingTask> tasks = getTasks(channel.toGroupId());
     int partition =
         requestedPartition == ChainOutput.ANY_PARTITION
             ? random.nextInt(tasks.size())

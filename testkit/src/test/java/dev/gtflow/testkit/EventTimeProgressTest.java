@@ -77,6 +77,11 @@ class EventTimeProgressTest {
               .isInstanceOf(JobRejectedException.class)
               .hasMessageContaining("the results before 1970-01-01T00:00:15Z are final");
           tester.upgradeJob(JOB, Map.of("gateways", "north,west from 1970-01-01T00:00:15Z"));
+          assertThatThrownBy(() -> tester.upgradeJob(JOB, Map.of("gateways", "north,west")))
+              .isInstanceOf(JobRejectedException.class);
+          sendMark(tester, "north", 16);
+          sendMark(tester, "west", 16);
+          tester.upgradeJob(JOB, Map.of("gateways", "north,west"));
         });
   }
 
