@@ -36,8 +36,7 @@ final class CellSpiller {
 
   /** Sweeps the slots in a cycle until enough is free. No invocation may be running. */
   void spillCells(List<UpdatedColumn> columns, int slotLimit) {
-    releasedBlocks.forEach(block -> store.spillFile.freeBlock(block.position(), block.length()));
-    releasedBlocks.clear();
+    freeReleasedBlocks();
     sweptBytes = Math.min(sweptBytes, store.getUsedBytes());
     if (store.getUsedBytes() - sweptBytes <= sweptBytes / SWEEP_GROWTH_DIVISOR) {
       return;
@@ -67,9 +66,15 @@ final class CellSpiller {
     return store.spillFile.readBlock(block.position(), block.length(), block.checksum());
   }
 
-  /** The block stays readable until the next {@link #spillCells}, for a scan that refers to it. */
+  /** The block stays readable until {@link #freeReleasedBlocks}, for a scan that refers to it. */
   void releaseBlock(Block block) {
     releasedBlocks.add(block);
+  }
+
+  /** No invocation may be running. */
+  void freeReleasedBlocks() {
+    releasedBlocks.forEach(block -> store.spillFile.freeBlock(block.position(), block.length()));
+    releasedBlocks.clear();
   }
 
   /** Returns a stub that replaces {@code bucket}, or the bucket if it stays as it is. */

@@ -149,6 +149,7 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
   public void readUpdate(int slot, Decoder decoder) {
     for (int remaining = decoder.readLength(); remaining > 0; remaining--) {
       putEntry(slot, Codecs.TEXT.read(decoder), readOptionalBytes(decoder), /* isChange= */ false);
+      store.spiller.freeReleasedBlocks();
     }
     if (countEntries(cells.get(slot)) == 0) {
       discard(slot);

@@ -262,6 +262,19 @@ class KeyedStoreTest {
   }
 
   @Test
+  void restoringASpilledMapReusesItsDiskBlocks() {
+    States states = new States(1);
+    States restored = new States(2);
+    for (int section = 0; section < 2; section++) {
+      states.selectKey("key");
+      LongStream.range(0, 5000).forEach(mapKey -> states.map.put(mapKey, "0123456789"));
+      restored.store.restoreSection(states.writeSection());
+    }
+
+    assertThat(restored.disk.getUsedBytes()).isBetween(1L, 300_000L);
+  }
+
+  @Test
   void aValueTooLargeForACheckpointIsRefusedInEveryKindOfState() {
     States states = new States(1);
     states.selectKey("key");
