@@ -45,6 +45,7 @@ public final class HttpProducerTable {
         new ProducerTable(
             settings.maxProducerCount(),
             archiveMemory,
+            context::getFeatureLevel,
             entry -> {
               if (entry.isArchived && !isActive(entry.id)) {
                 archiveListener.accept(entry.id);

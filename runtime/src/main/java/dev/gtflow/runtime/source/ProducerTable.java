@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,7 @@ final class ProducerTable implements CheckpointParticipant {
       @Since(FormatLevel.V2) Bytes positions) {}
 
   private final int maxEntryCount;
+  private final IntSupplier featureLevel;
   private final Consumer<ProducerEntry> durabilityListener;
   private final ProducerArchive archive;
 
@@ -91,7 +93,11 @@ final class ProducerTable implements CheckpointParticipant {
   private long uptimeMinutes;
 
   ProducerTable(
-      int maxEntryCount, MemoryBudget archiveMemory, Consumer<ProducerEntry> durabilityListener) {
+      int maxEntryCount,
+      MemoryBudget archiveMemory,
+      IntSupplier featureLevel,
+      Consumer<ProducerEntry> durabilityListener) {
+    this.featureLevel = featureLevel;
     archive = new ProducerArchive(archiveMemory);
     this.maxEntryCount = maxEntryCount;
     this.durabilityListener = durabilityListener;
@@ -254,7 +260,9 @@ final class ProducerTable implements CheckpointParticipant {
     }
     return new CheckpointSection(
         SectionFormat.encode(
-            Section.class, new Section(rows, uptimeMinutes, buckets, positions.toBytes())),
+            Section.class,
+            new Section(rows, uptimeMinutes, buckets, positions.toBytes()),
+            featureLevel.getAsInt()),
         () -> markDurable(written, writtenPositions));
   }
 

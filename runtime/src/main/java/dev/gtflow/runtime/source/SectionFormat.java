@@ -16,11 +16,10 @@ public final class SectionFormat {
 
   private SectionFormat() {}
 
-  public static <T> List<Bytes> encode(Class<T> type, T section) {
+  public static <T> List<Bytes> encode(Class<T> type, T section, int level) {
     return WireWriter.collectParts(
         writer -> {
           writer.writeByte(0);
-          int level = FormatLevel.getWriteLevel();
           writer.writeByte(level);
           WireFormat.of(type).write(writer, section, level);
         });

@@ -71,6 +71,7 @@ final class SourceReceiver {
         new ProducerTable(
             settings.maxProducerCount(),
             archiveMemory,
+            context::getFeatureLevel,
             entry -> sendStatus(entry, Code.PROGRESS, 0));
     registrar = new ProducerRegistrar(context, table, staleEpochCounter);
     context.addParticipant("source/" + sourceName, table);

@@ -12,6 +12,7 @@ import dev.gtflow.client.ResumeToken;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.WireFormat;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.host.TaskPlugin;
@@ -50,7 +51,8 @@ class LargeOffsetTest {
                 Bytes.concatenate(
                     SectionFormat.encode(
                         ProducerTable.Section.class,
-                        new ProducerTable.Section(List.of(row), 0, Map.of(), Bytes.EMPTY))),
+                        new ProducerTable.Section(List.of(row), 0, Map.of(), Bytes.EMPTY),
+                        FormatLevel.CURRENT)),
             "sink/keyed-out",
                 WireFormat.of(SinkSection.class)
                     .encode(new SinkSection(List.of(), startCount, List.of(), List.of())));

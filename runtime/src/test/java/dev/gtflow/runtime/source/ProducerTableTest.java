@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.source.ProducerEntry.Kind;
 import dev.gtflow.runtime.source.ProducerEntry.Registration;
@@ -20,7 +21,8 @@ class ProducerTableTest {
 
   private final List<Bytes> log = new ArrayList<>();
   private final MemoryBudget memory = new MemoryBudget(1 << 30);
-  private ProducerTable table = new ProducerTable(100_000, memory.createShare(), entry -> {});
+  private ProducerTable table =
+      new ProducerTable(100_000, memory.createShare(), () -> FormatLevel.CURRENT, entry -> {});
 
   @Test
   void dailyIdsKeepTheirPositionsInTwentyBytesEach() {
@@ -82,7 +84,8 @@ class ProducerTableTest {
   @Test
   void archiveStopsGrowingAtItsShareOfTheMemoryBudget() {
     MemoryBudget nodeMemory = new MemoryBudget(400);
-    table = new ProducerTable(100, nodeMemory.createShare(), entry -> {});
+    table =
+        new ProducerTable(100, nodeMemory.createShare(), () -> FormatLevel.CURRENT, entry -> {});
     for (int index = 0; index < 30; index++) {
       storeRecords("id-" + index, OPEN, 1);
     }
@@ -146,7 +149,9 @@ class ProducerTableTest {
 
   private void restoreTable(int maxEntryCount) {
     writeCheckpoint();
-    table = new ProducerTable(maxEntryCount, memory.createShare(), entry -> {});
+    table =
+        new ProducerTable(
+            maxEntryCount, memory.createShare(), () -> FormatLevel.CURRENT, entry -> {});
     log.forEach(table::restoreSection);
     table.finishRestore();
   }

@@ -56,7 +56,7 @@ public final class BookmarkPlugin implements TaskPlugin {
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
       if (task.partition() == 0 && task.groupId() == source.generations().get(0).groupId()) {
-        BookmarkTable table = new BookmarkTable();
+        BookmarkTable table = new BookmarkTable(context::getFeatureLevel);
         tables.put(source.name(), table);
         context.addParticipant("source/" + source.name() + "/bookmarks", table);
       }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 
 /** The latest bookmark of each producer of one source. Beyond its limit it drops the oldest. */
 final class BookmarkTable implements CheckpointParticipant {
@@ -19,7 +20,12 @@ final class BookmarkTable implements CheckpointParticipant {
 
   private final Map<String, String> bookmarks = new LinkedHashMap<>();
   private final Map<String, String> unwrittenBookmarks = new LinkedHashMap<>();
+  private final IntSupplier featureLevel;
   private long size;
+
+  BookmarkTable(IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
+  }
 
   Optional<String> findBookmark(String producerId) {
     return Optional.ofNullable(bookmarks.get(producerId));
@@ -42,7 +48,9 @@ final class BookmarkTable implements CheckpointParticipant {
 
   @Override
   public CheckpointSection writeSection() {
-    List<Bytes> parts = SectionFormat.encode(Section.class, new Section(unwrittenBookmarks));
+    List<Bytes> parts =
+        SectionFormat.encode(
+            Section.class, new Section(unwrittenBookmarks), featureLevel.getAsInt());
     unwrittenBookmarks.clear();
     return new CheckpointSection(parts, () -> {});
   }

@@ -272,7 +272,10 @@ final class RelayOutbox implements CheckpointParticipant {
     added.values().removeIf(List::isEmpty);
     Runnable finishEmptyTransfers = transfers.takeDurabilityAction();
     return new CheckpointSection(
-        SectionFormat.encode(TransferTable.Section.class, transfers.takeSection(isSnapshot)),
+        SectionFormat.encode(
+            TransferTable.Section.class,
+            transfers.takeSection(isSnapshot),
+            context.getFeatureLevel()),
         () -> {
           forwardBatches(added, isFlush);
           finishEmptyTransfers.run();
