@@ -38,14 +38,7 @@ final class LinkFaults {
         random.nextBoolean()
             ? cluster.getNodes().stream().filter(unused -> random.nextBoolean()).toList()
             : schedule.shuffle(cluster.getNodes()).subList(0, cluster.getNodes().size() / 2);
-    List<SimulatedNode> servers = cluster.getServers();
-    for (SimulatedNode server : servers) {
-      long otherSideCount =
-          servers.stream().filter(other -> side.contains(other) != side.contains(server)).count();
-      if (2 * otherSideCount > servers.size()) {
-        cluster.recordCutOff(server);
-      }
-    }
+    cluster.recordPartition(side);
     LOG.info("separating {} from the other nodes", side);
     return blockLinks(duration, (source, target) -> side.contains(source) != side.contains(target));
   }

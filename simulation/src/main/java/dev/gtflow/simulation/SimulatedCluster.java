@@ -150,6 +150,19 @@ final class SimulatedCluster {
     cutOffNodes.add(node);
   }
 
+  /** Records the minority of a partition as cut off. A server votes until its removal ends. */
+  void recordPartition(List<SimulatedNode> side) {
+    List<SimulatedNode> voters =
+        nodes.stream().filter(node -> node.getRole() == NodeRole.SERVER).toList();
+    for (SimulatedNode voter : voters) {
+      long otherSideCount =
+          voters.stream().filter(other -> side.contains(other) != side.contains(voter)).count();
+      if (2 * otherSideCount > voters.size()) {
+        recordCutOff(voter);
+      }
+    }
+  }
+
   void clearCutOffs() {
     cutOffNodes.clear();
   }

@@ -9,6 +9,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,20 @@ class ServerRemovalTest {
     answer.completeExceptionally(new RequestException(NodeCatalog.NODE_CONFLICT, "no majority"));
 
     assertThat(removal).isCompletedExceptionally();
+  }
+
+  @Test
+  void aRefusalIsRightIfOnlyTheLeavingServerGivesItsSideAMajority() {
+    CompletableFuture<Void> answer = new CompletableFuture<>();
+    Iterator<CompletableFuture<Void>> answers =
+        List.of(answer, new CompletableFuture<Void>()).iterator();
+    CompletableFuture<Void> removal =
+        ServerRemoval.removeServer(cluster, servers.get(0), answers::next);
+    cluster.recordPartition(servers.subList(0, 3));
+
+    answer.completeExceptionally(new RequestException(NodeCatalog.NODE_CONFLICT, "no majority"));
+
+    assertThat(removal).isNotDone();
   }
 
   private CompletableFuture<Void> requestRemoval() {

@@ -8,6 +8,7 @@ import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.admin.AdminClient;
+import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.admin.DeployOptions;
@@ -42,6 +43,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Reopens the disks, cursor and resume token that an earlier release left after a power loss. */
 class StoredFormatTest {
   private static final String WRITE_PROPERTY = "gtflow.newFixture";
+  private static final String WRITE_BACKUP_PROPERTY = "gtflow.newBackupFixture";
+  private static final List<String> BACKUP_DIRECTORIES = List.of("backups", "chunks");
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/resources/stored-formats");
   private static final String CLIENT_FILE = "clients.properties";
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -59,11 +62,39 @@ class StoredFormatTest {
   private SimulatedCluster cluster;
 
   @ParameterizedTest
-  @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip"})
+  @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip", "version-4.zip"})
   void continuesExactlyFromFixture(String fileName) throws IOException {
     startCluster(2);
     loadFixture(fileName);
     cluster.getServers().forEach(SimulatedNode::ensureRunning);
+    assertExactContinuation();
+  }
+
+  @Test
+  void continuesExactlyFromABackupOfLevel2() throws IOException {
+    startCluster(2);
+    MemoryStore store = new MemoryStore();
+    try (FileSystem fixture = FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve("backup-2.zip"));
+        var clientFile = Files.newInputStream(fixture.getPath(CLIENT_FILE))) {
+      clients.load(clientFile);
+      for (String directory : BACKUP_DIRECTORIES) {
+        try (var files = Files.newDirectoryStream(fixture.getPath(directory))) {
+          for (Path file : files) {
+            store.putObject(
+                directory, file.getFileName().toString(), Bytes.wrap(Files.readAllBytes(file)));
+          }
+        }
+      }
+    }
+    simulator.await(
+        cluster
+            .startBackupClient(new BackupRepository(store))
+            .restoreJob(Optional.empty(), ChannelTypesJob.NAME, false),
+        TIMEOUT);
+    assertExactContinuation();
+  }
+
+  private void assertExactContinuation() {
     inputs.forEach(this::regenerateInput);
     new ReaderClient(cluster, history, ReaderOptions.FOLLOW, 0);
     // Before any producer can send it again.
@@ -71,6 +102,10 @@ class StoredFormatTest {
 
     startProducers(Optional.of(ResumeToken.decode(clients.getProperty("token"))));
     simulator.runFor(Duration.ofSeconds(5));
+    simulator.await(cluster.startAdminClient().finalizeUpgrade(), TIMEOUT);
+    simulator.runFor(Duration.ofSeconds(1));
+    // The logs now have entries of two format levels.
+    cluster.getServers().forEach(SimulatedNode::restartProcess);
     inputs.forEach(ProducerInput::finishInput);
     for (ProducerInput input : inputs) {
       simulator.runUntil(() -> input.findUnacknowledgedInput().isEmpty(), TIMEOUT);
@@ -159,6 +194,36 @@ class StoredFormatTest {
   @Test
   @EnabledIfSystemProperty(named = WRITE_PROPERTY, matches = ".+")
   void writeFixture() throws IOException {
+    runWorkload();
+    cluster.getServers().forEach(server -> server.getProcess().losePower());
+    saveAcknowledgedCounts();
+    try (FileSystem fixture = createFixture(System.getProperty(WRITE_PROPERTY))) {
+      for (SimulatedNode server : cluster.getServers()) {
+        writeDisk(server.getDisk().copy(), fixture.getPath(server.getId()));
+      }
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = WRITE_BACKUP_PROPERTY, matches = ".+")
+  void writeBackupFixture() throws IOException {
+    runWorkload();
+    saveAcknowledgedCounts();
+    MemoryStore store = new MemoryStore();
+    simulator.await(
+        cluster.startBackupClient(new BackupRepository(store)).backUpJob(ChannelTypesJob.NAME),
+        TIMEOUT);
+    try (FileSystem fixture = createFixture(System.getProperty(WRITE_BACKUP_PROPERTY))) {
+      for (String directory : BACKUP_DIRECTORIES) {
+        Files.createDirectories(fixture.getPath(directory));
+        for (String name : store.listObjects(directory).keySet()) {
+          Files.write(fixture.getPath(directory, name), store.getObject(directory, name).toArray());
+        }
+      }
+    }
+  }
+
+  private void runWorkload() {
     startCluster(1);
     AdminClient admin = cluster.startAdminClient();
     DeployOptions options = cluster.getShape().createDeployOptions(simulator.createRandom());
@@ -173,23 +238,28 @@ class StoredFormatTest {
     clients.setProperty("stampSum", Long.toString(read.stampSum()));
     clients.setProperty("token", producer.findSavedToken().orElseThrow().encode());
     simulator.runFor(Duration.ofSeconds(2));
-    cluster.getServers().forEach(server -> server.getProcess().losePower());
+  }
+
+  private void saveAcknowledgedCounts() {
     for (ProducerInput input : inputs) {
       assertThat(input.getAcknowledgedCount()).isPositive();
-      clients.setProperty(input.getProducerId() + ".sent", Integer.toString(input.getLineCount()));
       clients.setProperty(
           input.getProducerId() + ".acknowledged", Integer.toString(input.getAcknowledgedCount()));
     }
+  }
 
-    Path path = FIXTURE_DIRECTORY.resolve(System.getProperty(WRITE_PROPERTY));
-    assertThat(path).doesNotExist();
-    try (FileSystem fixture = FileSystems.newFileSystem(path, Map.of("create", true));
-        var clientFile = Files.newOutputStream(fixture.getPath(CLIENT_FILE))) {
-      clients.store(clientFile, null);
-      for (SimulatedNode server : cluster.getServers()) {
-        writeDisk(server.getDisk().copy(), fixture.getPath(server.getId()));
-      }
+  /** Creates an archive that has the clients' state. */
+  private FileSystem createFixture(String fileName) throws IOException {
+    for (ProducerInput input : inputs) {
+      clients.setProperty(input.getProducerId() + ".sent", Integer.toString(input.getLineCount()));
     }
+    Path path = FIXTURE_DIRECTORY.resolve(fileName);
+    assertThat(path).doesNotExist();
+    FileSystem fixture = FileSystems.newFileSystem(path, Map.of("create", true));
+    try (var clientFile = Files.newOutputStream(fixture.getPath(CLIENT_FILE))) {
+      clients.store(clientFile, null);
+    }
+    return fixture;
   }
 
   /** Small limits put snapshots, fragments, sink blocks and several journal files on each disk. */
