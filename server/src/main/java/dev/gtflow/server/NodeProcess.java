@@ -179,10 +179,7 @@ public final class NodeProcess {
                 .listRoutes());
     routes.addAll(DashboardFiles.listRoutes());
     routes.addAll(new StateEndpoints(node.createStateService()).listRoutes());
-    new RecordEndpoints(
-            environment,
-            node.getConnection(),
-            () -> node.getControl().getClusterView().getFeatureLevel())
+    new RecordEndpoints(environment, node.getConnection(), node.getControl())
         .listRoutes()
         .forEach(route -> routes.add(route.withListener(node.getControl()::trackHttpRequest)));
     TlsSettings tls = network.tls();

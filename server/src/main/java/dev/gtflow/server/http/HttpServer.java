@@ -30,8 +30,8 @@ public final class HttpServer implements AutoCloseable {
   /** The largest request body. */
   public static final int MAX_BODY_BYTES = 8 << 20;
 
-  // A cursor in the query has an offset for each partition.
-  private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
+  // A cursor in the query takes up to 29 characters for each of at most 32,768 tasks.
+  private static final int MAX_REQUEST_LINE_BYTES = 1 << 20;
 
   private static final int IDLE_TIMEOUT_SECONDS = 120;
 
@@ -101,12 +101,15 @@ public final class HttpServer implements AutoCloseable {
       if (tls != null) {
         tls.addHandlers(channel);
       }
+      HeadMemory headMemory = new HeadMemory(connectionMemory, refusalCounter::increment);
       channel
           .pipeline()
           .addLast(
               new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
+              headMemory,
               new HttpServerCodec(
                   new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
+              headMemory.createDecodeListener(),
               new FlowControlHandler(),
               new HttpConnection(router, bodyMemory, stallCounter));
     }

@@ -13,11 +13,17 @@ import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.route.RouteRequest;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
-/** Runs the steps of HTTP requests on the main loop, with a job's routes and a timeout. */
-record JobCalls(ClusterConnection connection) {
+/**
+ * Runs the steps of HTTP requests on the main loop, with a job's routes and a timeout.
+ *
+ * @param isIsolated ends a slow request early, so that its client can turn to another node
+ */
+record JobCalls(ClusterConnection connection, BooleanSupplier isIsolated) {
   private static final int TIMEOUT_SECONDS = 30;
+  private static final long ISOLATION_CHECK_NANOS = SECONDS.toNanos(1) / 2;
   private static final Map<String, Integer> STATUS_BY_CODE =
       Map.ofEntries(
           Map.entry(RouteRequest.UNKNOWN_JOB, 404),
@@ -30,6 +36,10 @@ record JobCalls(ClusterConnection connection) {
           Map.entry(ProducerErrors.INPUT_MISMATCH, 409),
           Map.entry(ProducerErrors.UNVERIFIABLE_REPEAT, 409),
           Map.entry(ProducerErrors.TOO_MANY_PRODUCERS, 429));
+
+  JobCalls(ClusterConnection connection) {
+    this(connection, () -> false);
+  }
 
   /**
    * Runs {@code action} once the routes to a source or sink are known. Its future is failed after
@@ -65,24 +75,41 @@ record JobCalls(ClusterConnection connection) {
       CompletableFuture<Void> abandonment,
       Function<RouteWatcher, CompletableFuture<T>> action) {
     EventLoop loop = connection.getLoop();
-    CompletableFuture<Void> expiry = new CompletableFuture<>();
-    Cancellable timeout =
-        loop.schedule(SECONDS.toNanos(TIMEOUT_SECONDS), () -> expiry.complete(null));
-    Futures.reportFailure(abandonment.thenRunAsync(() -> expiry.complete(null), loop));
-    return failAfter(expiry, connection.watchRoutes(jobName).whenEndpointResolved(endpointName))
-        .thenCompose(routes -> failAfter(expiry, action.apply(routes)))
-        .whenComplete((value, failure) -> timeout.cancel());
+    CompletableFuture<String> expiry = new CompletableFuture<>();
+    Runnable expire =
+        () -> expiry.complete("the job did not respond in time; repeat the same request");
+    Cancellable timeout = loop.schedule(SECONDS.toNanos(TIMEOUT_SECONDS), expire);
+    Futures.reportFailure(abandonment.thenRunAsync(expire, loop));
+    CompletableFuture<T> result =
+        failAfter(expiry, connection.watchRoutes(jobName).whenEndpointResolved(endpointName))
+            .thenCompose(routes -> failAfter(expiry, action.apply(routes)))
+            .whenComplete((value, failure) -> timeout.cancel());
+    scheduleIsolationCheck(result, expiry);
+    return result;
+  }
+
+  private void scheduleIsolationCheck(
+      CompletableFuture<?> result, CompletableFuture<String> expiry) {
+    Runnable check =
+        () -> {
+          if (isIsolated.getAsBoolean()) {
+            expiry.complete(
+                "this node has no contact with a controller; repeat the same request at another node");
+          } else {
+            scheduleIsolationCheck(result, expiry);
+          }
+        };
+    Cancellable timer = connection.getLoop().schedule(ISOLATION_CHECK_NANOS, check);
+    Futures.onCompletion(result, (value, failure) -> timer.cancel());
   }
 
   private static <T> CompletableFuture<T> failAfter(
-      CompletableFuture<Void> expiry, CompletableFuture<T> step) {
+      CompletableFuture<String> expiry, CompletableFuture<T> step) {
     Futures.reportFailure(
-        expiry.thenRun(
-            () ->
+        expiry.thenAccept(
+            message ->
                 step.completeExceptionally(
-                    new RequestException(
-                        RequestException.TIMEOUT,
-                        "the job did not respond in time; repeat the same request"))));
+                    new RequestException(RequestException.TIMEOUT, message))));
     return step;
   }
 }

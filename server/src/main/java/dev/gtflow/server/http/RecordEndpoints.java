@@ -10,6 +10,7 @@ import dev.gtflow.client.RecordSplitter;
 import dev.gtflow.client.UnsupportedInputException;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.net.Permission;
@@ -26,7 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.IntSupplier;
 
 /** The HTTP endpoints that send lines to sources and read records from sinks. */
 public final class RecordEndpoints {
@@ -44,19 +44,21 @@ public final class RecordEndpoints {
 
   private final JobCalls calls;
   private final SinkPages pages;
-  private final IntSupplier featureLevel;
+
+  /** A node that is cut off must release its producers, or their keys would look idle. */
+  private final JobCalls sendCalls;
+
+  private final ControlPlane control;
 
   /** Main loop only. */
   private final Map<SubmissionQueue, BulkSubmissions> submissions = new HashMap<>();
 
-  /**
-   * Creates the endpoints on the node's own connection to its cluster. {@code featureLevel} is
-   * called on the main loop.
-   */
+  /** Creates the endpoints on the node's own connection to its cluster. */
   public RecordEndpoints(
-      Environment environment, ClusterConnection connection, IntSupplier featureLevel) {
+      Environment environment, ClusterConnection connection, ControlPlane control) {
     calls = new JobCalls(connection);
-    this.featureLevel = featureLevel;
+    sendCalls = new JobCalls(connection, () -> !control.isConnected());
+    this.control = control;
     pages = new SinkPages(environment, calls);
   }
 
@@ -110,7 +112,7 @@ public final class RecordEndpoints {
                   (slice, skipsOld) ->
                       RelayClient.submitRecords(routes, source, producerId, slice, skipsOld));
         };
-    return calls
+    return sendCalls
         .callWithRoutes(
             jobName,
             sourceName,
@@ -132,7 +134,7 @@ public final class RecordEndpoints {
                       () -> splitBody(call.body(), format, sequence), call.executor())
                   .thenCompose(
                       rows ->
-                          calls.callWithRoutes(
+                          sendCalls.callWithRoutes(
                               jobName,
                               sourceName,
                               call.disconnection(),
@@ -199,7 +201,7 @@ public final class RecordEndpoints {
     if (body.recordCount() > 0) {
       throw createBadRequest("a request with abandon=true must have an empty body");
     }
-    if (featureLevel.getAsInt() < FormatLevel.V3) {
+    if (control.getClusterView().getFeatureLevel() < FormatLevel.V3) {
       throw createBadRequest("abandon=true works only after \"gtflow cluster finalize\"");
     }
   }

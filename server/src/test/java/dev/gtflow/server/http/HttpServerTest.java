@@ -2,16 +2,21 @@ package dev.gtflow.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.Cursor;
 import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.transport.Sockets;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,6 +84,37 @@ class HttpServerTest {
 
     assertThat(exchangeText(head + "2\r\nab\r\n3\r\ncde\r\n0\r\n\r\n" + FINAL_REQUEST))
         .contains("[\"a/b+c\",\"x&y;z\",\"abcde\"]");
+  }
+
+  @Test
+  void acceptsTheCursorOfTheLargestSinkOnConsecutiveConnections() throws IOException {
+    Map<TaskId, Long> offsets = new HashMap<>();
+    Map<TaskId, Integer> historyIds = new HashMap<>();
+    for (int index = 0; index < 32_768; index++) {
+      TaskId task = new TaskId(1_000, 1_000 + index / 4_096, index % 4_096);
+      offsets.put(task, 1L << 40);
+      historyIds.put(task, Integer.MIN_VALUE);
+    }
+    String cursor = new Cursor(1, 1_000, "out", offsets, historyIds).encode();
+    String request = AUTHORIZED_POST.replace("/a", "/a?q=" + cursor) + "\r\n" + FINAL_REQUEST;
+
+    // Together they exceed the server's memory.
+    for (int index = 0; index < 10; index++) {
+      assertThat(exchangeText(request)).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
+  void closesAConnectionWhoseRequestLineExceedsTheMemory() {
+    MemoryBudget memory = new MemoryBudget(100_000);
+    EmbeddedChannel channel = new EmbeddedChannel(new HeadMemory(memory, () -> {}));
+
+    channel.writeInbound(Unpooled.wrappedBuffer(new byte[40_000]));
+    assertThat(channel.isOpen()).isTrue();
+    channel.writeInbound(Unpooled.wrappedBuffer(new byte[40_000]));
+
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(memory.getUsedBytes()).isZero();
   }
 
   @Test

@@ -14,6 +14,8 @@ import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,6 +27,28 @@ class JobCallsTest {
     public List<Peer> getServers() {
       return List.of(NODE);
     }
+  }
+
+  @Test
+  void pendingRequestFailsSoonAfterTheNodeIsIsolated() {
+    Simulator simulator = new Simulator(1);
+    SimulatedProcess process = simulator.startNode(NODE, simulator.createDisk());
+    AtomicBoolean isIsolated = new AtomicBoolean();
+    CompletableFuture<Throwable> failure =
+        new JobCalls(
+                new ClusterConnection(process, new Messenger(process), new Directory(true)),
+                isIsolated::get)
+            .callWithRoutes(
+                "job", "input", new CompletableFuture<>(), routes -> new CompletableFuture<>())
+            .handle((value, cause) -> cause.getCause());
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(failure).isNotDone();
+
+    isIsolated.set(true);
+
+    RequestException error = RequestException.from(simulator.await(failure, Duration.ofSeconds(1)));
+    assertThat(error.isTransient()).isTrue();
+    assertThat(error).hasMessageContaining("at another node");
   }
 
   @ParameterizedTest
