@@ -7,12 +7,12 @@ import dev.gtflow.api.Completeness;
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Job;
 import dev.gtflow.api.Jobs;
-import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.format.CsvColumns;
 import dev.gtflow.api.format.FieldName;
 import dev.gtflow.api.format.LineValidator;
 import dev.gtflow.api.format.RecordFormat;
+import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.JobEndpoints;
@@ -32,6 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Lines of typed sources that must give either the right record or a dead letter. */
 class UnusualLinesTest {
   record Entry(@FieldName("ДЕБЕТ") long debit, @FieldName("КРЕДИТ") long credit) {}
+
+  record Booking(String key, long debit, long credit, Optional<String> note) {}
 
   record Sale(@FieldName("скидка") Optional<Long> discount) {}
 
@@ -99,10 +101,33 @@ class UnusualLinesTest {
   }
 
   @Test
-  void refusesANullableKey() {
-    assertThatThrownBy(
-            () -> RecordFormat.ofJson(Unkeyed.class).getKeyFieldIndex("key", Codecs.STRING))
+  void refusesANullableKeyUnlessItIsDeployed() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readRecords("in", RecordFormat.ofJson(Unkeyed.class), TestJobs.KEY, "key")
+                .writeTo("out", Guarantee.unordered().exactlyOnce());
+    JobGraph graph = Jobs.build(job, Map.of()).graph();
+
+    assertThatThrownBy(() -> Planner.createPlan(graph, PlanOptions.of(1, true)))
         .hasMessageContaining("must not be @Nullable");
+    assertThat(
+            Planner.createPlan(graph, PlanOptions.of(2, true), graph)
+                .getChainOf("in")
+                .partitionCount())
+        .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key,credit,debit,comment", "key,credit,debit", "id,credit,debit,note"})
+  void refusesAFirstRowThatNamesSomeFieldsInAnotherOrder(String row) {
+    assertThatThrownBy(() -> checkFirstRow(row)).hasMessageContaining("is a header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key,debit,credit,comment", "debit,1,2,credit", "k,x,2,credit"})
+  void acceptsAFirstRowThatShowsNoOtherOrder(String row) {
+    assertThat(checkFirstRow(row).addPrefix(Text.of(row))).hasToString(row);
   }
 
   @Test
@@ -123,6 +148,11 @@ class UnusualLinesTest {
         .map(members -> Text.of(("{'methods':{'a':{" + members + "}}}").replace('\'', '"')))
         .map(line -> validator.findError(line).isPresent())
         .containsExactly(false, true, true, true);
+  }
+
+  private static CsvColumns checkFirstRow(String row) {
+    return CsvColumns.requireDeclaredOrder(
+        RecordFormat.ofCsv(Booking.class).getSourceFormat(), Text.of(row));
   }
 
   private static Job createJob(Class<? extends Record> type) {

@@ -94,16 +94,30 @@ public final class CsvColumns {
    * @throws InvalidRecordException if its first row is a header that shows another column order
    */
   public static CsvColumns requireDeclaredOrder(SourceFormat format, Text firstRow) {
-    List<String> expected =
-        format.listFieldNames().stream().map(CsvColumns::normalizeName).toList();
-    List<String> names = readNormalizedNames(format, firstRow);
-    if (names.containsAll(expected) && !names.equals(expected)) {
+    CsvColumns columns = new CsvColumns(format, List.of(), new byte[0]);
+    if (columns.showsOtherOrder(firstRow)) {
       throw InvalidRecordException.ofValue(
           firstRow,
           "is a header, but rows without one were expected, with the columns "
               + format.listFieldNames());
     }
-    return new CsvColumns(format, List.of(), new byte[0]);
+    return columns;
+  }
+
+  /** A header may omit or rename fields, while a valid row may have one field's name as a value. */
+  private boolean showsOtherOrder(Text row) {
+    List<String> names = readNormalizedNames(format, row);
+    if (names.containsAll(knownNames)) {
+      return !names.equals(knownNames);
+    }
+    List<String> namedFields = knownNames.stream().filter(names::contains).toList();
+    if (namedFields.stream().allMatch(name -> names.indexOf(name) == knownNames.indexOf(name))) {
+      return false;
+    }
+    boolean isInvalid = format.createParser().findError(row).isPresent();
+    return names.containsAll(requiredNames)
+        ? namedFields.size() > 1 || isInvalid
+        : namedFields.size() > 1 && isInvalid;
   }
 
   /**

@@ -140,12 +140,6 @@ public final class RecordFormat<T extends Record> {
           "key field \"%s\" has type %s; it must be a String, Text, long or int without @Decimal, and the Key must have the matching one of Codecs.STRING, TEXT, LONG and INT"
               .formatted(fieldName, fieldType.getSimpleName()));
     }
-    if (sourceFormat.fields().get(index).isOptional()) {
-      throw new IllegalArgumentException(
-          "key field \""
-              + fieldName
-              + "\" must not be @Nullable, because every record needs a key");
-    }
     return index;
   }
 

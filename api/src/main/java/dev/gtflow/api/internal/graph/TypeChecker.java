@@ -46,9 +46,13 @@ public final class TypeChecker {
   /** Returns every violation. A deployed job has some if an earlier release accepted it. */
   public static List<String> findViolations(JobGraph graph) {
     TypeChecker checker = new TypeChecker(graph);
-    return checker.violations.isEmpty()
-        ? checker.lineageChecker.getViolations()
-        : checker.violations;
+    List<String> violations =
+        new ArrayList<>(
+            checker.violations.isEmpty()
+                ? checker.lineageChecker.getViolations()
+                : checker.violations);
+    violations.addAll(TypedSources.findViolations(graph));
+    return violations;
   }
 
   private void checkStage(Stage stage) {

@@ -1,8 +1,11 @@
 package dev.gtflow.api.internal.graph;
 
 import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.format.FieldSpec;
 import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.internal.eventtime.Report;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** Relates a source of JSON or CSV to the stage that decodes its lines. */
@@ -11,6 +14,23 @@ public final class TypedSources {
   public static final String INVALID_LINES_OUTPUT = "invalid-lines";
 
   private TypedSources() {}
+
+  /** Returns a violation for each source whose key field is optional. */
+  static List<String> findViolations(JobGraph graph) {
+    List<String> violations = new ArrayList<>();
+    for (Stage stage : graph.stages()) {
+      SourceKeyRule rule = stage.keyRule();
+      if (rule.kind() == SourceKeyRule.Kind.DECODED_FIELD) {
+        FieldSpec field = rule.format().orElseThrow().fields().get(rule.fieldIndex());
+        if (field.kind() == Schema.Kind.OPTIONAL) {
+          violations.add(
+              "key field \"%s\" of source \"%s\" must not be @Nullable, because every record needs a key"
+                  .formatted(field.name(), stage.name()));
+        }
+      }
+    }
+    return violations;
+  }
 
   /** Returns the rule of a source or sink, with all that a producer needs to validate lines. */
   public static SourceKeyRule describeRule(JobGraph graph, Stage endpoint) {
