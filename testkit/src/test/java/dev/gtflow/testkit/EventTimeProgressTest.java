@@ -64,6 +64,25 @@ class EventTimeProgressTest {
   }
 
   @Test
+  void anEndedProducerThatIsRemovedAndAddedBeginsAtItsStartTime() {
+    JobTester.forEachSeed(
+        JOB,
+        tester -> {
+          tester.upgradeJob(JOB, Map.of("gateways", "north,west"));
+          tester.sendLines("in", "{\"gateway\":\"west\",\"completeBefore\":\"infinity\"}");
+          tester.upgradeJob(JOB, Map.of("gateways", "north"));
+          tester.upgradeJob(JOB, Map.of("gateways", "north,west from 1970-01-01T00:00:20Z"));
+
+          sendCharges(tester, "north", 30, "t0");
+          sendMark(tester, "north", 31);
+          assertThat(tester.readSink("out", Codecs.LONG)).isEmpty();
+          sendCharges(tester, "west", 25, "t0");
+          sendMark(tester, "west", 31);
+          assertThat(tester.readSink("out", Codecs.LONG)).containsExactlyInAnyOrder(25L, 30L);
+        });
+  }
+
+  @Test
   void refusesAProducerWhoseStartTimeIsComplete() {
     JobTester.forEachSeed(
         JOB,

@@ -54,6 +54,23 @@ class LibraryOperatorsTest {
   }
 
   @Test
+  void reorderReleasesRecordsWhoseGapAnUpgradeCloses() {
+    JobTester.forEachSeed(
+        createJob(items -> items.reorder("sort", Item::value, 0, 2000)),
+        tester -> {
+          long[] values = LongStream.range(1, 600).toArray();
+          sendValues(tester, values);
+          assertThat(readValues(tester)).isEmpty();
+
+          tester.upgradeJob(
+              createJob(items -> items.reorder("sort", Item::value, 1, 2000)), Map.of());
+          tester.flush();
+
+          assertThat(readValues(tester)).isEqualTo(values);
+        });
+  }
+
+  @Test
   void deduplicateDropsRepeats() {
     JobTester.forEachSeed(
         createJob(items -> items.deduplicate("unique", Item::value)),

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -52,6 +53,9 @@ final class MarkTracker {
     long inputMillis = Long.MIN_VALUE;
     long outputMillis = Long.MIN_VALUE;
     long sentMillis = Long.MIN_VALUE;
+
+    /** The stored final times of this task, or of those whose keys it has imported. */
+    final LongSummaryStatistics storedFinalMillis = new LongSummaryStatistics();
 
     /** The event-time stages of this task that get this stage's marks, directly or not. */
     final Set<Vertex> fusedSuccessors = new LinkedHashSet<>();
@@ -243,11 +247,7 @@ final class MarkTracker {
       vertex.inputMillis = computeInputMillis(vertex, slowestProducers);
       raiseFinalTime(vertex, vertex.inputMillis);
       boolean hasDueTimer = vertex.runner.hasEventTimer(vertex.inputMillis);
-      // A timer's output has the time 1 ms before its deadline.
-      vertex.outputMillis =
-          hasDueTimer
-              ? Math.max(vertex.runner.getNextEventTimerMillis(), Long.MIN_VALUE + 1) - 1
-              : vertex.inputMillis;
+      vertex.outputMillis = hasDueTimer ? getTimerOutputMillis(vertex) : vertex.inputMillis;
       hasWork |= hasDueTimer;
       vertex.isAdvancing =
           hasDueTimer || vertex.fusedSenders.stream().anyMatch(sender -> sender.isAdvancing);
@@ -309,7 +309,9 @@ final class MarkTracker {
             });
     startMillisBySubject.forEach((subject, millis) -> writeMarkEntry(subject, 0, millis));
     for (Vertex vertex : vertices.values()) {
+      restoreFinalTime(vertex);
       if (vertex.runner.getOperator() instanceof ProgressOperator<?> operator) {
+        vertex.runner.updateRestoredKeys();
         for (String producer : operator.getProducers()) {
           byte[] key = requireNonNull(job.getCode(vertex.stage.name()).keyCodec()).encode(producer);
           if (Partitioner.computePartition(key, 0, key.length, chain.partitionCount())
@@ -345,8 +347,34 @@ final class MarkTracker {
           () -> indexRow(vertex, name, entry.row().length),
           partition == 0);
     }
-    raiseFinalTime(vertex, value);
+    vertex.storedFinalMillis.accept(value);
     return isOwn;
+  }
+
+  /**
+   * A fused stage follows only its own task's timers, so imported tasks may have different final
+   * times, and only the least holds for all keys. Earlier releases stored the greatest, which the
+   * timers of the fused stages before this one correct.
+   */
+  private void restoreFinalTime(Vertex vertex) {
+    if (!vertex.stage.kind().usesEventTime()) {
+      return;
+    }
+    long millis =
+        vertex.storedFinalMillis.getCount() == 0
+            ? Long.MIN_VALUE
+            : vertex.storedFinalMillis.getMin();
+    for (Vertex sender : vertices.values()) {
+      if (sender.fusedSuccessors.contains(vertex) && sender.runner.hasEventTimer(millis)) {
+        millis = getTimerOutputMillis(sender);
+      }
+    }
+    setFinalTime(vertex, millis);
+  }
+
+  /** The output of a stage's next timer has the time 1 ms before its deadline. */
+  private static long getTimerOutputMillis(Vertex vertex) {
+    return Math.max(vertex.runner.getNextEventTimerMillis(), Long.MIN_VALUE + 1) - 1;
   }
 
   private long computeInputMillis(Vertex vertex, List<EventTimeProgress> slowestProducers) {
@@ -369,9 +397,13 @@ final class MarkTracker {
 
   private void raiseFinalTime(Vertex vertex, long millis) {
     if (vertex.stage.kind().usesEventTime() && millis > vertex.runner.getCurrentTimeMillis()) {
-      vertex.runner.setEventTimeMillis(millis);
-      entries.setEntry(nameOwnEntry(Kind.FINAL_TIME, vertex.stage.name(), 0), millis);
+      setFinalTime(vertex, millis);
     }
+  }
+
+  private void setFinalTime(Vertex vertex, long millis) {
+    vertex.runner.setEventTimeMillis(millis);
+    entries.setEntry(nameOwnEntry(Kind.FINAL_TIME, vertex.stage.name(), 0), millis);
   }
 
   private void sendMark(Vertex vertex) {

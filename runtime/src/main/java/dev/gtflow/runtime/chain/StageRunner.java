@@ -6,6 +6,7 @@ import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.operator.InternalStates;
+import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.Emitter;
@@ -21,6 +22,7 @@ import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.runtime.state.CountColumn;
+import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.TimerColumn;
 import java.lang.invoke.MethodHandles;
 import java.time.Duration;
@@ -56,6 +58,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   private final @Nullable TimerColumn eventTimers;
 
   private long eventTimeMillis = Long.MIN_VALUE;
+  private boolean isRestoreUpdatePending;
 
   StageRunner(
       Stage stage,
@@ -87,6 +90,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     } catch (Exception | Error e) {
       throw invocation.recordFailure(stage.name(), "(none, in its factory)", e);
     }
+    isRestoreUpdatePending = operator instanceof RestoreHandler;
     if (operator instanceof StateEditHandler handler) {
       invocation.store.setEditHandler(stage.name(), handler);
     }
@@ -130,7 +134,8 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   }
 
   boolean hasResumptions() {
-    return resumptions != null && resumptions.getNextDeadline() != Long.MAX_VALUE;
+    return isRestoreUpdatePending
+        || (resumptions != null && resumptions.getNextDeadline() != Long.MAX_VALUE);
   }
 
   void setEventTimeMillis(long timeMillis) {
@@ -160,7 +165,23 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     return isDue;
   }
 
+  /** Runs the operator's {@link RestoreHandler}, at the first call after the restore. */
+  void updateRestoredKeys() {
+    if (isRestoreUpdatePending && operator instanceof RestoreHandler handler) {
+      isRestoreUpdatePending = false;
+      KeyedStore store = invocation.store;
+      for (int slot = store.selectNextKey(0); slot >= 0; slot = store.selectNextKey(slot + 1)) {
+        byte[] key = store.copyCurrentKey();
+        if (handler.needsUpdate(key)) {
+          store.selectKey(key, 0, key.length);
+          runCallback(handler::updateRestoredKey);
+        }
+      }
+    }
+  }
+
   boolean tryResume() {
+    updateRestoredKeys();
     boolean isDue =
         hasResumptions() && Objects.requireNonNull(resumptions).trySelectDueKey(Long.MAX_VALUE);
     if (isDue) {

@@ -5,7 +5,10 @@ import static dev.gtflow.runtime.chain.EventTimeChain.READINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.WindowAggregate;
 import dev.gtflow.protocol.admin.EventTimeProgress;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
@@ -88,6 +92,58 @@ class EventTimeStateTest {
     task.sendMark(1, 2);
     task.runUntilIdle();
     assertThat(task.results).map(Reading::text).containsExactly("tariff");
+  }
+
+  /**
+   * Both tasks name their entries alike, so the last one's remain, as earlier releases stored them.
+   */
+  @Test
+  void lowersAStoredFinalTimeToTheDueTimersOfAFusedSender() {
+    EventTimeChain finished = createCountingTask();
+    finished.sendEvent(0, new Reading("a", 1, ""));
+    finished.sendMark(0, 1000);
+    finished.runUntilIdle();
+    EventTimeChain busy = createCountingTask();
+    IntStream.range(0, 1000)
+        .forEach(millis -> busy.sendEvent(0, new Reading("b" + millis % 2, millis, "")));
+    busy.sendMark(0, 1000);
+    busy.runCallbacks();
+    EventTimeChain task = createCountingTask();
+
+    task.importState(busy, finished);
+    task.sendMark(0, 1000);
+    task.runUntilIdle();
+
+    assertThat(task.results)
+        .containsExactlyInAnyOrder(new Reading("b0", 500, ""), new Reading("b1", 500, ""));
+    assertThatThrownBy(() -> task.sendEvent(0, new Reading("a", 999, "")))
+        .hasStackTraceContaining("already final");
+  }
+
+  /** A repartitioning may also move the sender, with its due timers, to another task. */
+  @Test
+  void acceptsEventsFromTheLeastImportedFinalTime() {
+    EventTimeChain finished = createCountingTask();
+    finished.sendMark(0, 1000);
+    finished.runUntilIdle();
+    // The additional stage gives this task another group id.
+    EventTimeChain busy =
+        new EventTimeChain(
+            "sort",
+            LIMIT_BYTES,
+            flow ->
+                flow.sortByTime("first")
+                    .keyBy(Key.ofString("text"), Reading::text)
+                    .sortByTime("sort"));
+    busy.sendMark(0, 500);
+    busy.runUntilIdle();
+    EventTimeChain task = createCountingTask();
+
+    task.importState(finished, busy);
+    task.sendEvent(0, new Reading("b", 500, ""));
+
+    assertThatThrownBy(() -> task.sendEvent(0, new Reading("b", 499, "")))
+        .hasStackTraceContaining("already final");
   }
 
   @Test
@@ -194,10 +250,57 @@ class EventTimeStateTest {
     assertThat(createMarkImage(20)).contains(task.accessState("north", Optional.empty()));
   }
 
+  @Test
+  void reorderReleasesRecordsWhoseGapAnEditCloses() {
+    EventTimeChain task =
+        new EventTimeChain(
+            "reorder",
+            LIMIT_BYTES,
+            flow -> {
+              var sorted = flow.sortByTime("sort");
+              sorted
+                  .toFlow("plain")
+                  .keyBy(KEY, Reading::key)
+                  .reorder("reorder", Reading::millis, 0, 10)
+                  .writeTo("ordered", Guarantee.unordered().exactlyOnce());
+              return sorted;
+            });
+    task.runUntilIdle();
+    Reading expected = new Reading("a", 0, "");
+    // The key has no progress, one held record and no timer.
+    Encoder image = new Encoder();
+    image.writeUnsigned(0);
+    Codecs.ofMap(Codecs.LONG, READINGS).write(image, Map.of(0L, expected));
+    image.writeUnsigned(0);
+
+    task.accessState("a", Optional.of(Bytes.wrap(image.toByteArray())));
+    task.runUntilIdle();
+
+    assertThat(task.results).containsExactly(expected);
+  }
+
   /** Returns the state of a producer without candidates and without a timer. */
   private static Optional<Bytes> createMarkImage(long markMillis) {
     byte[] mark = Codecs.ofOptional(Codecs.LONG).encode(Optional.of(markMillis));
     return Optional.of(Bytes.wrap(Arrays.copyOf(mark, mark.length + 2)));
+  }
+
+  /** Sorts readings, and emits their count in each second as a reading's time. */
+  private static EventTimeChain createCountingTask() {
+    WindowAggregate<String, Reading, Long, Reading> counting =
+        new WindowAggregate<>(
+            Codecs.LONG,
+            0L,
+            (count, reading) -> count + 1,
+            READINGS,
+            (key, window, count) -> new Reading(key, count, ""));
+    return new EventTimeChain(
+        "sort",
+        LIMIT_BYTES,
+        flow ->
+            flow.sortByTime("sort")
+                .aggregateWindows(
+                    "count", EventWindows.ofTumbling(Duration.ofSeconds(1)), counting));
   }
 
   private static EventTimeChain createTaskWithDelayedEvents(int formatLevel) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
@@ -29,7 +30,8 @@ import java.util.function.Function;
  * Follows each producer's mark, and separates its late records. It sees a producer's whole sequence
  * in order, so both depend on that sequence alone.
  */
-public final class ProgressOperator<T> implements OneInputOperator<Report<T>>, StateEditHandler {
+public final class ProgressOperator<T>
+    implements OneInputOperator<Report<T>>, StateEditHandler, RestoreHandler {
   /** Exposes the rule to the tasks that do not run this operator. */
   public record Factory<T>(
       Codec<String> keyCodec, ProgressRule<T> rule, Output<Event<T>> events, Output<T> late)
@@ -127,6 +129,19 @@ public final class ProgressOperator<T> implements OneInputOperator<Report<T>>, S
     }
   }
 
+  @Override
+  public boolean needsUpdate(byte[] key) {
+    return (mark.get() != null || candidates.get() != null)
+        && !getProducers().contains(keyCodec.decode(key, 0, key.length));
+  }
+
+  /** Clears a removed producer's progress, so that it begins at its start time if it is added. */
+  @Override
+  public void updateRestoredKey() {
+    mark.clear();
+    candidates.clear();
+  }
+
   /** Other tasks may already have acted on the mark of a declared producer. */
   @Override
   public void editState(byte[] key, Runnable edit) {
@@ -136,7 +151,7 @@ public final class ProgressOperator<T> implements OneInputOperator<Report<T>>, S
     edit.run();
     if (getMarkMillis(startMillis) < previousMillis) {
       throw new IllegalArgumentException(
-          "the mark of producer \"%s\" cannot go back; remove the producer by an upgrade, delete its state, and add it again as \"%s from TIME\""
+          "the mark of producer \"%s\" cannot go back; remove the producer by an upgrade, and add it again as \"%s from TIME\""
               .formatted(producer, producer));
     }
     context.resumeLater();

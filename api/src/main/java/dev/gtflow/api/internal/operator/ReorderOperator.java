@@ -13,7 +13,8 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Emits each key's records once, in the order of a sequence without gaps. */
-public final class ReorderOperator<T> implements OneInputOperator<T> {
+public final class ReorderOperator<T>
+    implements OneInputOperator<T>, StateEditHandler, RestoreHandler {
   private enum Field {
     /**
      * If negative, the complement of the next sequence, which an upgrade that changes firstSequence
@@ -108,6 +109,25 @@ public final class ReorderOperator<T> implements OneInputOperator<T> {
         context.resumeLater();
         return;
       }
+    }
+  }
+
+  /** A changed firstSequence may have closed the key's gap. */
+  @Override
+  public boolean needsUpdate(byte[] key) {
+    return !earlyRecords.isEmpty() && earlyRecords.get(getNextSequence()) != null;
+  }
+
+  @Override
+  public void updateRestoredKey() {
+    context.resumeLater();
+  }
+
+  @Override
+  public void editState(byte[] key, Runnable edit) {
+    edit.run();
+    if (needsUpdate(key)) {
+      context.resumeLater();
     }
   }
 
