@@ -7,10 +7,14 @@ import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.client.SinkReader;
 import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.read.ReadRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,10 +31,19 @@ public abstract class SinkCommand extends ConnectorCommand {
   private static final int MAX_TRANSACTION_RECORD_COUNT = 100_000;
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Replaces {@link #POLL_TIMEOUT} until every partition's first offset has been saved. */
+  private static final Duration INITIAL_POLL_TIMEOUT = Duration.ofMillis(250);
+
   /** The fraction of the maximum size that a transaction may have. */
   private volatile double sizeFactor = 1;
 
   private volatile @Nullable Schema lastSchema;
+
+  /** Where reading began, unless that was saved; a retry must not begin at a later record. */
+  private volatile @Nullable Cursor initialCursor;
+
+  /** Whether records precede {@link #initialCursor}, which a lost position needs again. */
+  private boolean isResumed;
 
   @Parameters(index = "1", paramLabel = "SINK", description = "The sink's name.")
   protected String sinkName;
@@ -47,6 +60,19 @@ public abstract class SinkCommand extends ConnectorCommand {
     void commit();
   }
 
+  /** A transaction, and the offsets that are saved once it has committed; none without a cursor. */
+  private record PendingCommit(Transaction transaction, Map<TaskId, Long> offsets) {}
+
+  /**
+   * Throws if this command cannot continue from {@code saved}. Call it before fencing the running
+   * instance, which a refused start must not end.
+   */
+  protected final void checkStart(
+      GtflowClient client, Optional<SinkPosition> saved, String target) {
+    Optional<Cursor> cursor = saved.map(position -> checkPosition(position, target));
+    client.openReader(jobName, sinkName, new ReaderOptions(!isBounded, cursor)).close();
+  }
+
   /** Returns the cursor of {@code saved}, unless {@code target} lacks the records before it. */
   protected final Cursor checkPosition(SinkPosition saved, String target) {
     if (!Arrays.asList("", target, previousTarget).contains(saved.target())) {
@@ -60,7 +86,9 @@ public abstract class SinkCommand extends ConnectorCommand {
 
   /**
    * Commits the sink's records in order. {@code encoder} gets batches and the cursor after them on
-   * another thread, while the previous transaction commits. Transactions grow with the load.
+   * another thread, while the previous transaction commits. Transactions grow with the load. One
+   * without batches saves the first offsets, so that a later deletion of unread records is
+   * detected.
    *
    * @param emptyTransaction is committed whenever no record has arrived for a few seconds
    */
@@ -70,15 +98,26 @@ public abstract class SinkCommand extends ConnectorCommand {
       Transaction emptyTransaction,
       BiFunction<List<SinkBatch>, Cursor, Transaction> encoder) {
     ExecutorService executor = Executors.newSingleThreadExecutor();
+    if (initialCursor == null) {
+      isResumed = start.isPresent();
+    }
+    Optional<Cursor> cursor =
+        start
+            .map(saved -> resolveOffsets(saved, initialCursor))
+            .or(() -> Optional.ofNullable(isResumed ? null : initialCursor));
     // Closing the reader ends a poll that is in progress.
     try (SinkReader reader =
-        client.openReader(jobName, sinkName, new ReaderOptions(!isBounded, start))) {
-      Optional<Transaction> current = readTransaction(reader, emptyTransaction, encoder);
+        client.openReader(jobName, sinkName, new ReaderOptions(!isBounded, cursor))) {
+      Optional<PendingCommit> current =
+          readTransaction(
+              reader, start.map(Cursor::offsets).orElse(Map.of()), emptyTransaction, encoder);
       while (current.isPresent()) {
-        CompletableFuture<Optional<Transaction>> next =
+        PendingCommit pending = current.get();
+        CompletableFuture<Optional<PendingCommit>> next =
             CompletableFuture.supplyAsync(
-                () -> readTransaction(reader, emptyTransaction, encoder), executor);
-        commitTransaction(current.get());
+                () -> readTransaction(reader, pending.offsets(), emptyTransaction, encoder),
+                executor);
+        commitTransaction(pending.transaction());
         current = next.join();
       }
     } catch (CompletionException e) {
@@ -94,7 +133,7 @@ public abstract class SinkCommand extends ConnectorCommand {
     try {
       transaction.commit();
     } catch (RuntimeException e) {
-      sizeFactor = Math.max(previousFactor / 2, 1.0 / MAX_TRANSACTION_RECORD_COUNT);
+      sizeFactor = Math.max(previousFactor / 2, 1.0 / MAX_TRANSACTION_BYTES);
       throw e;
     }
     sizeFactor = Math.min(1, previousFactor * 1.01);
@@ -102,26 +141,65 @@ public abstract class SinkCommand extends ConnectorCommand {
   }
 
   /** Returns the next transaction, or empty at the end of the sink. */
-  private Optional<Transaction> readTransaction(
+  private Optional<PendingCommit> readTransaction(
       SinkReader reader,
+      Map<TaskId, Long> savedOffsets,
       Transaction emptyTransaction,
       BiFunction<List<SinkBatch>, Cursor, Transaction> encoder) {
-    if (reader.isAtEnd()) {
-      return Optional.empty();
+    boolean isStartSaved =
+        !savedOffsets.isEmpty() && !savedOffsets.containsValue(ReadRequest.EARLIEST);
+    boolean isAtEnd = reader.isAtEnd();
+    List<SinkBatch> batches =
+        isAtEnd
+            ? List.of()
+            : pollBatches(reader, isStartSaved ? POLL_TIMEOUT : INITIAL_POLL_TIMEOUT);
+    Cursor cursor = reader.getCursor();
+    if (!isStartSaved) {
+      initialCursor =
+          initialCursor == null
+              ? rewindCursor(cursor, batches)
+              : resolveOffsets(initialCursor, rewindCursor(cursor, batches));
     }
-    List<SinkBatch> batches = pollBatches(reader);
-    return Optional.of(
-        batches.isEmpty() ? emptyTransaction : encoder.apply(batches, reader.getCursor()));
+    if (!batches.isEmpty() || (!isStartSaved && !cursor.offsets().equals(savedOffsets))) {
+      return Optional.of(new PendingCommit(encoder.apply(batches, cursor), cursor.offsets()));
+    }
+    return isAtEnd
+        ? Optional.empty()
+        : Optional.of(new PendingCommit(emptyTransaction, savedOffsets));
   }
 
-  private List<SinkBatch> pollBatches(SinkReader reader) {
+  /** Gives the partitions that {@code cursor} has not reached their offsets in {@code resolved}. */
+  private static Cursor resolveOffsets(Cursor cursor, @Nullable Cursor resolved) {
+    if (resolved == null) {
+      return cursor;
+    }
+    Map<TaskId, Long> offsets = new HashMap<>(cursor.offsets());
+    resolved
+        .offsets()
+        .forEach((task, offset) -> offsets.replace(task, ReadRequest.EARLIEST, offset));
+    return new Cursor(
+        cursor.clusterId(), cursor.jobId(), cursor.sinkName(), offsets, cursor.historyIds());
+  }
+
+  private static Cursor rewindCursor(Cursor cursor, List<SinkBatch> batches) {
+    Map<TaskId, Long> offsets = new HashMap<>(cursor.offsets());
+    for (SinkBatch batch : batches) {
+      offsets.merge(
+          new TaskId(cursor.jobId(), batch.groupId(), batch.partition()),
+          batch.firstOffset(),
+          Math::min);
+    }
+    return new Cursor(cursor.clusterId(), cursor.jobId(), cursor.sinkName(), offsets);
+  }
+
+  private List<SinkBatch> pollBatches(SinkReader reader, Duration timeout) {
     List<SinkBatch> batches = new ArrayList<>();
     int byteCount = 0;
     long recordCount = 0;
     int maxBytes = (int) (MAX_TRANSACTION_BYTES * sizeFactor);
     while (byteCount < maxBytes && recordCount < MAX_TRANSACTION_RECORD_COUNT * sizeFactor) {
       Optional<SinkBatch> batch =
-          reader.poll(batches.isEmpty() ? POLL_TIMEOUT : Duration.ZERO, maxBytes - byteCount);
+          reader.poll(batches.isEmpty() ? timeout : Duration.ZERO, maxBytes - byteCount);
       if (batch.isEmpty()) {
         break;
       }

@@ -46,7 +46,7 @@ final class ColumnArray {
     } else if (isString || parser.currentToken().isStructStart()) {
       StringWriter json = new StringWriter();
       try (JsonGenerator generator = JSON.createGenerator(json)) {
-        generator.copyCurrentStructure(parser);
+        copyValue(parser, generator);
       }
       if (check != null && !isString) {
         try (JsonParser copy = RecordJson.createParser(json.toString())) {
@@ -63,6 +63,17 @@ final class ColumnArray {
 
   String toLiteral() {
     return "{" + elements + "}";
+  }
+
+  /** Copies numbers as text, because {@code copyCurrentStructure} rounds them to doubles. */
+  private static void copyValue(JsonParser parser, JsonGenerator generator) throws IOException {
+    do {
+      if (parser.currentToken().isNumeric()) {
+        generator.writeNumber(parser.getText());
+      } else {
+        generator.copyCurrentEvent(parser);
+      }
+    } while (!generator.getOutputContext().inRoot() && parser.nextToken() != null);
   }
 
   private void appendQuoted(String text) {

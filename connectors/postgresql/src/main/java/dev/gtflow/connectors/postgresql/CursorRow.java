@@ -19,10 +19,12 @@ final class CursorRow {
 
   private static final String UNCHANGED_CONDITION =
       "name = ? AND epoch = ? AND coalesce(cursor, '') = ?";
+  private static final String SYNCHRONOUS_COMMIT =
+      "set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)";
 
   private final String name;
   private final long epoch;
-  private Optional<String> savedText;
+  private volatile Optional<String> savedText;
 
   private CursorRow(String name, long epoch, Optional<String> savedText) {
     this.name = name;
@@ -67,8 +69,58 @@ final class CursorRow {
     if (rows.isEmpty()) {
       throw ConnectorException.createFencedError(name);
     }
-    return new CursorRow(
-        name, Long.parseLong(rows.get(0).get(0)), Optional.ofNullable(rows.get(0).get(1)));
+    return parseRow(name, rows.get(0));
+  }
+
+  /** Returns the row without claiming it; a missing one has epoch 0 and no position. */
+  static CursorRow readRow(Database database, String name) throws SQLException {
+    List<List<String>> rows =
+        database
+                .executeStatement("SELECT 1 WHERE to_regclass('gtflow_cursors') IS NOT NULL")
+                .isEmpty()
+            ? List.of()
+            : database.executeStatement(
+                "SELECT epoch, cursor FROM gtflow_cursors WHERE name = ?", name);
+    return rows.isEmpty() ? new CursorRow(name, 0, Optional.empty()) : parseRow(name, rows.get(0));
+  }
+
+  private static CursorRow parseRow(String name, List<String> row) {
+    return new CursorRow(name, Long.parseLong(row.get(0)), Optional.ofNullable(row.get(1)));
+  }
+
+  /**
+   * Throws if another schema's cursor table may have a later position of this connector in {@code
+   * target}. A row that was copied from there, and claimed since, has the higher epoch.
+   */
+  void requireLatestPosition(Database database, String target) throws SQLException {
+    String tableQuery =
+        """
+        SELECT relnamespace::regnamespace || '.gtflow_cursors',
+          (nspname = ANY (current_schemas(false)))::text
+        FROM pg_class, LATERAL (SELECT nspname FROM pg_namespace WHERE oid = relnamespace) AS parent
+        WHERE relname = 'gtflow_cursors' AND relkind IN ('r', 'p') AND relpersistence <> 't'
+          AND oid <> to_regclass('gtflow_cursors')
+          AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'SELECT')\
+        """;
+    for (List<String> table : database.executeStatement(tableQuery)) {
+      String rowQuery = "SELECT epoch, cursor FROM " + table.get(0) + " WHERE name = ?";
+      for (List<String> row : database.executeStatement(rowQuery, name)) {
+        CursorRow other = parseRow(name, row);
+        // A position without a target may be that of any table.
+        boolean isShadowed =
+            savedText.isEmpty()
+                && other.getSavedTarget().isEmpty()
+                && Boolean.parseBoolean(table.get(1));
+        if ((isShadowed || other.getSavedTarget().equals(target))
+            && !other.savedText.equals(savedText)
+            && (other.epoch >= epoch || !getSavedTarget().equals(target))) {
+          throw new ConnectorException(
+              ("%s has another position of connector \"%s\" in %s, so rows could be copied twice."
+                      + " Keep only its latest row, in the first gtflow_cursors of search_path")
+                  .formatted(table.get(0), name, target));
+        }
+      }
+    }
   }
 
   long getEpoch() {
@@ -77,6 +129,27 @@ final class CursorRow {
 
   Optional<SinkPosition> findSavedPosition() {
     return savedText.map(SinkPosition::decode);
+  }
+
+  /** Returns the table that has the copied records; empty if there are none, or it is unknown. */
+  String getSavedTarget() {
+    return findSavedPosition().map(SinkPosition::target).orElse("");
+  }
+
+  /** Saves a cursor that has passed no further record, for which the table need not exist. */
+  void commitCursor(Database database, Cursor cursor) {
+    String position = new SinkPosition(cursor, getSavedTarget()).encode();
+    String sql =
+        "UPDATE gtflow_cursors SET cursor = ? WHERE %s RETURNING %s"
+            .formatted(UNCHANGED_CONDITION, SYNCHRONOUS_COMMIT);
+    try {
+      if (database.executeStatement(sql, position, name, epoch, savedText.orElse("")).isEmpty()) {
+        throw explainChangedRow(database);
+      }
+    } catch (SQLException e) {
+      throw Database.convertFailure(e);
+    }
+    savedText = Optional.of(position);
   }
 
   /**
@@ -91,23 +164,32 @@ final class CursorRow {
         """
         WITH claim AS (
           UPDATE gtflow_cursors SET cursor = ?
-          WHERE %s AND (%s) = ? AND NOT EXISTS (%s)
+          WHERE %s AND (%s) = ? AND (%s) = ? AND NOT EXISTS (%s)
           RETURNING 1),
-        insertion AS (%s WHERE EXISTS (SELECT FROM claim))
-        SELECT set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)
-        FROM claim\
+        insertion AS (%s)
+        SELECT %s FROM claim\
         """
             .formatted(
                 UNCHANGED_CONDITION,
                 TableMapping.TARGET_QUERY,
+                TableMapping.COLUMN_DIGEST_QUERY,
                 TableMapping.UNLOGGED_QUERY,
-                insert.sql());
+                insert.sql(),
+                SYNCHRONOUS_COMMIT);
     String position = new SinkPosition(cursor, insert.target()).encode();
     String table = insert.table();
     Object[] parameters =
         Stream.<Object>concat(
                 Stream.of(
-                    position, name, epoch, savedText.orElse(""), table, insert.target(), table),
+                    position,
+                    name,
+                    epoch,
+                    savedText.orElse(""),
+                    table,
+                    insert.target(),
+                    table,
+                    insert.columnDigest(),
+                    table),
                 insertParameters.stream())
             .toArray();
     if (database.executeStatement(sql, parameters).isEmpty()) {
@@ -134,6 +216,15 @@ final class CursorRow {
       throws SQLException {
     if (!TableMapping.identifyTarget(database, insert.table()).equals(insert.target())) {
       return ConnectorException.createReplacedError("table " + insert.table());
+    }
+    if (!database
+        .executeStatement(TableMapping.COLUMN_DIGEST_QUERY, insert.table())
+        .get(0)
+        .contains(insert.columnDigest())) {
+      return new ConnectorException(
+          "the columns of table " + insert.table() + " have changed",
+          null,
+          ConnectorException.Kind.TRANSIENT);
     }
     return explainChangedRow(database);
   }

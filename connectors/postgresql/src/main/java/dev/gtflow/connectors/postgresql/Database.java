@@ -54,6 +54,7 @@ record Database(Connection connection) {
   static Connection openConnection(String url, Properties properties) throws SQLException {
     // An extended query commits at a later message, so a paused client could keep its row locks.
     properties.put("preferQueryMode", "simple");
+    properties.putIfAbsent("socketFactory", WriteTimeoutSocketFactory.class.getName());
     return DriverManager.getConnection(url, properties);
   }
 

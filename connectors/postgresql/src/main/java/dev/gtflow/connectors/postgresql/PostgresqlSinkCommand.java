@@ -85,8 +85,13 @@ public final class PostgresqlSinkCommand extends SinkCommand {
     properties.putIfAbsent("socketTimeout", "120");
     try (Connection connection = Database.openConnection(url, properties)) {
       Database database = new Database(connection);
+      checkBeforeClaim(client, database);
       CursorRow row = CursorRow.claimRow(database, connectorName, instanceId, claimedEpoch);
       claimedEpoch = row.getEpoch();
+      if (row.getSavedTarget().isEmpty()) {
+        // Another cursor table may have been created since the check.
+        row.requireLatestPosition(database, TableMapping.identifyTarget(database, tableName));
+      }
       Optional<SinkPosition> start = row.findSavedPosition();
       TableWriter writer =
           new TableWriter(database, row, tableName, keyFields, listAllowedChanges());
@@ -96,13 +101,25 @@ public final class PostgresqlSinkCommand extends SinkCommand {
           start.map(saved -> checkPosition(saved, target)),
           () -> row.requireUnchanged(database),
           (batches, cursor) -> {
+            if (batches.isEmpty()) {
+              return () -> row.commitCursor(database, cursor);
+            }
             // The writer maps the table at the first record, and it may be replaced until then.
-            String mappedTarget = writer.getInsert(batches.get(0).schema()).target();
+            String mappedTarget = writer.getInsert(batches.get(0)).target();
             start.ifPresent(saved -> checkPosition(saved, mappedTarget));
             return writer.prepareTransaction(batches, cursor);
           });
     } catch (SQLException e) {
       throw Database.convertFailure(e);
+    }
+  }
+
+  private void checkBeforeClaim(GtflowClient client, Database database) throws SQLException {
+    CursorRow row = CursorRow.readRow(database, connectorName);
+    String target = TableMapping.identifyTarget(database, tableName);
+    row.requireLatestPosition(database, target);
+    if (claimedEpoch == CursorRow.NEW_INSTANCE) {
+      checkStart(client, row.findSavedPosition(), target);
     }
   }
 

@@ -1,9 +1,11 @@
 package dev.gtflow.connectors.postgresql;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /**
@@ -17,7 +19,11 @@ record ScalarRule(Predicate<String> condition, String explanation) {
   private static final String DATE = "\\d{4}-?\\d\\d-?\\d\\d";
   private static final String OFFSET = " ?(Z|UTC|[+-]\\d\\d(:?\\d\\d){0,2})";
   private static final Pattern NON_FINITE = Pattern.compile("(?i)NaN|[+-]?Infinity");
-  private static final Pattern RANGE_PUNCTUATION = Pattern.compile("^empty$| *[\\[\\](){},\"] *");
+  private static final Pattern RANGE_PUNCTUATION = Pattern.compile("^empty$| *[\\[\\](){}<>,\"] *");
+  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+(\\.0*)?");
+  private static final Pattern INTERVAL_QUANTITY =
+      Pattern.compile(
+          "((?:\\d+\\.?\\d*|\\.\\d+)(?:e[+-]?\\d{1,3})?)\\s*(ms|millis|us|micros|y|dec|c|mil|)");
 
   /** A length or numeric type modifier includes the size of a value's header. */
   private static final int HEADER_BYTES = 4;
@@ -42,6 +48,11 @@ record ScalarRule(Predicate<String> condition, String explanation) {
       case "interval" -> allowsRounding ? ANY : createIntervalRule(modifier);
       // The server would interpret backslashes in text, and store nested bytes as their Base64.
       case "bytea" -> new ScalarRule(text -> false, "bytea takes only a top-level byte[] field");
+      case "point", "line", "lseg", "box", "path", "polygon", "circle" ->
+          allowsRounding ? ANY : createNumberRule("float8", -1).applyToBounds();
+      // The server would wrap other numbers around.
+      case "oid", "xid", "cid" -> createUnsignedRule(Integer.SIZE);
+      case "xid8" -> createUnsignedRule(Long.SIZE);
       case "name" -> createByteLimitRule(63);
       case "char" -> createByteLimitRule(1);
       default -> ANY;
@@ -68,23 +79,43 @@ record ScalarRule(Predicate<String> condition, String explanation) {
 
   private static ScalarRule createNumberRule(String typeName, int modifier) {
     return switch (typeName) {
-      case "float4" -> createRoundTripRule(text -> Float.toString(Float.parseFloat(text)));
-      case "float8" -> createRoundTripRule(text -> Double.toString(Double.parseDouble(text)));
+      case "float4" -> createRoundTripRule(Float::valueOf);
+      case "float8" -> createRoundTripRule(Double::valueOf);
       case "money" -> createScaleRule(2);
       // The scale is the signed number in the low 11 bits.
       default -> modifier < 0 ? ANY : createScaleRule(((modifier - HEADER_BYTES) << 21) >> 21);
     };
   }
 
-  private static ScalarRule createRoundTripRule(UnaryOperator<String> roundTrip) {
+  /** A fraction such as 0.1 only has to print unchanged, but an integer must also be exact. */
+  private static ScalarRule createRoundTripRule(Function<String, Number> parser) {
     return new ScalarRule(
-        text -> new BigDecimal(roundTrip.apply(text)).compareTo(new BigDecimal(text)) == 0,
+        text -> {
+          BigDecimal value = new BigDecimal(text);
+          Number stored = parser.apply(text);
+          return new BigDecimal(stored.toString()).compareTo(value) == 0
+              && (!INTEGER.matcher(text).matches()
+                  || new BigDecimal(stored.doubleValue()).compareTo(value) == 0);
+        },
         "it would be rounded" + ROUNDING_REMEDY);
+  }
+
+  private static ScalarRule createUnsignedRule(int bitCount) {
+    return new ScalarRule(
+        text -> {
+          BigInteger value = new BigInteger(text);
+          return value.signum() >= 0 && value.bitLength() <= bitCount;
+        },
+        "it needs an unsigned integer of " + bitCount + " bits");
+  }
+
+  private static boolean fitsScale(BigDecimal value, int scale) {
+    return value.scaleByPowerOfTen(scale).stripTrailingZeros().scale() <= 0;
   }
 
   private static ScalarRule createScaleRule(int scale) {
     return new ScalarRule(
-        text -> new BigDecimal(text).scaleByPowerOfTen(scale).stripTrailingZeros().scale() <= 0,
+        text -> fitsScale(new BigDecimal(text), scale),
         "it keeps " + scale + " decimal digits" + ROUNDING_REMEDY);
   }
 
@@ -102,10 +133,28 @@ record ScalarRule(Predicate<String> condition, String explanation) {
   /** The modifier has a mask of the fields that are kept, and the precision in its low 16 bits. */
   private static ScalarRule createIntervalRule(int modifier) {
     boolean keepsSeconds = (modifier & INTERVAL_SECOND_BIT) != 0;
-    Pattern excessDigit = Pattern.compile("\\.\\d{" + Math.min(modifier & 0xFFFF, 6) + "}0*[1-9]");
+    int precision = Math.min(modifier & 0xFFFF, 6);
     return new ScalarRule(
-        text -> keepsSeconds && !excessDigit.matcher(text).find(),
+        text ->
+            keepsSeconds
+                && INTERVAL_QUANTITY
+                    .matcher(text.toLowerCase(Locale.ROOT))
+                    .results()
+                    .allMatch(
+                        match ->
+                            fitsInterval(
+                                new BigDecimal(match.group(1)), match.group(2), precision)),
         "it may be rounded" + ROUNDING_REMEDY);
+  }
+
+  private static boolean fitsInterval(BigDecimal quantity, String unitPrefix, int precision) {
+    return switch (unitPrefix) {
+      case "ms", "millis" -> fitsScale(quantity, precision - 3);
+      case "us", "micros" -> fitsScale(quantity, precision - 6);
+      // Years and longer units are rounded to months.
+      case "y", "dec", "c", "mil" -> fitsScale(quantity.multiply(BigDecimal.valueOf(12)), 0);
+      default -> fitsScale(quantity, precision);
+    };
   }
 
   private static ScalarRule createPatternRule(String pattern, String explanation) {

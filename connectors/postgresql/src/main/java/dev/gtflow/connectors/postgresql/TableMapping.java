@@ -5,6 +5,8 @@ import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.connectors.postgresql.ColumnArray.Encoding;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,8 +22,9 @@ final class TableMapping {
       "SELECT concat(relnamespace::regnamespace, '.', relname, ':', oid) FROM pg_class WHERE oid = to_regclass(?)";
 
   /**
-   * Selects the tables that a crash would empty among the cursor table, a table, and those to which
-   * it passes rows: its partitions, its children, and the tables of a view or rule.
+   * Selects the tables that a crash would empty, or that commit separately, among the cursor table,
+   * a table, and those to which it passes rows: its partitions, its children, and the tables of a
+   * view or rule.
    */
   static final String UNLOGGED_QUERY =
       """
@@ -32,13 +35,38 @@ final class TableMapping {
           UNION ALL SELECT refobjid FROM pg_rewrite JOIN pg_depend ON objid = pg_rewrite.oid
           WHERE ev_class = id AND classid = 'pg_rewrite'::regclass AND refclassid = 'pg_class'::regclass
         ) AS child(child_id))
-      SELECT oid::regclass FROM pg_class WHERE relpersistence <> 'p' AND oid = ANY (ARRAY(TABLE target))\
+      SELECT oid::regclass, relkind FROM pg_class
+      WHERE (relpersistence <> 'p' OR relkind = 'f') AND oid = ANY (ARRAY(TABLE target))\
       """;
+
+  /** Selects a digest of the names and types of a table's columns and their nested attributes. */
+  static final String COLUMN_DIGEST_QUERY =
+      """
+      WITH RECURSIVE used_type(id, definition) AS (
+        SELECT reltype, '' COLLATE "C" FROM pg_class WHERE oid = to_regclass(?)
+        UNION SELECT part.* FROM used_type, LATERAL (
+          SELECT greatest(typbasetype, typelem), '' FROM pg_type WHERE oid = id
+          UNION ALL SELECT atttypid, concat_ws(' ', id, attname, atttypid, atttypmod) FROM pg_attribute
+          WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = id) AND attnum > 0) AS part)
+      SELECT encode(sha256(textsend(string_agg(definition, ',' ORDER BY definition))), 'hex') FROM used_type\
+      """;
+
+  /** An array literal that is parsed after the setting, without which null would be text. */
+  private static final String NULLABLE_ARRAY =
+      "(CASE WHEN set_config('array_nulls', 'on', true) = 'on' THEN ?::text END)";
 
   private static final ColumnType BASE64 = new ColumnType("text", "text", Encoding.TEXT);
 
-  /** An INSERT ... SELECT that takes one array parameter for each field. */
-  record Insert(String table, String target, String sql, List<ColumnArray.Column> columns) {}
+  /**
+   * An INSERT ... SELECT that takes one array parameter for each field, and inserts nothing unless
+   * the query named {@code claim} has a row.
+   */
+  record Insert(
+      String table,
+      String target,
+      String columnDigest,
+      String sql,
+      List<ColumnArray.Column> columns) {}
 
   /**
    * A column's type.
@@ -52,12 +80,17 @@ final class TableMapping {
   /**
    * Creates the table if it is missing, and returns the statement that inserts {@code fields}, or
    * with {@code keyFields} upserts them.
+   *
+   * @param formerNames the previous name of each renamed field
+   * @param savedTarget the table that has this connector's earlier records
    */
   static Insert prepareInsert(
       Database database,
       String tableName,
       List<Schema.Field> fields,
+      Map<String, String> formerNames,
       List<String> keyFields,
+      String savedTarget,
       boolean allowsRounding)
       throws SQLException {
     UpsertKey key = UpsertKey.findFields(fields, keyFields);
@@ -67,14 +100,24 @@ final class TableMapping {
     }
     String target = identifyTarget(database, table);
     requireLoggedTable(database, table);
+    if (target.equals(savedTarget)) {
+      ManagedColumns.migrateColumns(
+          database,
+          table,
+          fields,
+          matchColumns(table, listColumns(database, table).keySet(), fields, formerNames));
+    }
+    // The digest is read first, so that a concurrent change of the columns fails the commit.
+    String columnDigest = database.executeStatement(COLUMN_DIGEST_QUERY, table).get(0).get(0);
     Map<String, ColumnType> columnTypes = listColumns(database, table);
+    List<String> columnNames = matchColumns(table, columnTypes.keySet(), fields, formerNames);
     Map<String, ValueCheck> checks = ValueCheck.loadChecks(database, table, "", allowsRounding);
     List<String> targets = new ArrayList<>();
     List<String> values = new ArrayList<>();
     List<String> inputs = new ArrayList<>();
     List<ColumnArray.Column> columns = new ArrayList<>();
     for (Schema.Field field : fields) {
-      String column = findColumn(table, columnTypes.keySet(), field.name());
+      String column = columnNames.get(targets.size());
       boolean isBinary = selectType(field.schema()).equals("bytea");
       ColumnType type = isBinary ? BASE64 : Objects.requireNonNull(columnTypes.get(column));
       String input = "input" + inputs.size();
@@ -88,7 +131,8 @@ final class TableMapping {
       }
       targets.add(Database.quoteIdentifier(column));
       values.add(value);
-      inputs.add("unnest(?::%s[]) AS %s".formatted(inputType, input));
+      String array = field.schema().kind() == Schema.Kind.OPTIONAL ? NULLABLE_ARRAY : "?";
+      inputs.add("unnest(%s::%s[]) AS %s".formatted(array, inputType, input));
       ValueCheck check = Objects.requireNonNull(checks.get(column));
       // An interval keeps only microseconds.
       boolean isExact =
@@ -101,10 +145,11 @@ final class TableMapping {
     return new Insert(
         table,
         target,
+        columnDigest,
         key.formatInsert(
             table,
             targets,
-            "SELECT %s FROM (SELECT %s) AS input"
+            "SELECT %s FROM (SELECT %s) AS input WHERE EXISTS (SELECT FROM claim)"
                 .formatted(String.join(", ", values), String.join(", ", inputs))),
         columns);
   }
@@ -125,13 +170,16 @@ final class TableMapping {
   private static void createTable(
       Database database, String table, List<Schema.Field> fields, UpsertKey key)
       throws SQLException {
+    List<String> columns = fields.stream().map(TableMapping::nameColumn).toList();
     String definitions =
         fields.stream().map(TableMapping::defineColumn).collect(Collectors.joining(", "))
-            + key.formatConstraint(fields.stream().map(TableMapping::nameColumn).toList());
+            + key.formatConstraint(columns);
     try {
-      database.executeStatement("CREATE TABLE IF NOT EXISTS " + table + " (" + definitions + ")");
+      database.executeStatement(
+          "CREATE TABLE %s (%s); %s"
+              .formatted(table, definitions, ManagedColumns.formatComments(table, columns)));
     } catch (SQLException e) {
-      // IF NOT EXISTS does not cover a connector that creates the table concurrently.
+      // Another connector may have created the table concurrently.
       if (listColumns(database, table).isEmpty()) {
         throw e;
       }
@@ -141,10 +189,13 @@ final class TableMapping {
   private static void requireLoggedTable(Database database, String table) throws SQLException {
     List<List<String>> unloggedTables = database.executeStatement(UNLOGGED_QUERY, table);
     if (!unloggedTables.isEmpty()) {
+      boolean isForeign = unloggedTables.get(0).get(1).equals("f");
       throw new ConnectorException(
           "table "
               + unloggedTables.get(0).get(0)
-              + " is unlogged, so a crash would lose its rows; use ALTER TABLE SET LOGGED");
+              + (isForeign
+                  ? " is a foreign table, so a crash could duplicate its rows; give --url the server that stores them"
+                  : " is unlogged, so a crash would lose its rows; use ALTER TABLE SET LOGGED"));
     }
   }
 
@@ -166,17 +217,38 @@ final class TableMapping {
     return typesByName;
   }
 
-  private static String findColumn(String table, Set<String> columns, String field) {
-    List<String> matches =
-        columns.stream()
-            .filter(column -> column.replace("_", "").equalsIgnoreCase(field.replace("_", "")))
-            .toList();
-    if (matches.size() != 1) {
-      throw new ConnectorException(
-          "table %s needs exactly one column for the field \"%s\", but has the columns %s"
-              .formatted(table, field, columns));
+  /** Returns each field's column. A renamed field without one keeps that of its former name. */
+  private static List<String> matchColumns(
+      String table,
+      Set<String> columns,
+      List<Schema.Field> fields,
+      Map<String, String> formerNames) {
+    Set<String> unusedColumns = new HashSet<>(columns);
+    fields.forEach(field -> findColumns(columns, field.name()).forEach(unusedColumns::remove));
+    List<String> columnNames = new ArrayList<>();
+    for (Schema.Field field : fields) {
+      List<String> matches = findColumns(columns, field.name());
+      Map<String, String> remainingNames = new HashMap<>(formerNames);
+      for (String name = remainingNames.remove(field.name());
+          matches.isEmpty() && name != null;
+          name = remainingNames.remove(name)) {
+        matches = findColumns(unusedColumns, name);
+      }
+      if (matches.size() != 1) {
+        throw new ConnectorException(
+            "table %s needs exactly one column for the field \"%s\", but has the columns %s"
+                .formatted(table, field.name(), columns));
+      }
+      unusedColumns.remove(matches.get(0));
+      columnNames.add(matches.get(0));
     }
-    return matches.get(0);
+    return columnNames;
+  }
+
+  private static List<String> findColumns(Set<String> columns, String field) {
+    return columns.stream()
+        .filter(column -> column.replace("_", "").equalsIgnoreCase(field.replace("_", "")))
+        .toList();
   }
 
   private static String nameColumn(Schema.Field field) {
@@ -189,7 +261,7 @@ final class TableMapping {
     return nameColumn(field) + " " + selectType(field.schema()) + constraint;
   }
 
-  private static String selectType(Schema schema) {
+  static String selectType(Schema schema) {
     return switch (schema.kind()) {
       case BOOLEAN -> "boolean";
       case INT -> "integer";

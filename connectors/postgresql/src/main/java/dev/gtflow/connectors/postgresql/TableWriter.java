@@ -14,13 +14,18 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends batches as one array for each column, which the server expands into rows. */
 final class TableWriter {
   private static final String SCALAR_FIELD = "value";
+
+  /** The SQL states of unique and exclusion violations. */
+  private static final Pattern CONFLICT_SQL_STATE = Pattern.compile("23505|23P01");
 
   /** An escaped backslash is matched too, so that the text after it is not taken for an escape. */
   private static final Pattern NUL_ESCAPE = Pattern.compile("\\\\(?:\\\\|(u0000))");
@@ -57,7 +62,7 @@ final class TableWriter {
 
   /** Encodes {@code batches}. Only the first call uses the connection, to map the table. */
   SinkCommand.Transaction prepareTransaction(List<SinkBatch> batches, Cursor cursor) {
-    TableMapping.Insert statement = getInsert(batches.get(0).schema());
+    TableMapping.Insert statement = getInsert(batches.get(0));
     List<ColumnArray> columns = statement.columns().stream().map(ColumnArray::new).toList();
     batches.forEach(batch -> addRows(batch, columns));
     List<String> literals = columns.stream().map(ColumnArray::toLiteral).toList();
@@ -65,13 +70,39 @@ final class TableWriter {
       try {
         cursorRow.commitWithInsert(database, cursor, statement, literals);
       } catch (SQLException e) {
-        throw Database.convertFailure(e);
+        throw convertCommitFailure(e, batches);
       }
     };
   }
 
-  TableMapping.Insert getInsert(Schema schema) {
+  /**
+   * An upsert omits a key's earlier records, one of which may free a value of another unique index.
+   * Each retry has fewer records, so a conflict is permanent only for a single record.
+   */
+  private ConnectorException convertCommitFailure(SQLException failure, List<SinkBatch> batches) {
+    boolean isRetryable =
+        !keyFields.isEmpty()
+            && CONFLICT_SQL_STATE.matcher(String.valueOf(failure.getSQLState())).matches()
+            && batches.stream().mapToInt(SinkBatch::recordCount).sum() > 1;
+    return isRetryable
+        ? new ConnectorException(
+            "PostgreSQL: " + failure.getMessage(), failure, ConnectorException.Kind.TRANSIENT)
+        : Database.convertFailure(failure);
+  }
+
+  /** Returns the previous name of each renamed top-level field. */
+  private static Map<String, String> collectFormerNames(SinkBatch batch) {
+    String prefix = batch.schema().name() + ".";
+    return batch.formerNames().entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(prefix))
+        .collect(
+            Collectors.toMap(
+                entry -> entry.getKey().substring(prefix.length()), Map.Entry::getValue));
+  }
+
+  TableMapping.Insert getInsert(SinkBatch batch) {
     if (insert == null) {
+      Schema schema = batch.schema();
       List<Schema.Field> fields =
           schema.kind() == Schema.Kind.RECORD
               ? schema.fields()
@@ -82,7 +113,9 @@ final class TableWriter {
                 database,
                 tableName,
                 fields,
+                collectFormerNames(batch),
                 keyFields,
+                cursorRow.getSavedTarget(),
                 allowedChanges.contains(AllowedChange.ROUND));
       } catch (SQLException e) {
         throw Database.convertFailure(e);

@@ -26,16 +26,21 @@ record UpsertKey(List<Integer> fieldIndexes) {
     return fieldIndexes.isEmpty() ? "" : ", PRIMARY KEY (" + joinKeyColumns(columns) + ")";
   }
 
-  /** One statement may change a row only once, so it keeps the last of each key's rows. */
+  /**
+   * One statement may change a row only once, so it keeps the last of each key's rows. They stay in
+   * order, on which another unique index may depend.
+   */
   String formatInsert(String table, List<String> columns, String query) {
     String columnList = String.join(", ", columns);
     if (fieldIndexes.isEmpty()) {
       return "INSERT INTO %s (%s) %s".formatted(table, columnList, query);
     }
     return """
-        INSERT INTO %1$s (%2$s) SELECT DISTINCT ON (%3$s) %2$s
-        FROM (SELECT *, row_number() OVER () AS "row number" FROM (%4$s) AS named(%2$s)) AS numbered
-        ORDER BY %3$s, "row number" DESC ON CONFLICT (%3$s) DO UPDATE SET %5$s\
+        INSERT INTO %1$s (%2$s) SELECT %2$s FROM (
+          SELECT DISTINCT ON (%3$s) *
+          FROM (SELECT *, row_number() OVER () AS "row number" FROM (%4$s) AS named(%2$s)) AS numbered
+          ORDER BY %3$s, "row number" DESC) AS latest
+        ORDER BY "row number" ON CONFLICT (%3$s) DO UPDATE SET %5$s\
         """
         .formatted(
             table,

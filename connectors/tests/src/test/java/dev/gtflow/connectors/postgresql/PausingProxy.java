@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -14,7 +15,9 @@ import java.util.concurrent.Executors;
 final class PausingProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
   private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final CountDownLatch closed = new CountDownLatch(1);
   private volatile boolean isPauseRequested;
+  private volatile boolean stopsReading;
 
   PausingProxy(int serverPort) throws IOException {
     executor.submit(() -> forwardConnection(serverPort));
@@ -30,14 +33,21 @@ final class PausingProxy implements AutoCloseable {
     isPauseRequested = true;
   }
 
+  /** Reads nothing after the next statement, so that the client's send buffer fills. */
+  void stopReadingAfterNextStatement() {
+    stopsReading = true;
+    pauseAfterNextStatement();
+  }
+
   @Override
   public void close() throws IOException {
+    closed.countDown();
     listener.close();
     executor.shutdown();
   }
 
   /** Returns the number of discarded bytes. */
-  private long forwardConnection(int serverPort) throws IOException {
+  private long forwardConnection(int serverPort) throws IOException, InterruptedException {
     try (Socket client = listener.accept();
         Socket server = new Socket(listener.getInetAddress(), serverPort)) {
       executor.submit(() -> server.getInputStream().transferTo(client.getOutputStream()));
@@ -51,6 +61,9 @@ final class PausingProxy implements AutoCloseable {
         isPaused = isPauseRequested && (type == 'Q' || type == 'E');
         output.write(type);
         forwardBody(input, output);
+      }
+      if (stopsReading) {
+        closed.await();
       }
       return input.transferTo(OutputStream.nullOutputStream());
     }

@@ -2,12 +2,15 @@ package dev.gtflow.connectors.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.connectors.common.SinkCommand;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
@@ -52,6 +55,41 @@ class PostgresqlDurabilityTest extends PostgresqlTestBase {
           .hasMessageContaining("table gtflow_cursors is unlogged");
     } finally {
       server.executeStatement("ALTER TABLE gtflow_cursors SET LOGGED");
+    }
+  }
+
+  @Test
+  void refusesAForeignPartition() throws SQLException {
+    server.executeStatement(
+        """
+        CREATE FOREIGN DATA WRAPPER remote; CREATE SERVER remote FOREIGN DATA WRAPPER remote;
+        CREATE TABLE sharded (value integer) PARTITION BY LIST (value);
+        CREATE FOREIGN TABLE shard PARTITION OF sharded DEFAULT SERVER remote\
+        """);
+
+    assertThatThrownBy(() -> writeRecord("sharded", false, Codecs.INT, 1))
+        .hasMessageContaining("table shard is a foreign table");
+  }
+
+  @Test
+  void appliesTheSocketTimeoutToWrites() throws Exception {
+    try (PausingProxy proxy = new PausingProxy(server.getPort())) {
+      // The failure closes the connection.
+      Database database = new Database(Database.openConnection(proxy.getUrl(), new Properties()));
+      proxy.stopReadingAfterNextStatement();
+      database.executeStatement("SELECT 1");
+      database.connection().setNetworkTimeout(Runnable::run, 200);
+
+      SQLException failure =
+          assertTimeoutPreemptively(
+              Duration.ofSeconds(30),
+              () ->
+                  assertThrows(
+                      SQLException.class,
+                      () -> database.executeStatement("SELECT ?", "x".repeat(32 << 20))));
+
+      assertThat(Database.convertFailure(failure).getKind())
+          .isEqualTo(ConnectorException.Kind.TRANSIENT);
     }
   }
 

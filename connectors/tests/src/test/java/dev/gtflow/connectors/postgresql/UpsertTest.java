@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.connectors.common.ConnectorException;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -29,6 +30,8 @@ class UpsertTest extends PostgresqlTestBase {
       float share,
       @Nullable String note) {}
 
+  record Driver(String name, int truck) {}
+
   @Test
   void keepsTheLastRecordOfEachKeyInNaturalTypes() throws SQLException {
     upsertTotals("totals", List.of(createTotal(1, "1.10", 0), createTotal(2, "2.20", 0)));
@@ -51,6 +54,49 @@ class UpsertTest extends PostgresqlTestBase {
   void refusesToRoundNanoseconds() {
     assertThatThrownBy(() -> upsertTotals("nanos", List.of(createTotal(1, "1", 1))))
         .hasMessageContaining("--allow-rounding");
+  }
+
+  @Test
+  void supersededInstanceUpsertsNothing() throws SQLException {
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
+      TableWriter writer = openWriter(connection, "fenced", Set.of(), "name");
+      upsertDrivers("fenced", new Driver("new", 1));
+
+      assertThatThrownBy(
+              writer.prepareTransaction(
+                      createBatches(Codecs.ofRecord(Driver.class), List.of(new Driver("old", 2))),
+                      CURSOR)
+                  ::commit)
+          .hasMessageContaining("has taken over");
+    }
+    assertThat(server.executeStatement("SELECT name FROM fenced")).containsExactly(List.of("new"));
+  }
+
+  @Test
+  void appliesRecordsInOrderForASecondUniqueIndex() throws SQLException {
+    server.executeStatement("CREATE TABLE drivers (name text PRIMARY KEY, truck integer UNIQUE)");
+    upsertDrivers("drivers", new Driver("b", 1));
+
+    upsertDrivers("drivers", new Driver("b", 2), new Driver("a", 1));
+
+    assertThat(server.executeStatement("TABLE drivers ORDER BY name"))
+        .containsExactly(List.of("a", "1"), List.of("b", "2"));
+    assertThatThrownBy(
+            () ->
+                upsertDrivers(
+                    "drivers", new Driver("a", 3), new Driver("b", 1), new Driver("a", 2)))
+        .hasFieldOrPropertyWithValue("kind", ConnectorException.Kind.TRANSIENT);
+    assertThatThrownBy(() -> upsertDrivers("drivers", new Driver("c", 1)))
+        .hasFieldOrPropertyWithValue("kind", ConnectorException.Kind.PERMANENT);
+  }
+
+  private static void upsertDrivers(String table, Driver... drivers) throws SQLException {
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
+      openWriter(connection, table, Set.of(), "name")
+          .prepareTransaction(
+              createBatches(Codecs.ofRecord(Driver.class), List.of(drivers)), CURSOR)
+          .commit();
+    }
   }
 
   private static void upsertTotals(String table, List<Total> totals) throws SQLException {

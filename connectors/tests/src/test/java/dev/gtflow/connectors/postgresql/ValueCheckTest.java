@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.connectors.common.SinkCommand;
 import dev.gtflow.connectors.postgresql.TableWriter.AllowedChange;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf(value = "isServerInstalled", disabledReason = "the PostgreSQL server is not installed")
 class ValueCheckTest extends PostgresqlTestBase {
@@ -39,6 +43,13 @@ class ValueCheckTest extends PostgresqlTestBase {
           double precision | 9007199254740992           | 9007199254740993
           real             | 0.1                        | 0.123456789
           real             | NaN                        | 16777217
+          real             | 10000000000                | 10000001000
+          double precision | 1.0E30                     | 1234567890123456770
+          circle           | <(0.1,2),3>                | <(0,9007199254740993),3>
+          oid              | 4294967295                 | -1
+          interval         | 0.004 ms                   | 0.0004 ms
+          interval(0)      | 2000 milliseconds          | 1 us
+          interval         | 1.5 years 1.5 minutes      | 0.1 years
           numeric(8, 2)    | 1.500                      | 1.505
           cents            | 0                          | 0.009
           money            | 12.34                      | 12.345
@@ -61,6 +72,81 @@ class ValueCheckTest extends PostgresqlTestBase {
 
     assertThat(server.executeStatement("SELECT value = '" + exactValue + "' FROM typed"))
         .containsExactly(List.of("t"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jsonb", "json", "text", "numeric[]"})
+  void keepsNestedDecimals(String type) throws SQLException {
+    server.executeStatement(
+        "DROP TABLE IF EXISTS nested; CREATE TABLE nested (value " + type + ")");
+    List<String> amounts = List.of("99999999999999.99", "12.50", "33." + "3".repeat(900));
+
+    writeRecord(
+        "nested",
+        false,
+        Codecs.ofList(Codecs.DECIMAL),
+        amounts.stream().map(BigDecimal::new).toList());
+
+    assertThat(server.executeStatement("SELECT translate(value::text, '[]{} ', '') FROM nested"))
+        .containsExactly(List.of(String.join(",", amounts)));
+  }
+
+  @Test
+  void storesADecimalOfTheMaximumScale() throws SQLException {
+    String amount = "33." + "3".repeat(1000);
+
+    writeRecord("shares", false, Codecs.DECIMAL, new BigDecimal(amount));
+
+    assertThat(server.executeStatement("SELECT value::text FROM shares"))
+        .containsExactly(List.of(amount));
+  }
+
+  @Test
+  void storesNullWithArrayNullsOff() throws SQLException {
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
+      new Database(connection).executeStatement("SET array_nulls = off");
+      prepareTransaction(
+              connection,
+              "notes",
+              false,
+              Codecs.ofOptional(Codecs.STRING),
+              List.of(Optional.empty(), Optional.of("null")))
+          .commit();
+    }
+
+    assertThat(server.executeStatement("SELECT coalesce(value, 'absent') FROM notes"))
+        .containsExactly(List.of("absent"), List.of("null"));
+  }
+
+  @Test
+  void insertsNothingAfterAColumnHasChanged() throws SQLException {
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
+      SinkCommand.Transaction transaction =
+          prepareTransaction(connection, "altered", false, Codecs.DOUBLE, List.of(0.004));
+      server.executeStatement("ALTER TABLE altered ALTER value TYPE numeric(12, 2)");
+
+      assertThatThrownBy(transaction::commit).hasMessageContaining("columns of table");
+    }
+    assertThat(server.executeStatement("TABLE altered")).isEmpty();
+  }
+
+  @Test
+  void insertsNothingAfterAnAttributeHasChanged() throws SQLException {
+    server.executeStatement(
+        "CREATE TYPE city AS (\"cityName\" text); CREATE TABLE routes (value city[])");
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
+      SinkCommand.Transaction transaction =
+          prepareTransaction(
+              connection,
+              "routes",
+              false,
+              Codecs.ofList(Codecs.ofRecord(Stop.class)),
+              List.of(List.of(new Stop("Gary"))));
+      server.executeStatement("ALTER TYPE city RENAME ATTRIBUTE \"cityName\" TO other");
+
+      assertThatThrownBy(transaction::commit).hasMessageContaining("columns of table");
+    }
+    assertThat(server.executeStatement("TABLE routes")).isEmpty();
   }
 
   @Test
