@@ -9,13 +9,18 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.SinkTrimmer;
 import dev.gtflow.client.backup.BackupRepository;
+import dev.gtflow.client.producer.ProducerIds;
+import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cursors and resume tokens of unusual kinds, in a job that is restored from a backup. */
 class RestoredPositionTest {
@@ -82,6 +87,24 @@ class RestoredPositionTest {
         new SinkTrimmer(job.watchRoutes(), CopyJobDriver.SINK, cursorAtCut).trimRecords());
 
     assertThat(job.readLines()).containsExactly("after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConfirmedBookmarkSurvivesARestart(boolean isJobStopped) {
+    if (isJobStopped) {
+      job.changeJob(ChangeJob.Action.STOP);
+    }
+    exchangeBookmark(Optional.of("position"));
+    job.restartServers();
+
+    assertThat(exchangeBookmark(Optional.empty())).contains("position");
+  }
+
+  private Optional<String> exchangeBookmark(Optional<String> bookmark) {
+    RouteWatcher routes = job.watchRoutes();
+    return job.awaitResult(
+        new ProducerIds(routes, routes.getSource("in")).exchangeBookmark("producer", bookmark));
   }
 
   private void continueProducer(ResumeToken token) {

@@ -26,10 +26,21 @@ public final class BookmarkPlugin implements TaskPlugin {
         throw new RequestException(
             ProducerErrors.UNKNOWN_SOURCE, "no bookmarks are kept by " + request.partition());
       }
-      request.bookmark().ifPresent(bookmark -> table.setBookmark(request.producerId(), bookmark));
-      return CompletableFuture.completedFuture(
-          new BookmarkRequest.Response(
-              context.getEpoch(), table.findBookmark(request.producerId())));
+      CompletableFuture<Void> confirmed;
+      if (request.bookmark().isEmpty()) {
+        confirmed = context.confirmOwnership();
+      } else {
+        table.setBookmark(request.producerId(), request.bookmark().get());
+        confirmed = table.whenDurable();
+        if (!context.isProcessing() && !context.isRetired()) {
+          context.tryCommitSection(
+              getSectionName(request.partition().sourceName()), table::writeSection);
+        }
+      }
+      return confirmed.thenApply(
+          unused ->
+              new BookmarkRequest.Response(
+                  context.getEpoch(), table.findBookmark(request.producerId())));
     }
   }
 
@@ -58,9 +69,13 @@ public final class BookmarkPlugin implements TaskPlugin {
       if (task.partition() == 0 && task.groupId() == source.generations().get(0).groupId()) {
         BookmarkTable table = new BookmarkTable(context::getFeatureLevel);
         tables.put(source.name(), table);
-        context.addParticipant("source/" + source.name() + "/bookmarks", table);
+        context.addParticipant(getSectionName(source.name()), table);
       }
     }
     context.addComponent(new Tables(context, tables));
+  }
+
+  private static String getSectionName(String sourceName) {
+    return "source/" + sourceName + "/bookmarks";
   }
 }

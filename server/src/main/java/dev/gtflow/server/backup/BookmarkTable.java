@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 
 /** The latest bookmark of each producer of one source. Beyond its limit it drops the oldest. */
@@ -22,6 +23,7 @@ final class BookmarkTable implements CheckpointParticipant {
   private final Map<String, String> unwrittenBookmarks = new LinkedHashMap<>();
   private final IntSupplier featureLevel;
   private long size;
+  private CompletableFuture<Void> nextSection = new CompletableFuture<>();
 
   BookmarkTable(IntSupplier featureLevel) {
     this.featureLevel = featureLevel;
@@ -41,6 +43,11 @@ final class BookmarkTable implements CheckpointParticipant {
     }
   }
 
+  /** Completes when the next section is durable. */
+  CompletableFuture<Void> whenDurable() {
+    return nextSection;
+  }
+
   @Override
   public boolean hasChanges() {
     return !unwrittenBookmarks.isEmpty();
@@ -52,7 +59,9 @@ final class BookmarkTable implements CheckpointParticipant {
         SectionFormat.encode(
             Section.class, new Section(unwrittenBookmarks), featureLevel.getAsInt());
     unwrittenBookmarks.clear();
-    return new CheckpointSection(parts, () -> {});
+    CompletableFuture<Void> section = nextSection;
+    nextSection = new CompletableFuture<>();
+    return new CheckpointSection(parts, () -> section.complete(null));
   }
 
   @Override
