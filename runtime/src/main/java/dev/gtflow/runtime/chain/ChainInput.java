@@ -18,8 +18,7 @@ public final class ChainInput {
   private static final int STATE_RESERVE_DIVISOR = 128;
 
   /**
-   * A slice is prefetched and parsed together, and the limits of outputs and state apply between
-   * slices.
+   * A slice is prefetched and parsed together, and the limit of the state applies between slices.
    */
   private static final int MAX_SLICE_BYTES = 64 << 10;
 
@@ -148,7 +147,10 @@ public final class ChainInput {
     }
   }
 
-  /** Passes the step's records through all stages, and returns whether time remains for another. */
+  /**
+   * Passes the step's records through all stages, and returns whether time and output capacity
+   * remain for another.
+   */
   private boolean finishStep(int recordCount) {
     invocation.flushInputs();
     invocation.throwIfFailed();
@@ -156,7 +158,7 @@ public final class ChainInput {
     long nowNanos = environment.nowNanos();
     stepSizer.recordStep(recordCount, nowNanos - stepStartNanos);
     stepStartNanos = nowNanos;
-    return nowNanos < deadlineNanos;
+    return nowNanos < deadlineNanos && hasOutputCapacity.getAsBoolean();
   }
 
   private StageFailure recordFailure(byte[] batch, int position, int end, Exception cause) {
