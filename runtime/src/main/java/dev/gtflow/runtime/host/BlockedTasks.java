@@ -10,9 +10,10 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps committed output readable while job code blocks the loop that serves it. When a request has
- * to wait for such a task, the task continues in a new epoch that is suspended from its start. It
- * runs again when the blocked code returns, or when an operator resumes it. Main loop only.
+ * Keeps readers and new producers served while job code blocks the loop that serves them. When a
+ * request has to wait for such a task, the task continues in a new epoch that is suspended from its
+ * start. It runs again when the blocked code returns, or when an operator resumes it. Main loop
+ * only.
  */
 final class BlockedTasks {
   private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -27,7 +28,9 @@ final class BlockedTasks {
   void replaceIfBlocked(TaskHandle task) {
     TaskSpec spec = task.getSpec();
     if (task.getBlockedNanos() >= timeoutsNanos.getOrDefault(spec.id(), MIN_TIMEOUT_NANOS)
-        && spec.findActiveChain().filter(chain -> !chain.getSinks().isEmpty()).isPresent()
+        && spec.findActiveChain()
+            .filter(chain -> !chain.getSinks().isEmpty() || spec.hasSource())
+            .isPresent()
         && task.getStatus().state() == TaskState.RUNNING
         && !spec.equals(blockedSpecs.put(spec.id(), spec))) {
       task.getServices().failureReporter().requestNewEpoch(spec.id(), spec.epoch());

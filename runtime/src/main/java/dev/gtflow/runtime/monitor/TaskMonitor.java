@@ -75,6 +75,11 @@ public final class TaskMonitor {
     progress = newProgress;
   }
 
+  /** Precedes the first call of job code after a restore, which may never return. */
+  public void publishState(TaskState state) {
+    publish(new Progress(state, progress.stallCause(), 0, 0, 0, 0, NO_CHANGE));
+  }
+
   public ProducerLags getProducerLags() {
     return producerLags;
   }

@@ -492,6 +492,7 @@ public final class Task implements TaskContext, ChannelContext {
     commits = new CommitScheduler(committer, loop, requestTick, services.environment()::halt);
     checkpointer = committer instanceof Checkpointer logWriter ? logWriter : null;
     lifecycle.finishRestore();
+    monitor.publishState(getState());
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNanos() - monitor.getStartNanos());
     LOG.info("restored task {} in epoch {} in {} ms", spec.id(), spec.epoch(), elapsedMillis);
   }
