@@ -178,6 +178,22 @@ class PartitionTest {
   }
 
   @Test
+  void minorityThatAClientCannotReachStaysEmpty() {
+    Messenger client = new Messenger(cluster.simulator.startClient(Permission.PRODUCE));
+    List<TestNode> unreachable = cluster.nodes.subList(0, 2);
+    for (int second = 0; second < 10; second++) {
+      unreachable.forEach(
+          node ->
+              client.send(cluster.getLastNode().address, new UnreachableOwnerReport(node.address)));
+      cluster.simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    cluster.simulator.runFor(Duration.ofMinutes(5));
+
+    assertThat(unreachable).allMatch(node -> node.getView().getLocalAssignments().isEmpty());
+  }
+
+  @Test
   void nodeThatAClientCannotReachStaysEmptyForTenMinutes() {
     Messenger client = new Messenger(cluster.simulator.startClient(Permission.PRODUCE));
     for (int second = 0; second < 20; second++) {

@@ -56,8 +56,7 @@ final class ClientLinkTable {
       return isRecent(reports.confirmedNanos) ? Condition.UNFIT : Condition.SUSPECTED;
     }
     boolean isCommon =
-        byRun.values().stream().filter(this::isQuarantined).count()
-            > Math.max(1, nodeCount / Tuning.NODES_PER_PENALIZED_NODE);
+        byRun.values().stream().filter(this::isQuarantined).count() > Math.max(1, nodeCount / 2);
     return isQuarantined(reports) && !isCommon ? Condition.QUARANTINED : Condition.HEALTHY;
   }
 

@@ -96,7 +96,11 @@ final class HealthMonitor {
           new Command.RecordFailover(
               report.nodeId(), symptom.description, context.environment().getWallClockMillis()));
     }
-    for (long jobId : report.jobIds()) {
+    List<Long> jobIds =
+        report.jobIds().isEmpty()
+            ? replica.getJobs().stream().map(JobInfo::id).toList()
+            : report.jobIds();
+    for (long jobId : jobIds) {
       clientLinks.addReport(
           replica.findNode(report.nodeId()).orElseThrow(),
           jobId,
