@@ -155,6 +155,11 @@ final class SimulatedEndpoint implements Network {
 
   /** As with sockets, the frames of one pass of the loop are queued until that pass ends. */
   @Override
+  public boolean isCongested(Peer peer) {
+    return network.isCongested();
+  }
+
+  @Override
   public long getQueuedBytes(Peer peer) {
     Connection connection = connections.get(peer);
     return connection != null && connection.lastSendNanos == simulator.nowNanos()

@@ -51,6 +51,7 @@ public final class SimulatedNetwork {
   private long connectCostNanos;
   private long maxConnectDelayNanos;
   private long frameCount;
+  private boolean isCongested;
   private long byteCount;
 
   SimulatedNetwork(Simulator simulator, RandomGenerator random) {
@@ -130,6 +131,15 @@ public final class SimulatedNetwork {
 
   public void setFrameListener(FrameListener listener) {
     frameListener = listener;
+  }
+
+  /** Makes every connection report congestion as the cause of its latency. */
+  public void setCongested(boolean isCongested) {
+    this.isCongested = isCongested;
+  }
+
+  boolean isCongested() {
+    return isCongested;
   }
 
   public long getFrameCount() {

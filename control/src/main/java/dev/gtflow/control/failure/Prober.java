@@ -26,6 +26,8 @@ public final class Prober {
   /** A probe lasts this many timers in sequence, so a pause of the prober consumes only one. */
   private static final int PING_COUNT = 4;
 
+  private static final int MAX_EXTENSION_COUNT = 10 * PING_COUNT;
+
   /** The result of a probe. */
   public enum Result {
     ALIVE,
@@ -62,6 +64,7 @@ public final class Prober {
     final CompletableFuture<Result> future = new CompletableFuture<>();
     final long durationNanos;
     int reconnectCount;
+    int extensionCount;
 
     Probe(ProbeRequest request, long durationNanos) {
       this.durationNanos = durationNanos;
@@ -187,7 +190,13 @@ public final class Prober {
 
   private void sendPings(long probeId, int remainingCount) {
     Probe probe = probes.get(probeId);
-    if (remainingCount == 0) {
+    if (remainingCount == 0
+        && probe != null
+        && messenger.isCongested(probe.request.address())
+        && probe.extensionCount++ < MAX_EXTENSION_COUNT) {
+      // The pings or their answers wait behind data that is still flowing.
+      sendPings(probeId, 1);
+    } else if (remainingCount == 0) {
       finishProbe(probeId, Result.SILENT);
     } else if (probe != null) {
       messenger.send(probe.request.address(), new Ping(probeId));

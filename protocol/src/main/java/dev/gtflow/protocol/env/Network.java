@@ -67,6 +67,14 @@ public interface Network {
   /** Returns the bytes queued for {@code peer} that its socket has not yet accepted. */
   long getQueuedBytes(Peer peer);
 
+  /**
+   * Returns whether the connection to {@code peer} delivers bytes, but more slowly than they are
+   * sent. A late reply then shows no failure, and a repeated request only adds to the delay.
+   */
+  default boolean isCongested(Peer peer) {
+    return false;
+  }
+
   /** Returns the bytes sent to all peers so far, before encryption. */
   long getSentByteCount();
 

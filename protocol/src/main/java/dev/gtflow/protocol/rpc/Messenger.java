@@ -96,6 +96,11 @@ public final class Messenger {
     return network.getQueuedBytes(peer);
   }
 
+  /** See {@link Network#isCongested}. */
+  public boolean isCongested(Peer peer) {
+    return network.isCongested(peer);
+  }
+
   /**
    * Closes the connection to {@code peer} if no call waits and nothing arrived for {@code
    * idleNanos}.

@@ -115,7 +115,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         PeerSession receivingSession = session;
         Bytes frame = readFrame(input);
         if (receivingSession != null) {
-          receivingSession.recordReceive(network.getLoop().nowNanos());
+          long nowNanos = network.getLoop().nowNanos();
+          receivingSession.recordReceive(nowNanos);
+          receivingSession.getCongestion().recordRead(nowNanos, frame != null);
           if (frame != null) {
             network.deliverFrame(receivingSession, frame);
           }

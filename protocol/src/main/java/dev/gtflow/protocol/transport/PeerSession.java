@@ -21,6 +21,7 @@ final class PeerSession {
   private static final long CROSSED_DIAL_NANOS = SECONDS.toNanos(1);
 
   private final Peer peer;
+  private final CongestionDetector congestion = new CongestionDetector();
   private final List<Connection> connections = new ArrayList<>(1);
   private final SilenceMonitor.Activity activity = new SilenceMonitor.Activity();
   private long establishedNanos;
@@ -90,6 +91,10 @@ final class PeerSession {
 
   long getLastReceiveNanos() {
     return lastReceiveNanos;
+  }
+
+  CongestionDetector getCongestion() {
+    return congestion;
   }
 
   void recordReceive(long nowNanos) {

@@ -171,6 +171,13 @@ public final class SocketNetwork implements Network {
   }
 
   @Override
+  public boolean isCongested(Peer peer) {
+    PeerSession session = sessions.get(peer);
+    return session != null
+        && session.getCongestion().isCongested(loop.nowNanos(), session.getQueue().getByteCount());
+  }
+
+  @Override
   public long getSentByteCount() {
     return sentByteCount;
   }

@@ -120,6 +120,8 @@ public final class Sockets {
     // Without this, TCP's retransmission back-off would outlast a healed partition by minutes.
     if (channel instanceof EpollSocketChannel socket) {
       socket.config().setTcpUserTimeout(TIMEOUT_MILLIS);
+      // An urgent frame cannot overtake what the kernel has accepted.
+      socket.config().setTcpNotSentLowAt(2L * TRANSFER_BYTES);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -14,6 +15,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.storage.StorageSettings;
 import dev.gtflow.storage.witness.PositionWitness;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +39,20 @@ record LogContext(
     return view.findNode(member.nodeId()).map(NodeInfo::address);
   }
 
+  boolean isCongested(Member member) {
+    return findAddress(member).filter(messenger::isCongested).isPresent();
+  }
+
+  /**
+   * Returns whether {@code awaited} and most other members are congested, so that none would be
+   * faster.
+   */
+  boolean isCongestionCommon(Segment segment, List<Member> awaited) {
+    return awaited.stream().allMatch(this::isCongested)
+        && 2 * segment.members().stream().filter(this::isCongested).count()
+            >= segment.members().size();
+  }
+
   boolean isConnected(Member member) {
     return findAddress(member)
         .filter(address -> messenger.getLastReceiveNanos(address) != Network.NEVER)
@@ -51,7 +67,15 @@ record LogContext(
       Member member, Message request, Class<R> replyType, Consumer<Optional<R>> callback) {
     Futures.onCompletion(
         findAddress(member)
-            .map(address -> messenger.call(address, request, replyType, CALL_TIMEOUT_NANOS))
+            .map(
+                address ->
+                    messenger.call(
+                        address,
+                        request,
+                        replyType,
+                        messenger.isCongested(address)
+                            ? 4 * CALL_TIMEOUT_NANOS
+                            : CALL_TIMEOUT_NANOS))
             .orElseGet(() -> CompletableFuture.completedFuture(null)),
         (reply, failure) -> loop.execute(() -> callback.accept(Optional.ofNullable(reply))));
   }

@@ -102,6 +102,11 @@ final class SegmentRead {
   private void scheduleHedge(long delayNanos) {
     Runnable hedge =
         () -> {
+          if (context.isCongestionCommon(
+              segment, awaitedMembers.stream().map(segment.members()::get).toList())) {
+            scheduleHedge(delayNanos);
+            return;
+          }
           if (unaskedMembers.isEmpty() && delayNanos >= MIN_REPEAT_NANOS) {
             awaitedMembers.forEach(this::askMember);
           }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentWriter {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_CONGESTION_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final int MAX_RETRANSMIT_TICKS = 32;
   private static final long MAX_WINDOW_BYTES = 8 << 20;
   private static final int MAX_WINDOW_ENTRIES = 256;
@@ -254,10 +255,11 @@ final class SegmentWriter {
   private void handleTick() {
     timer = null;
     silentTickCount++;
+    boolean isCongested = isDelayedByCongestion();
     for (InFlightEntry entry : window.values()) {
       entry.tickCount++;
       if (Long.bitCount(entry.confirmedMask) < segment.writeQuorum()) {
-        if (entry.tickCount >= entry.retransmitTick) {
+        if (entry.tickCount >= entry.retransmitTick && !isCongested) {
           entry.retransmitTick += Math.min(entry.tickCount, MAX_RETRANSMIT_TICKS);
           entry.retransmissionMask = ~entry.confirmedMask;
         }
@@ -265,6 +267,19 @@ final class SegmentWriter {
       }
     }
     updateTimer();
-    findDelay().ifPresent(listener::onDelay);
+    if (!isCongested) {
+      findDelay().ifPresent(listener::onDelay);
+    }
+  }
+
+  /** A retransmission, other members or another owner would then only add traffic. */
+  private boolean isDelayedByCongestion() {
+    return findDelay()
+        .filter(
+            delay ->
+                delay.fullMask() == 0
+                    && delay.silenceNanos() < MAX_CONGESTION_NANOS
+                    && context.isCongestionCommon(segment, delay.listMissingMembers()))
+        .isPresent();
   }
 }
