@@ -8,4 +8,6 @@
 
 **Fix.** Each key stores the horizon that its expiry times include, and the present horizon applies to all its ids. That value is internal state, which needs `cluster finalize`. An earlier release's expiries are limited to the present horizon at the key's next record.
 
-**Test.** `EventTimeTest.deduplicateAppliesAChangedHorizonToStoredIds`.
+A reviewing model tester found that this limit made an earlier release's ids count as just emitted. A task now stores the horizon of all such keys, in steps, once the cluster is finalized.
+
+**Test.** `EventTimeTest.deduplicateAppliesAChangedHorizonToStoredIds` and `EventTimeStateTest.aShorterHorizonAppliesToIdsFromBeforeTheFinalization`.

@@ -8,4 +8,6 @@
 
 **Fix.** A mark names exactly one field of the record, the producer's.
 
-**Test.** `UnusualLinesTest.anInvalidRecordIsNoMark`.
+A reviewing model tester found that this also refused marks whose other fields are `null`, as serializers write them. Those fields no longer count.
+
+**Test.** `UnusualLinesTest.anInvalidRecordIsNoMark` and `aMarkMayHaveNullFields`.

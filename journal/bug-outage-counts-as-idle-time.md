@@ -9,4 +9,6 @@
 **Fix.** Waiting a whole timeout after each interruption was rejected: a weekly failover would keep a 30-day state for ever. A task with a timeout above 30 s instead records the intervals that no poll has shown to be uninterrupted (`InterruptionHistory`), and postpones deadlines by them.
 While it has idle timers, it polls its senders and checkpoints every 10 s, so an interruption can count as some tens of seconds longer. Before `cluster finalize` and after a migration there is no stored history, and a restart waits a whole timeout.
 
-**Test.** `LongTimerTest.anInterruptionIsNoIdleTime`.
+A reviewing model tester found that an upgrade could then not shorten the timeout to 30 s, because its tasks did not declare the stored history. A restore now skips internal columns that the task lacks, as an import does.
+
+**Test.** `LongTimerTest.anInterruptionIsNoIdleTime` and `InternalColumnsTest`.

@@ -35,6 +35,7 @@ class LongTimerTest {
 
   private final Simulator simulator = new Simulator(1);
   private boolean isFailing;
+  private Optional<Long> fixedDeadlineMillis = Optional.empty();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -67,6 +68,29 @@ class LongTimerTest {
   @Test
   void theCorrectionOfOneSlowClockFiresNoTimerEarly() {
     DeployedJob job = deployJob(/* isFused= */ true);
+    setTimersBeforeClockStep(job);
+    simulator.runFor(TIMEOUT.minusSeconds(20));
+    assertThat(job.readSink("out", Codecs.STRING)).isEmpty();
+
+    simulator.runFor(Duration.ofSeconds(40));
+    assertThat(job.readSink("out", Codecs.STRING)).containsExactly("timer", "idle");
+  }
+
+  @Test
+  void theCorrectionOfOneSlowClockKeepsATimeOfDay() {
+    DeployedJob job = deployJob(/* isFused= */ true);
+    fixedDeadlineMillis =
+        Optional.of(simulator.getWallClockMillis() + Duration.ofMinutes(32).toMillis());
+    setTimersBeforeClockStep(job);
+    simulator.runFor(Duration.ofSeconds(70));
+    assertThat(job.readSink("out", Codecs.STRING)).isEmpty();
+
+    simulator.runFor(Duration.ofSeconds(20));
+    assertThat(job.readSink("out", Codecs.STRING)).containsExactly("timer");
+  }
+
+  /** Takes 40 s, in which the cluster follows a clock that is 30 minutes slow. */
+  private void setTimersBeforeClockStep(DeployedJob job) {
     List<SimulatedNode> nodes = job.getCluster().getNodes();
     nodes.forEach(node -> node.getProcess().losePower());
     nodes.stream().skip(1).forEach(node -> node.setClockOffset(Duration.ofMinutes(30)));
@@ -76,11 +100,6 @@ class LongTimerTest {
     simulator.runFor(Duration.ofSeconds(10));
 
     nodes.forEach(SimulatedNode::ensureRunning);
-    simulator.runFor(TIMEOUT.minusSeconds(20));
-    assertThat(job.readSink("out", Codecs.STRING)).isEmpty();
-
-    simulator.runFor(Duration.ofSeconds(40));
-    assertThat(job.readSink("out", Codecs.STRING)).containsExactly("timer", "idle");
   }
 
   private DeployedJob deployJob(boolean isFused) {
@@ -91,10 +110,7 @@ class LongTimerTest {
                 .filter("check", this::isKeyLine)
                 .keyBy(KEY, line -> line)
                 .process(
-                    "remind",
-                    Guarantee.orderedBy(KEY).exactlyOnce(),
-                    LongTimerTest::createReminder,
-                    EVENTS)
+                    "remind", Guarantee.orderedBy(KEY).exactlyOnce(), this::createReminder, EVENTS)
                 .get(EVENTS)
                 .writeTo("out", unordered().exactlyOnce());
     return new DeployedJob(
@@ -108,12 +124,13 @@ class LongTimerTest {
     return line.getLength() == 1;
   }
 
-  private static OneInputOperator<Text> createReminder(KeyedContext<Text> context) {
+  private OneInputOperator<Text> createReminder(KeyedContext<Text> context) {
     Emitter<String> events = context.getEmitter(EVENTS);
     KeyedTimer timer = context.getTimer("reminder", deadline -> events.emit("timer"));
     IdleTimer idleTimer = context.getIdleTimer("idle", TIMEOUT, () -> events.emit("idle"));
     return line -> {
-      timer.set(context.getCurrentTimeMillis() + TIMEOUT.toMillis());
+      timer.set(
+          fixedDeadlineMillis.orElseGet(() -> context.getCurrentTimeMillis() + TIMEOUT.toMillis()));
       idleTimer.restart();
     };
   }

@@ -85,19 +85,35 @@ class UnusualLinesTest {
   @ParameterizedTest
   @ValueSource(strings = {"'seconds':'n/a'", "'Seconds':1", "'gateway':'south'"})
   void anInvalidRecordIsNoMark(String member) {
-    Job job =
-        (pipeline, parameters) ->
-            pipeline
-                .readEvents(
-                    "in",
-                    RecordFormat.ofJson(Position.class),
-                    "gateway",
-                    Completeness.of(
-                        position -> Instant.ofEpochSecond(position.seconds), List.of("north")))
-                .writeTo("out", Guarantee.unordered().exactlyOnce());
-
     assertDeadLetter(
-        sendLine(job, "{'gateway':'north','completeBefore':'infinity'," + member + "}"), "field");
+        sendLine(
+            createEventJob(), "{'gateway':'north','completeBefore':'infinity'," + member + "}"),
+        "field");
+  }
+
+  @Test
+  void aMarkMayHaveNullFields() {
+    JobTester tester =
+        sendLine(
+            createEventJob(), "{'gateway':'north','seconds': null,'completeBefore':'infinity'}");
+
+    tester.sendLines("in", "{\"gateway\":\"north\",\"seconds\":1}");
+    tester.flush();
+
+    assertThat(tester.readSink("in-late", Position.class))
+        .containsExactly(new Position("north", 1));
+  }
+
+  private static Job createEventJob() {
+    return (pipeline, parameters) ->
+        pipeline
+            .readEvents(
+                "in",
+                RecordFormat.ofJson(Position.class),
+                "gateway",
+                Completeness.of(
+                    position -> Instant.ofEpochSecond(position.seconds), List.of("north")))
+            .writeTo("out", Guarantee.unordered().exactlyOnce());
   }
 
   @Test

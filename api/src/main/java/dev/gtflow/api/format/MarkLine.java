@@ -38,6 +38,10 @@ record MarkLine(String completeBefore) {
     JsonScanner scanner = new JsonScanner(line);
     for (boolean hasNext = scanner.beginObject(); hasNext; hasNext = scanner.advanceMember()) {
       String name = scanner.readName().toString();
+      // A serializer of one class for records and marks writes the other fields as null.
+      if (scanner.tryConsumeNull()) {
+        continue;
+      }
       if (!name.equals(TIME_MEMBER)
           && recordFields.stream().anyMatch(field -> field.name().equalsIgnoreCase(name))) {
         count++;

@@ -6,13 +6,13 @@ import dev.gtflow.api.operator.KeyedTimer;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.env.ClusterClock;
 import dev.gtflow.runtime.state.InternalColumns;
-import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.TimerColumn;
 import java.util.function.LongConsumer;
 
 /**
  * A timer in the cluster's time. One that is set while that time is provisional moves with a later
- * step forward, so that a slow clock on one server cannot make it fire early.
+ * step forward, so that a slow clock on one server cannot make it fire early. In a task that never
+ * reads the clock, a deadline is a time of day, and stays.
  */
 final class ClockTimer implements KeyedTimer {
   /**
@@ -26,17 +26,19 @@ final class ClockTimer implements KeyedTimer {
   private static final Codec<ProvisionalDeadline> CODEC =
       Codecs.ofRecord(ProvisionalDeadline.class);
 
+  private final Invocation invocation;
   private final TimerColumn column;
   private final ValueState<ProvisionalDeadline> provisional;
   private final InternalColumns internalColumns;
   private final ClusterClock clock;
   private final LongConsumer callback;
 
-  ClockTimer(KeyedStore store, String columnName, ClusterClock clock, LongConsumer callback) {
+  ClockTimer(Invocation invocation, String columnName, ClusterClock clock, LongConsumer callback) {
+    this.invocation = invocation;
     this.clock = clock;
     this.callback = callback;
-    column = store.createTimers(columnName);
-    internalColumns = store.getInternalColumns();
+    column = invocation.store.createTimers(columnName);
+    internalColumns = invocation.store.getInternalColumns();
     provisional = internalColumns.createValue(columnName + "#provisional", CODEC);
   }
 
@@ -59,6 +61,7 @@ final class ClockTimer implements KeyedTimer {
       provisional.set(
           new ProvisionalDeadline(stored.deadlineMillis, stored.clockOffsetMillis, dueMillis));
     } else {
+      invocation.hasExposedClock = true;
       callback.accept(stored.deadlineMillis);
     }
   }
@@ -66,7 +69,7 @@ final class ClockTimer implements KeyedTimer {
   @Override
   public void set(long timeMillis) {
     column.set(timeMillis);
-    if (clock.isProvisional() && internalColumns.isWritable()) {
+    if (invocation.hasExposedClock && clock.isProvisional() && internalColumns.isWritable()) {
       provisional.set(new ProvisionalDeadline(timeMillis, clock.getOffsetMillis(), timeMillis));
     } else {
       provisional.clear();

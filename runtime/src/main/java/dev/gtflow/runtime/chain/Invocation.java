@@ -38,6 +38,11 @@ final class Invocation {
   /** The time at which the present slice of records or callbacks began. */
   long sliceTimeMillis;
 
+  /**
+   * Whether job code of this task has seen the cluster's time, so a deadline may derive from it.
+   */
+  boolean hasExposedClock;
+
   private final int partition;
   private final int partitionCount;
   private final Encoder keyEncoder = new Encoder();

@@ -181,7 +181,7 @@ final class MarkTracker {
     return record -> {
       loadState();
       if (record instanceof MarkCodec.Mark mark) {
-        marks.receiveMark(mark, this::writeMarkEntry);
+        marks.receiveMark(mark, store.getInternalColumns().isWritable(), this::writeMarkEntry);
         hasWork = true;
       } else {
         events.emit(record);
@@ -311,7 +311,10 @@ final class MarkTracker {
     for (Vertex vertex : vertices.values()) {
       restoreFinalTime(vertex);
       if (vertex.runner.getOperator() instanceof ProgressOperator<?> operator) {
-        vertex.runner.updateRestoredKeys();
+        // A drain does not wait for this pass, and the next upgrade may add a producer again.
+        for (boolean hasMoreKeys = true; hasMoreKeys; ) {
+          hasMoreKeys = vertex.runner.updateRestoredKeys();
+        }
         for (String producer : operator.getProducers()) {
           byte[] key = requireNonNull(job.getCode(vertex.stage.name()).keyCodec()).encode(producer);
           if (Partitioner.computePartition(key, 0, key.length, chain.partitionCount())

@@ -41,7 +41,8 @@ final class SenderMarks {
     return List.of(channelName, channelName + TAG_SUFFIX);
   }
 
-  void receiveMark(MarkCodec.Mark mark, EntryWriter writer) {
+  /** Until the cluster {@code isFinalized}, a sender may begin a deployment without its tag. */
+  void receiveMark(MarkCodec.Mark mark, boolean isFinalized, EntryWriter writer) {
     int sender = mark.sender();
     if (mark.timeMillis() != Long.MIN_VALUE && mark.timeMillis() <= MAX_TAG) {
       tags[sender] = mark.timeMillis();
@@ -49,6 +50,10 @@ final class SenderMarks {
       writer.writeEntry(channelName + TAG_SUFFIX, sender, tags[sender]);
     } else {
       marks[sender] = mark.timeMillis();
+      if (!isFinalized && tags[sender] != ownTag) {
+        tags[sender] = ownTag;
+        writer.writeEntry(channelName + TAG_SUFFIX, sender, ownTag);
+      }
     }
     writer.writeEntry(channelName, sender, marks[sender]);
   }

@@ -41,6 +41,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
       new ClassCopier<>(MethodHandles.lookup(), StageInput.class);
   private static final ClassCopier<OneInputOperator<Object>> ADAPTERS =
       new ClassCopier<>(MethodHandles.lookup(), TwoInputAdapter.class);
+  private static final int KEYS_PER_UPDATE_STEP = 256;
 
   private final Stage stage;
   private final StageCode code;
@@ -58,7 +59,13 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   private final @Nullable TimerColumn eventTimers;
 
   private long eventTimeMillis = Long.MIN_VALUE;
-  private boolean isRestoreUpdatePending;
+  private final @Nullable RestoreHandler restoreHandler;
+
+  /** Where the handler's pass over the keys continues, or -1 after its end. */
+  private int nextUpdateSlot;
+
+  /** Whether internal state was writable when that pass began. */
+  private boolean wasFinalized;
 
   StageRunner(
       Stage stage,
@@ -90,7 +97,8 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     } catch (Exception | Error e) {
       throw invocation.recordFailure(stage.name(), "(none, in its factory)", e);
     }
-    isRestoreUpdatePending = operator instanceof RestoreHandler;
+    restoreHandler =
+        operator instanceof RestoreHandler restorer && restorer.mayNeedUpdates() ? restorer : null;
     if (operator instanceof StateEditHandler handler) {
       invocation.store.setEditHandler(stage.name(), handler);
     }
@@ -134,7 +142,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   }
 
   boolean hasResumptions() {
-    return isRestoreUpdatePending
+    return hasRestoreUpdates()
         || (resumptions != null && resumptions.getNextDeadline() != Long.MAX_VALUE);
   }
 
@@ -165,23 +173,41 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     return isDue;
   }
 
-  /** Runs the operator's {@link RestoreHandler}, at the first call after the restore. */
-  void updateRestoredKeys() {
-    if (isRestoreUpdatePending && operator instanceof RestoreHandler handler) {
-      isRestoreUpdatePending = false;
-      KeyedStore store = invocation.store;
-      for (int slot = store.selectNextKey(0); slot >= 0; slot = store.selectNextKey(slot + 1)) {
-        byte[] key = store.copyCurrentKey();
-        if (handler.needsUpdate(key)) {
-          store.selectKey(key, 0, key.length);
-          runCallback(handler::updateRestoredKey);
-        }
+  /** Passes some keys to the operator's {@link RestoreHandler}, and returns whether more remain. */
+  boolean updateRestoredKeys() {
+    if (!hasRestoreUpdates()) {
+      return false;
+    }
+    if (wasFinalized != mayWriteInternalState()) {
+      wasFinalized = !wasFinalized;
+      nextUpdateSlot = 0;
+    }
+    RestoreHandler handler = Objects.requireNonNull(restoreHandler);
+    KeyedStore store = invocation.store;
+    for (int count = 0; count < KEYS_PER_UPDATE_STEP; count++) {
+      nextUpdateSlot = store.selectNextKey(nextUpdateSlot);
+      if (nextUpdateSlot < 0) {
+        return false;
+      }
+      nextUpdateSlot++;
+      byte[] key = store.copyCurrentKey();
+      if (handler.needsUpdate(key)) {
+        store.selectKey(key, 0, key.length);
+        runCallback(handler::updateRestoredKey);
       }
     }
+    return true;
+  }
+
+  private boolean hasRestoreUpdates() {
+    return restoreHandler != null
+        && (nextUpdateSlot >= 0 || wasFinalized != mayWriteInternalState());
   }
 
   boolean tryResume() {
-    updateRestoredKeys();
+    if (updateRestoredKeys()) {
+      return true;
+    }
     boolean isDue =
         hasResumptions() && Objects.requireNonNull(resumptions).trySelectDueKey(Long.MAX_VALUE);
     if (isDue) {
@@ -259,7 +285,11 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
 
   @Override
   public long getCurrentTimeMillis() {
-    return eventTimers != null ? eventTimeMillis : environment.getCurrentTimeMillis();
+    if (eventTimers != null) {
+      return eventTimeMillis;
+    }
+    invocation.hasExposedClock = true;
+    return environment.getCurrentTimeMillis();
   }
 
   @Override
@@ -314,7 +344,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   private KeyedTimer createTimer(String columnName, LongConsumer onTimer) {
     ClockTimer timer =
         new ClockTimer(
-            invocation.store,
+            invocation,
             columnName,
             environment.getClock(),
             timeMillis -> runCallback(() -> onTimer.accept(timeMillis)));

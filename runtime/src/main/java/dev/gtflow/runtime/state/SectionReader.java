@@ -51,7 +51,7 @@ final class SectionReader {
     List<String> names = SectionWriter.NAMES_CODEC.read(decoder);
     names.forEach(store.getInternalColumns()::activateColumn);
     List<Column> sectionColumns =
-        names.stream().map(isImport ? this::getImportedColumn : columns::getColumn).toList();
+        names.stream().map(isImport ? this::getImportedColumn : this::getRestoredColumn).toList();
     int keyCount = readRowDeltas(decoder, sectionColumns);
     while (decoder.getRemaining() > 0) {
       readKeyUpdate(decoder, sectionColumns, isLocalKey);
@@ -68,6 +68,13 @@ final class SectionReader {
 
   boolean isReplayFinished() {
     return bindings.isUnused();
+  }
+
+  /** An upgrade in place may have removed an internal column, but no declared one. */
+  private Column getRestoredColumn(String name) {
+    return store.getInternalColumns().createSkippingColumn(name) == null
+        ? columns.getColumn(name)
+        : getImportedColumn(name);
   }
 
   private Column getImportedColumn(String name) {

@@ -35,6 +35,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EventTimeStateTest {
   private static final long LIMIT_BYTES = 8 << 20;
   private static final String PADDING = "x".repeat(4000);
+  private static final EventWindows SECONDS = EventWindows.ofTumbling(Duration.ofSeconds(1));
+  private static final WindowAggregate<String, Reading, Long, Reading> COUNTING =
+      new WindowAggregate<>(
+          Codecs.LONG,
+          0L,
+          (count, reading) -> count + 1,
+          READINGS,
+          (key, window, count) -> new Reading(key, count, ""));
 
   @ParameterizedTest
   @ValueSource(ints = {10, 8000})
@@ -235,6 +243,71 @@ class EventTimeStateTest {
   }
 
   @Test
+  void deletingAKeyRemovesRunsThatAreTooLargeToPrint() {
+    EventTimeChain task = new EventTimeChain("sort", LIMIT_BYTES, flow -> flow.sortByTime("sort"));
+    IntStream.range(0, 1000)
+        .forEach(index -> task.sendEvent(0, new Reading("a", 999 - index, PADDING)));
+    task.sendMark(0, 1);
+    task.runUntilIdle();
+
+    task.accessState("a", Optional.of(task.accessState("unused", Optional.empty())));
+
+    assertThat(task.chain.getRecordCounts()).containsExactly(new RecordCount("sort", "waiting", 0));
+    task.sendEvent(0, new Reading("a", 7, ""));
+    task.sendMark(0, Long.MAX_VALUE);
+    task.runUntilIdle();
+    assertThat(task.results).map(Reading::millis).containsExactly(0L, 7L);
+  }
+
+  @Test
+  void deletingAKeyRemovesAllOfItsWindows() {
+    EventTimeChain task =
+        new EventTimeChain(
+            "count", LIMIT_BYTES, flow -> flow.aggregateWindows("count", SECONDS, COUNTING));
+    IntStream.concat(IntStream.range(2, 42).map(index -> 2 * index), IntStream.of(0, 21))
+        .forEach(seconds -> task.sendEvent(0, new Reading("a", 1000L * seconds, "")));
+    task.sendMark(0, 1000);
+    task.runUntilIdle();
+    task.results.clear();
+
+    task.accessState("a", Optional.of(task.accessState("unused", Optional.empty())));
+
+    task.sendEvent(0, new Reading("a", 100_000, ""));
+    task.sendMark(0, Long.MAX_VALUE);
+    task.runUntilIdle();
+    assertThat(task.results).containsExactly(new Reading("a", 1, ""));
+  }
+
+  @Test
+  void aShorterHorizonAppliesToIdsFromBeforeTheFinalization() {
+    Function<Duration, EventTimeChain> createTask =
+        horizon ->
+            new EventTimeChain(
+                "unique",
+                LIMIT_BYTES,
+                flow -> flow.deduplicate("unique", Codecs.STRING, Reading::text, horizon));
+    EventTimeChain previous = createTask.apply(Duration.ofMillis(1000));
+    previous.formatLevel = FormatLevel.BASE;
+    IntStream.range(0, 1000)
+        .forEach(index -> previous.sendEvent(0, new Reading("k" + index, 0, "id")));
+    previous.sendMark(0, 1);
+    previous.runUntilIdle();
+    previous.formatLevel = FormatLevel.V3;
+    previous.runUntilIdle();
+    EventTimeChain task = createTask.apply(Duration.ofMillis(10));
+
+    task.importState(previous);
+
+    for (int index = 0; index < 1000; index++) {
+      task.sendEvent(0, new Reading("k" + index, 10, "id"));
+      task.sendEvent(0, new Reading("k" + index, 11, "id"));
+    }
+    task.sendMark(0, 12);
+    task.runUntilIdle();
+    assertThat(task.results).map(Reading::millis).hasSize(1000).containsOnly(11L);
+  }
+
+  @Test
   void anEditRaisesAProducersMarkButCannotLowerIt() {
     EventTimeChain task =
         new EventTimeChain("in-progress", LIMIT_BYTES, flow -> flow.sortByTime("sort"));
@@ -287,20 +360,10 @@ class EventTimeStateTest {
 
   /** Sorts readings, and emits their count in each second as a reading's time. */
   private static EventTimeChain createCountingTask() {
-    WindowAggregate<String, Reading, Long, Reading> counting =
-        new WindowAggregate<>(
-            Codecs.LONG,
-            0L,
-            (count, reading) -> count + 1,
-            READINGS,
-            (key, window, count) -> new Reading(key, count, ""));
     return new EventTimeChain(
         "sort",
         LIMIT_BYTES,
-        flow ->
-            flow.sortByTime("sort")
-                .aggregateWindows(
-                    "count", EventWindows.ofTumbling(Duration.ofSeconds(1)), counting));
+        flow -> flow.sortByTime("sort").aggregateWindows("count", SECONDS, COUNTING));
   }
 
   private static EventTimeChain createTaskWithDelayedEvents(int formatLevel) {

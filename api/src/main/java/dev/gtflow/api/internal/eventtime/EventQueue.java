@@ -137,6 +137,11 @@ final class EventQueue<T> {
     }
   }
 
+  /** Removes what {@link #exposeEvents} left, which an edit replaces too, and returns its count. */
+  long clearUnexposedEvents() {
+    return runs.clearRuns();
+  }
+
   long countExposedEvents() {
     return sorted.size() + unsorted.size() + heap.getSize();
   }

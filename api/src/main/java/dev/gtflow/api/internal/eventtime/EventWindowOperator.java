@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encodings;
+import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.Window;
 import dev.gtflow.api.library.WindowAggregate;
@@ -15,7 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Folds each event into its windows on arrival, so it stores accumulators and no events. */
-public final class EventWindowOperator<K, T, A, R> implements OneInputOperator<Event<T>> {
+public final class EventWindowOperator<K, T, A, R>
+    implements OneInputOperator<Event<T>>, StateEditHandler {
   private final KeyedContext<K> stage;
   private final Emitter<Event<R>> emitter;
   private final EventWindows windows;
@@ -78,6 +80,17 @@ public final class EventWindowOperator<K, T, A, R> implements OneInputOperator<E
           accumulator,
           result -> emitter.emit(new Event<>(window.endMillis() - 1, result)));
     }
+  }
+
+  @Override
+  public void exposeState() {
+    openWindows.exposeEvents();
+  }
+
+  @Override
+  public void editState(byte[] key, Runnable edit) {
+    openWindows.clearUnexposedEvents();
+    edit.run();
   }
 
   static <K, A, R> void emitResult(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.internal.operator.InternalStates;
+import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.library.Window;
 import dev.gtflow.api.library.WindowAggregate;
@@ -25,7 +26,8 @@ public final class OrderedOperators {
   /**
    * Emits an event unless one with its identifier was emitted at most {@code horizonMillis} before.
    */
-  public static final class Deduplicator<T, I> implements OneInputOperator<T>, StateEditHandler {
+  public static final class Deduplicator<T, I>
+      implements OneInputOperator<T>, StateEditHandler, RestoreHandler {
     private final KeyedContext<?> context;
     private final Emitter<T> emitter;
     private final Function<? super T, I> idSelector;
@@ -35,7 +37,10 @@ public final class OrderedOperators {
     private final MetricCounter droppedCount;
     private final InternalStates states;
 
-    /** The horizon that the times in {@link #expiries} include. An upgrade may set another. */
+    /**
+     * The horizon that the times in {@link #expiries} include. An upgrade may set another. It is
+     * complemented while they may also include a longer one.
+     */
     private final ValueState<Long> storedHorizon;
 
     public Deduplicator(
@@ -89,13 +94,24 @@ public final class OrderedOperators {
       }
     }
 
-    /** An earlier release stored no horizon, so its expiries are limited to the present one. */
+    @Override
+    public boolean needsUpdate(byte[] key) {
+      return states.mayWriteInternalState() && !expiries.isEmpty() && storedHorizon.get() == null;
+    }
+
+    /** Stores the horizon of an earlier release's ids before an upgrade can change it. */
+    @Override
+    public void updateRestoredKey() {
+      storedHorizon.set(~horizonMillis);
+    }
+
+    /** An earlier release may have shortened the horizon, so its expiries are limited once. */
     private void recordHorizon() {
-      if (storedHorizon.get() != null || !states.mayWriteInternalState()) {
+      if (storedHorizon.getOrDefault(-1L) >= 0 || !states.mayWriteInternalState()) {
         return;
       }
-      storedHorizon.set(horizonMillis);
-      long limitMillis = context.getCurrentTimeMillis() + horizonMillis + 1;
+      storedHorizon.set(getStoredHorizonMillis());
+      long limitMillis = context.getCurrentTimeMillis() + getStoredHorizonMillis() + 1;
       LongSummaryStatistics times = new LongSummaryStatistics();
       expiries.forEach(expiry -> times.accept(expiry.timeMillis()));
       for (long count = times.getMax() > limitMillis ? times.getCount() : 0; count > 0; count--) {
@@ -106,7 +122,8 @@ public final class OrderedOperators {
     }
 
     private long getStoredHorizonMillis() {
-      return storedHorizon.getOrDefault(horizonMillis);
+      long stored = storedHorizon.getOrDefault(horizonMillis);
+      return stored < 0 ? ~stored : stored;
     }
 
     private long getNextExpiryMillis() {

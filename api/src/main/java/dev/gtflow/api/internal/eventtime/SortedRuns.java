@@ -68,6 +68,15 @@ final class SortedRuns<T> {
     }
   }
 
+  /** Returns the number of events that it removes. */
+  long clearRuns() {
+    long eventCount = runs.stream().mapToLong(ListState::size).sum();
+    listRuns(/* isEmpty= */ false).forEach(index -> runs.get(index).clear());
+    layout.clear();
+    hasRuns.clear();
+    return eventCount;
+  }
+
   /**
    * Returns false if {@link #addEvents} may be called. Otherwise it merges events until {@code
    * continuesAfter} refuses.

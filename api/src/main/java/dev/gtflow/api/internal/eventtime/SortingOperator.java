@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Encodings;
+import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.MetricCounter;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * is complete. At one time, timers go first, then the second input, then the first.
  */
 public final class SortingOperator<K, A, B>
-    implements OneInputOperator<Event<A>>, TwoInputOperator<Event<A>, Event<B>>, StateEditHandler {
+    implements OneInputOperator<Event<A>>,
+        TwoInputOperator<Event<A>, Event<B>>,
+        StateEditHandler,
+        RestoreHandler {
   private record Input<T>(Codec<T> codec, EventQueue<T> queue, Consumer<T> consumer) {}
 
   private final KeyedContext<K> stage;
@@ -99,13 +103,31 @@ public final class SortingOperator<K, A, B>
 
   @Override
   public void editState(byte[] key, Runnable edit) {
-    long previousCount = countExposedEvents();
+    long previousCount =
+        countExposedEvents()
+            + first.queue.clearUnexposedEvents()
+            + (second == null ? 0 : second.queue.clearUnexposedEvents());
     if (operator instanceof StateEditHandler handler) {
       handler.editState(key, edit);
     } else {
       edit.run();
     }
     waitingCount.add(countExposedEvents() - previousCount);
+  }
+
+  @Override
+  public boolean mayNeedUpdates() {
+    return operator instanceof RestoreHandler;
+  }
+
+  @Override
+  public boolean needsUpdate(byte[] key) {
+    return ((RestoreHandler) operator).needsUpdate(key);
+  }
+
+  @Override
+  public void updateRestoredKey() {
+    ((RestoreHandler) operator).updateRestoredKey();
   }
 
   private long countExposedEvents() {
