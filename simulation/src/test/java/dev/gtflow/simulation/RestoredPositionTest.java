@@ -14,6 +14,7 @@ import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,23 @@ class RestoredPositionTest {
     assertThat(job.readLinesAfter(cursor)).containsExactly("after");
     assertThatThrownBy(() -> job.readLinesAfter(laterCursor))
         .hasMessageContaining("written after backup");
+  }
+
+  @Test
+  @KnownIssue(
+      title = "A second restore refuses a resume token that the first one created",
+      failurePattern = "the resume token is for source")
+  void aTokenThatARestoredJobCreatedAtTheCutContinuesInASecondRestore() {
+    replaceJob();
+    AsyncProducer producer =
+        job.openProducer(ProducerOptions.DEFAULT.withProducerId(tokenAtCut.producerId()));
+    producer.append(List.of(Bytes.encodeUtf8("before")));
+    job.awaitResult(producer.flush());
+    ResumeToken token = producer.getResumeToken();
+    replaceJob();
+    continueProducer(token);
+
+    assertThat(job.readLines()).containsExactly("before", "after");
   }
 
   @Test
