@@ -39,7 +39,7 @@ final class JobCommand {
   @Command(name = "list", description = "Prints each job's name, state and task count.")
   void listJobs(@Mixin ClientOptions client) throws IOException {
     TextTable table = new TextTable("JOB", "STATE", "TASKS", "STALL");
-    for (JobSummary job : client.callAdmin(AdminClient::getStatus).jobs()) {
+    for (JobSummary job : client.callAdmin(AdminClient::listJobs)) {
       table.addRow(
           job.name(), job.state(), job.tasks().size(), Objects.toString(job.stallCause(), ""));
     }

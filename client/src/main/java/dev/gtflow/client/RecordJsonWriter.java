@@ -1,5 +1,8 @@
 package dev.gtflow.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.gtflow.api.codec.Codecs;
@@ -8,11 +11,15 @@ import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Utf8;
+import dev.gtflow.protocol.wire.Bytes;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.List;
 
 /** Prints encoded records as JSON, from their schema alone. */
-final class RecordJsonWriter {
+public final class RecordJsonWriter {
   private interface ValueWriter {
     void writeValue(JsonGenerator generator) throws IOException;
   }
@@ -20,9 +27,23 @@ final class RecordJsonWriter {
   private final Decoder decoder = new Decoder();
   private final ValueWriter root;
   private boolean hasInvalidText;
+  private boolean keepsNegativeScales;
 
   RecordJsonWriter(Schema schema) {
     root = createWriter(schema, true);
+  }
+
+  /** Returns JSON that determines the bytes: a decimal with a negative scale gets an exponent. */
+  public static String formatExactly(Schema schema, Bytes record) {
+    RecordJsonWriter writer = new RecordJsonWriter(schema);
+    writer.keepsNegativeScales = true;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator = new JsonFactory().createGenerator(output)) {
+      writer.writeRecord(generator, record.array(), record.offset(), record.length());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toString(UTF_8);
   }
 
   void writeRecord(JsonGenerator generator, byte[] array, int offset, int length)
@@ -61,7 +82,7 @@ final class RecordJsonWriter {
       case RECORD -> createObjectWriter(schema, fields);
       case FLOAT -> generator -> generator.writeNumber(Codecs.FLOAT.read(decoder));
       case DECIMAL ->
-          generator -> generator.writeNumber(Codecs.DECIMAL.read(decoder).toPlainString());
+          generator -> generator.writeNumber(formatDecimal(Codecs.DECIMAL.read(decoder)));
       case INSTANT, DATE, DURATION, UUID ->
           generator ->
               generator.writeString(
@@ -88,6 +109,10 @@ final class RecordJsonWriter {
       }
       generator.writeEndObject();
     };
+  }
+
+  private String formatDecimal(BigDecimal value) {
+    return (keepsNegativeScales && value.scale() < 0) ? value.toString() : value.toPlainString();
   }
 
   private Text readText(boolean isWholeRecord) {

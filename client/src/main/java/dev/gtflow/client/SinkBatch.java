@@ -11,6 +11,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.evolution.SchemaHistory;
 import dev.gtflow.api.internal.evolution.SchemaResolver;
 import dev.gtflow.api.internal.evolution.ValueConverter;
 import dev.gtflow.protocol.wire.Bytes;
@@ -21,7 +22,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Consecutive committed records of one sink partition. The triple ({@code groupId}, {@code
@@ -29,7 +29,7 @@ import java.util.Map;
  *
  * @param records length-prefixed records, for a {@link RecordCursor}
  * @param schema the sink's current one, also for records from before a migration
- * @param formerNames the previous names of renamed fields and constants
+ * @param history the migrations that led to {@code schema}
  * @param legacyEndOffset the records before this offset are from release 0.1.0 or earlier
  */
 public record SinkBatch(
@@ -39,13 +39,13 @@ public record SinkBatch(
     int recordCount,
     Bytes records,
     Schema schema,
-    Map<String, String> formerNames,
+    SchemaHistory history,
     long legacyEndOffset) {
   private static final JsonFactory JSON = new JsonFactory();
 
   public SinkBatch(
       int groupId, int partition, long firstOffset, int recordCount, Bytes records, Schema schema) {
-    this(groupId, partition, firstOffset, recordCount, records, schema, Map.of());
+    this(groupId, partition, firstOffset, recordCount, records, schema, SchemaHistory.EMPTY);
   }
 
   SinkBatch(
@@ -55,8 +55,8 @@ public record SinkBatch(
       int recordCount,
       Bytes records,
       Schema schema,
-      Map<String, String> formerNames) {
-    this(groupId, partition, firstOffset, recordCount, records, schema, formerNames, 0);
+      SchemaHistory history) {
+    this(groupId, partition, firstOffset, recordCount, records, schema, history, 0);
   }
 
   /**
@@ -65,14 +65,14 @@ public record SinkBatch(
    */
   public <T> List<T> decode(Codec<T> codec) {
     if (!codec.getSchema().equals(schema)) {
-      SchemaResolver resolver = new SchemaResolver(new MigrationRules(formerNames, Map.of()));
+      SchemaResolver resolver = new SchemaResolver(MigrationRules.NONE);
       ValueConverter converter =
           resolver.resolveRecordForm(
               "the codec reads "
                   + codec.getSchema().describeStructure()
                   + ", but the sink has "
                   + schema.describeStructure(),
-              schema,
+              history.translateNames(schema, codec.getSchema()),
               codec.getSchema());
       return new SinkBatch(
               groupId,
@@ -148,7 +148,7 @@ public record SinkBatch(
         count,
         records.slice(0, length),
         schema,
-        formerNames,
+        history,
         legacyEndOffset);
   }
 
@@ -161,13 +161,13 @@ public record SinkBatch(
         recordCount - prefix.recordCount,
         records.slice(length, records.length() - length),
         schema,
-        formerNames,
+        history,
         legacyEndOffset);
   }
 
   SinkBatch withLegacyEndOffset(long offset) {
     return new SinkBatch(
-        groupId, partition, firstOffset, recordCount, records, schema, formerNames, offset);
+        groupId, partition, firstOffset, recordCount, records, schema, history, offset);
   }
 
   /**

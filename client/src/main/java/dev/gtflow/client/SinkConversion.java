@@ -2,6 +2,7 @@ package dev.gtflow.client;
 
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.evolution.SchemaHistory;
 import dev.gtflow.api.internal.evolution.SchemaResolver;
 import dev.gtflow.api.internal.evolution.ValueConverter;
 import dev.gtflow.api.internal.plan.JobEndpoints;
@@ -10,29 +11,30 @@ import dev.gtflow.protocol.read.SinkChunk;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.protocol.wire.WireWriter;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Gives the records of a sink's earlier generations its current schema. */
 public final class SinkConversion {
   private final NavigableMap<Integer, ValueConverter> convertersByFirstGroupId = new TreeMap<>();
-  private final Map<String, String> formerNames = new HashMap<>();
+  private final SchemaHistory history;
   private final Schema schema;
 
   /** Takes the changes of one sink, oldest first. */
   public SinkConversion(Schema schema, List<JobEndpoints.SchemaChange> changes) {
 
     this.schema = schema;
+    List<SchemaHistory.Step> steps = new ArrayList<>();
     for (JobEndpoints.SchemaChange change : changes) {
       MigrationRules rules = change.migration().rules();
       convertersByFirstGroupId.put(
           change.migration().firstGroupId(),
           new SchemaResolver(rules).resolveSinkRecords("the sink", change.from(), change.to()));
-      formerNames.putAll(rules.invertRenames());
+      steps.add(new SchemaHistory.Step(change.from(), change.to(), rules));
     }
+    history = new SchemaHistory(steps);
   }
 
   public SinkBatch createBatch(TaskId task, SinkChunk chunk) {
@@ -48,7 +50,7 @@ public final class SinkConversion {
         chunk.recordCount(),
         records,
         schema,
-        formerNames);
+        history);
   }
 
   static Bytes convertRecords(ValueConverter converter, Bytes records) {

@@ -67,6 +67,7 @@ public final class Node {
   private final StatusService statusService;
   private final AdminContext adminContext;
   private final AdminService adminService;
+  private final JobCodeCache codeCache;
   private Set<String> jobNames = Set.of();
 
   public Node(Environment environment, NodeSettings settings, ArtifactLoader artifactLoader) {
@@ -109,10 +110,11 @@ public final class Node {
     ArtifactClient artifacts = new ArtifactClient(services);
     JobBuilder builder = new JobBuilder(environment, artifactLoader);
     artifactHost = new ArtifactHost(services);
+    codeCache = new JobCodeCache(cluster, artifacts, builder);
     taskHost =
         new TaskHost(
             services,
-            new JobCodeCache(cluster, artifacts, builder),
+            codeCache,
             List.of(
                 new SourcePlugin(services, settings.source()),
                 new SinkPlugin(services, settings.sink()),
@@ -205,7 +207,7 @@ public final class Node {
   }
 
   public StateService createStateService() {
-    return new StateService(services);
+    return new StateService(services, codeCache, adminService::refreshView);
   }
 
   public Storage getStorage() {

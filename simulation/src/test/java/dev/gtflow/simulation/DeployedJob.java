@@ -86,6 +86,10 @@ final class DeployedJob {
     return admin.upgradeJob(NAME, JAR, new UpgradeOptions(parameters, Map.of(), false));
   }
 
+  CompletableFuture<Void> startUpgradeWithDataLoss(Map<String, String> parameters) {
+    return admin.upgradeJob(NAME, new UpgradeOptions(parameters, Map.of(), false).withDataLoss());
+  }
+
   CompletableFuture<Void> startRepartition(
       Optional<Integer> count, Map<String, Integer> stageCounts) {
     return admin.repartitionJob(NAME, count, stageCounts);

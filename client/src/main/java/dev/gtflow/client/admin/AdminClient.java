@@ -12,6 +12,7 @@ import dev.gtflow.protocol.admin.FindJob.JobVersion;
 import dev.gtflow.protocol.admin.FlushJob;
 import dev.gtflow.protocol.admin.GetNextJobId;
 import dev.gtflow.protocol.admin.GetStatus;
+import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.Operation;
 import dev.gtflow.protocol.admin.RepartitionJob;
 import dev.gtflow.protocol.admin.Retries;
@@ -72,6 +73,19 @@ public final class AdminClient {
                     .thenApply(requireConnected))
         .exceptionallyCompose(
             cause -> fallback.isDone() ? fallback : CompletableFuture.failedFuture(cause));
+  }
+
+  /** Fails without a controller, because a node's own list may be incomplete. */
+  public CompletableFuture<List<JobSummary>> listJobs() {
+    return getStatus()
+        .thenApply(
+            status -> {
+              if (!status.connected()) {
+                throw Retries.createUnavailable(
+                    "the jobs are unknown, because no server is in contact with a controller; a majority of the servers must run");
+              }
+              return status.jobs();
+            });
   }
 
   /** Has the cluster check and start the job in {@code jar}. Completes when every task runs. */

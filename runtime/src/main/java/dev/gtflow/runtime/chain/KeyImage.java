@@ -54,7 +54,8 @@ public final class KeyImage {
   }
 
   /** Runs between the chain's invocations. A failure changes nothing. */
-  public static Response accessImage(KeyedStore store, Stage stage, Request request) {
+  public static Response accessImage(
+      KeyedStore store, Stage stage, boolean hasTimerCallback, Request request) {
     if (!createSchema(stage).equals(request.schema())) {
       throw Retries.createUnavailable("an upgrade has changed stage \"" + stage.name() + "\"");
     }
@@ -78,6 +79,17 @@ public final class KeyImage {
               image ->
                   handler.editState(
                       request.key().toArray(), () -> writeImage(store, stage, states, image)));
+      if (request.replacement().isPresent() && !hasTimerCallback) {
+        store
+            .getAccessor(StateNames.ofTimers(stage))
+            .scanner()
+            .accept(
+                timer -> {
+                  throw new IllegalArgumentException(
+                      "the operator of stage \"%s\" has no onTimer, so its timer \"%s\" must be null"
+                          .formatted(stage.name(), DEFAULT_TIMER_NAME));
+                });
+      }
       Response response = new Response(readImage(store, stage, states));
       store.commitTransaction();
       return response;

@@ -20,6 +20,7 @@ import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.Operator;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.wire.Bytes;
@@ -42,6 +43,7 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,6 +169,15 @@ public final class OperatorChain {
   /** Merged channels share an input and a schema, but each has its sender's codec. */
   private Codec<Object> getCodec(Channel channel) {
     return job.getCode(channel.fromStage()).outputCodecs().get(channel.outputIndex());
+  }
+
+  /** Returns whether the operator of a stage overrides {@link Operator#onTimer}. */
+  public boolean hasTimerCallback(String stageName) {
+    return Stream.of(
+            Objects.requireNonNull(operatorsByStage.get(stageName)).getClass().getMethods())
+        .noneMatch(
+            method ->
+                method.getName().equals("onTimer") && method.getDeclaringClass() == Operator.class);
   }
 
   public long getProcessedRecordCount() {

@@ -18,6 +18,7 @@ import dev.gtflow.runtime.state.StateAccessor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -47,10 +48,30 @@ public final class StateMigration {
 
   private static final int KEYS_PER_SECTION = 16_384;
 
+  /** The states of built-in operators that a graph stored at format level 1 does not list. */
+  private static final List<StateSpec> UNLISTED_STATES =
+      List.of(
+          new StateSpec("dropped", StateSpec.Kind.RECORD_COUNT, List.of()),
+          new StateSpec("skipped", StateSpec.Kind.RECORD_COUNT, List.of()),
+          new StateSpec("late", StateSpec.Kind.RECORD_COUNT, List.of()),
+          new StateSpec("idle-timer", StateSpec.Kind.IDLE_TIMER, List.of()),
+          new StateSpec("state-expiry-timer", StateSpec.Kind.IDLE_TIMER, List.of()),
+          new StateSpec(
+              "history",
+              StateSpec.Kind.ROW,
+              List.of(
+                  new Schema(
+                      Schema.Kind.ENUM,
+                      "Field",
+                      List.of(),
+                      List.of("PREVIOUS_START_MILLIS", "RECORD_COUNT", "LATE_RUN_LENGTH")))));
+
   private final KeyedStore source;
   private final KeyedStore target;
   private final MigrationRules rules;
-  private final List<Runnable> copiers = new ArrayList<>();
+
+  /** Each copies one state of the selected key, and runs its argument after every entry. */
+  private final List<Consumer<Runnable>> copiers = new ArrayList<>();
 
   /** Declares the old states in the new store {@code source}, which can then be restored. */
   public StateMigration(
@@ -94,12 +115,24 @@ public final class StateMigration {
     for (int slot = source.selectNextKey(0); slot >= 0; slot = source.selectNextKey(slot + 1)) {
       byte[] key = source.copyCurrentKey();
       target.selectKey(key, 0, key.length);
-      copiers.forEach(Runnable::run);
-      if (++keyCount % KEYS_PER_SECTION == 0 || target.isCheckpointNeeded()) {
-        target.writeSection().onDurable().run();
-        memoryCheck.run();
+      Runnable limitChanges =
+          () -> {
+            if (target.isCheckpointNeeded()) {
+              discardChanges(memoryCheck);
+              target.selectKey(key, 0, key.length);
+            }
+          };
+      copiers.forEach(copier -> copier.accept(limitChanges));
+      if (++keyCount % KEYS_PER_SECTION == 0) {
+        discardChanges(memoryCheck);
       }
     }
+  }
+
+  /** A section holds all changes in one array, so it must not wait for the end of a large key. */
+  private void discardChanges(Runnable memoryCheck) {
+    target.writeSection().onDurable().run();
+    memoryCheck.run();
   }
 
   private static boolean hasState(Stage stage) {
@@ -121,6 +154,11 @@ public final class StateMigration {
         .flatMap(stage -> stage.states().stream())
         .filter(state -> oldStage.findState(state.name()).isEmpty())
         .forEach(states::add);
+    for (StateSpec unlisted : UNLISTED_STATES) {
+      if (states.stream().noneMatch(state -> state.name().equals(unlisted.name()))) {
+        declareState(StateNames.ofState(oldStage, unlisted.name()), unlisted);
+      }
+    }
     for (StateSpec state : states) {
       String oldName = StateNames.ofState(oldStage, state.name());
       declareState(oldName, state);
@@ -150,7 +188,14 @@ public final class StateMigration {
   private void addCopier(String oldName, String newName, UnaryOperator<List<Object>> converter) {
     StateAccessor from = source.getAccessor(oldName);
     StateAccessor to = target.getAccessor(newName);
-    copiers.add(() -> from.scanner().accept(entry -> to.adder().accept(converter.apply(entry))));
+    copiers.add(
+        afterEntry ->
+            from.scanner()
+                .accept(
+                    entry -> {
+                      to.adder().accept(converter.apply(entry));
+                      afterEntry.run();
+                    }));
   }
 
   private UnaryOperator<List<Object>> createConverter(

@@ -81,7 +81,7 @@ final class ChainDriver implements TaskComponent {
     this.loop = loop;
     this.memory = memory;
     this.ports = ports;
-    graph = spec.plan().graph();
+    graph = code.graph();
 
     int snapshotSliceBytes = spec.settings().checkpointLimits().maxEntryBytes() / 4;
     store =
@@ -121,7 +121,11 @@ final class ChainDriver implements TaskComponent {
 
   KeyImage.Response accessState(KeyImage.Request request, String jobName) {
     KeyImage.Response response =
-        KeyImage.accessImage(store, graph.getStage(request.stageName()), request);
+        KeyImage.accessImage(
+            store,
+            graph.getStage(request.stageName()),
+            chain.hasTimerCallback(request.stageName()),
+            request);
     if (request.replacement().isPresent()) {
       LOG.warn(
           "an administrator replaces the state of key 0x{} in stage {} of job {}",

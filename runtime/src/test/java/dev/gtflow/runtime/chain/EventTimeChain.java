@@ -133,6 +133,7 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
     return KeyImage.accessImage(
             store,
             stage,
+            /* hasTimerCallback= */ true,
             new KeyImage.Request(
                 new TaskId(0, 0, 0),
                 stageName,

@@ -2,11 +2,15 @@ package dev.gtflow.server.inspect;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.evolution.ScalarText;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Encodes JSON of the form that {@code read} prints. An omitted optional, list or map is empty. */
 final class JsonEncoder {
@@ -29,8 +33,12 @@ final class JsonEncoder {
       }
       case LIST -> {
         requireForm(value.isArray() || value.isMissingNode(), schema, value);
-        target.writeUnsigned(value.size());
-        value.forEach(element -> writeValue(parts.get(0), element, target));
+        if (schema.name().equals("set")) {
+          writeSet(parts.get(0), value, target);
+        } else {
+          target.writeUnsigned(value.size());
+          value.forEach(element -> writeValue(parts.get(0), element, target));
+        }
       }
       case MAP -> {
         requireForm(value.isArray() || value.isObject() || value.isMissingNode(), schema, value);
@@ -66,6 +74,23 @@ final class JsonEncoder {
         ScalarText.writeValue(schema, value.asText(), target);
       }
     }
+  }
+
+  /** Sorts the elements by their record form, as the codec of a set does. */
+  private static void writeSet(Schema elementSchema, JsonNode elements, Encoder target) {
+    Map<byte[], byte[]> fieldFormsByRecordForm = new TreeMap<>(Arrays::compareUnsigned);
+    for (JsonNode element : elements) {
+      Encoder encoder = new Encoder();
+      writeValue(elementSchema, element, encoder);
+      byte[] field = encoder.toByteArray();
+      fieldFormsByRecordForm.put(
+          elementSchema.isByteSequence()
+              ? Codecs.BYTES.read(new Decoder().reset(field, 0, field.length))
+              : field,
+          field);
+    }
+    target.writeUnsigned(fieldFormsByRecordForm.size());
+    fieldFormsByRecordForm.values().forEach(field -> target.writeRaw(field, 0, field.length));
   }
 
   private static void requireForm(boolean isValid, Schema schema, JsonNode value) {

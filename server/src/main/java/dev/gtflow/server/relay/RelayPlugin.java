@@ -13,6 +13,7 @@ import dev.gtflow.runtime.host.TaskRouter;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.source.HttpProducerTable;
 import dev.gtflow.runtime.source.SourceSettings;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.task.TaskComponent;
 import dev.gtflow.runtime.task.TaskContext;
 import java.util.LinkedHashMap;
@@ -86,11 +87,13 @@ public final class RelayPlugin implements TaskPlugin {
     Map<String, HttpProducerTable> tables = new LinkedHashMap<>();
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
+      String sectionSuffix =
+          JobDefinitions.decodeDefinition(context.getJob()).getRelaySectionSuffix(source.name());
       RequestHistory history = new RequestHistory();
       HttpProducerTable producers =
           new HttpProducerTable(
               context,
-              source.name(),
+              sectionSuffix,
               settings,
               metrics,
               archiveMemory.createShare(),
@@ -105,8 +108,8 @@ public final class RelayPlugin implements TaskPlugin {
               new LegacyRelayState(producers, history),
               transfers,
               memory.createShare());
-      context.addParticipant("relay-history/" + source.name(), history);
-      context.addParticipant("relay/" + source.name(), outbox);
+      context.addParticipant("relay-history/" + sectionSuffix, history);
+      context.addParticipant("relay/" + sectionSuffix, outbox);
       tables.put(source.name(), producers);
       buffers.put(
           source.name(),

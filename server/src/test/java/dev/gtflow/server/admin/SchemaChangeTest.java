@@ -250,6 +250,30 @@ class SchemaChangeTest {
   }
 
   @Test
+  void decodesWithTheClassOfEveryVersion() {
+    V2.Invoice second = new V2.Invoice(100, 120, V2.Status.PAID, Optional.of(15L));
+    V3.Invoice third = new V3.Invoice(V2.Status.PAID, 100, 120, Optional.of(15L));
+    deployJob(createSinkJob(V1.Invoice.class, INVOICE));
+    upgradeJob(
+        createSinkJob(V2.Invoice.class, second),
+        Map.of(
+            "Status.VOID",
+            "PAID",
+            "Invoice.net",
+            "gross",
+            "Invoice.gross",
+            "net",
+            "Invoice.discount",
+            "rebate"));
+    upgradeJob(createSinkJob(V3.Invoice.class, third), Map.of("Invoice.rebate", "rebateCents"));
+    sendLine();
+
+    assertThat(cluster.readSink("out", V1.Invoice.class)).containsExactly(INVOICE, INVOICE);
+    assertThat(cluster.readSink("out", V2.Invoice.class)).containsExactly(second, second);
+    assertThat(cluster.readSink("out", V3.Invoice.class)).containsExactly(third, third);
+  }
+
+  @Test
   void salvageConvertsOldRecords() throws IOException {
     record Reordered(
         V1.Status status, long gross, long net, Optional<Long> discount, List<String> notes) {}

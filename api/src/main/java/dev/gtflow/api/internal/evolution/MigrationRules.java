@@ -26,15 +26,4 @@ public record MigrationRules(Map<String, String> renames, Map<String, String> de
   public String mapStateName(String oldStageName, String oldName) {
     return renames.getOrDefault(oldStageName + "/" + oldName, oldName);
   }
-
-  /** Returns the renames of fields and constants that lead back to the old schemas. */
-  public Map<String, String> invertRenames() {
-    Map<String, String> inverse = new TreeMap<>();
-    renames.forEach(
-        (subject, newName) -> {
-          int nameStart = subject.lastIndexOf('.') + 1;
-          inverse.put(subject.substring(0, nameStart) + newName, subject.substring(nameStart));
-        });
-    return inverse;
-  }
 }

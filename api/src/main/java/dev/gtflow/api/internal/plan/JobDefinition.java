@@ -1,6 +1,8 @@
 package dev.gtflow.api.internal.plan;
 
 import dev.gtflow.api.internal.graph.Since;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.graph.StageKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -84,6 +86,27 @@ public record JobDefinition(
                 groupId < migration.firstGroupId() && migration.removedEndpoints().contains(name));
   }
 
+  /** Returns the sources that {@code newPlan} adds under the name of a removed source or sink. */
+  public List<String> listReaddedSources(ExecutionPlan newPlan) {
+    return newPlan.graph().stages().stream()
+        .filter(stage -> stage.kind() == StageKind.SOURCE)
+        .map(Stage::name)
+        .filter(name -> plan.graph().findStage(name).isEmpty() && isRemovedEndpoint(name, -1))
+        .toList();
+  }
+
+  /**
+   * Names a source in the relays' checkpoints. Relays outlive migrations, so their logs may still
+   * hold the positions of a removed source with the same name.
+   */
+  public String getRelaySectionSuffix(String sourceName) {
+    return migrations.stream()
+        .filter(migration -> migration.readdedSources().contains(sourceName))
+        .reduce((earlier, later) -> later)
+        .map(removal -> sourceName + "/" + removal.firstGroupId())
+        .orElse(sourceName);
+  }
+
   /** Returns whether the unfinished change moves the state to new tasks. */
   public boolean isReplacingTasks() {
     return reconfiguration.orElseThrow().plan().findChain(plan.chains().get(0).groupId()).isEmpty();
@@ -148,7 +171,10 @@ public record JobDefinition(
         retiredPlans,
         Optional.of(change),
         origins,
-        migrations,
+        // Stored with the start of the change, so that importing relays use the final names.
+        migrations.stream()
+            .map(migration -> migration.recordAddedSources(listReaddedSources(change.plan())))
+            .toList(),
         sinkClock);
   }
 

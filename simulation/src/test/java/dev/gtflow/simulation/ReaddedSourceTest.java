@@ -1,0 +1,70 @@
+package dev.gtflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.server.relay.NumberedRecords;
+import dev.gtflow.server.relay.RelayClient;
+import dev.gtflow.simulator.Simulator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ReaddedSourceTest {
+  private final Simulator simulator = new Simulator(1);
+  private final DeployedJob job =
+      new DeployedJob(
+          simulator,
+          (pipeline, parameters) -> {
+            String name = parameters.getString("source", "in");
+            pipeline.readLines(name).writeTo(name + "-out", Guarantee.unordered().exactlyOnce());
+          },
+          new DeployOptions(Map.of(), Optional.of(2), Map.of(), true, Map.of()));
+
+  @Test
+  void readdedSourceOfAStoppedJobForgetsItsHttpPositions() {
+    for (int round = 0; round < 3; round++) {
+      waitFor(postLines("gateway", 0, "a\nb"));
+      waitFor(job.startChange(ChangeJob.Action.STOP));
+      waitFor(job.startChange(ChangeJob.Action.RESUME));
+      waitFor(postLines("gateway", 0, "a\nb"));
+      job.flushChannels();
+
+      assertThat(job.readSink("in-out", Codecs.STRING)).containsExactlyInAnyOrder("a", "b");
+
+      waitFor(job.startChange(ChangeJob.Action.STOP));
+      waitFor(job.startUpgradeWithDataLoss(Map.of("source", "other")));
+      waitFor(job.startUpgradeWithDataLoss(Map.of("source", "in")));
+      waitFor(job.startChange(ChangeJob.Action.RESUME));
+    }
+  }
+
+  private void waitFor(CompletableFuture<?> operation) {
+    simulator.await(operation, DeployedJob.TIMEOUT);
+  }
+
+  private CompletableFuture<Long> postLines(String producerId, long sequence, String text) {
+    WireWriter body = new WireWriter();
+    text.lines().forEach(body::writeString);
+    return job.getCluster()
+        .getNodes()
+        .get(0)
+        .getNode()
+        .getConnection()
+        .watchRoutes("job")
+        .whenResolved()
+        .thenCompose(
+            routes ->
+                RelayClient.submitRecords(
+                    routes,
+                    routes.getSource("in"),
+                    producerId,
+                    new NumberedRecords(sequence, (int) text.lines().count(), body.toBytes()),
+                    /* isReplay= */ false));
+  }
+}
