@@ -14,3 +14,6 @@ level 3. For a backup of level 2, the restore takes the latest stored commit tim
 by the time for which the job had been idle. After `--stopped`, no record expires until the first `job resume`.
 
 **Test.** `RestoredRetentionTest`.
+
+The first version of the fix added the offset when it read a time, but not when it dated a commit. An independent model tester of the fix showed that a
+restored job then deleted new records unread. `RestoredRetentionTest` now also sends a record after each restore.

@@ -51,6 +51,14 @@ class RestoredRetentionTest {
     assertThat(restored.readLinesAfter(restored.findCursor(timeMillis))).containsExactly("newer");
     simulator.runFor(RETENTION.minusSeconds(30));
     assertThat(restored.readLines()).containsExactly("newer");
+
+    long sendMillis = simulator.getWallClockMillis() + step.toMillis();
+    restored.sendLines(List.of("added"));
+    simulator.runFor(RETENTION.minusSeconds(20));
+    assertThat(restored.readLines()).containsExactly("added");
+    assertThat(restored.readLinesAfter(restored.findCursor(sendMillis))).containsExactly("added");
+    simulator.runFor(Duration.ofSeconds(40));
+    assertThat(restored.readLines()).isEmpty();
   }
 
   @Test

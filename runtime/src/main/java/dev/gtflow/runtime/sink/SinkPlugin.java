@@ -222,9 +222,13 @@ public final class SinkPlugin implements TaskPlugin {
                 context.getJob().name(),
                 "sink",
                 sinkName);
+    // The offset changes only while a restored job is stopped, and resuming takes a new epoch.
+    long offsetMillis =
+        JobDefinitions.decodeDefinition(context.getJob()).sinkClock().offsetMillis();
     SinkHistory history =
         new SinkHistory(
-            services.clock()::getSteadyMillis, services.environment().createRandom().nextInt());
+            () -> services.clock().getSteadyMillis() + offsetMillis,
+            services.environment().createRandom().nextInt());
     SinkPartition partition =
         new SinkPartition(
             context.isRetired() ? () -> settings : memory.addPartition(context.getJob().id()),
