@@ -15,6 +15,7 @@ import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.FormatVersions;
 import dev.gtflow.runtime.host.TaskHost;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
@@ -142,7 +143,13 @@ public final class Node {
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);
     adminService = new AdminService(adminContext, taskHost);
     cluster.addListener(this::removeMetricsOfDeletedJobs);
-    cluster.addListener(() -> FormatLevel.raiseWriteLevel(cluster.getFeatureLevel()));
+    cluster.addListener(
+        () ->
+            FormatVersions.requireVersion(
+                "the data of this cluster, whose upgrade was finalized",
+                cluster.getFeatureLevel(),
+                FormatLevel.BASE,
+                FormatLevel.CURRENT));
     metrics.gauge(
         "gtflow_format_level",
         "The highest format level of this node's release.",
@@ -150,7 +157,7 @@ public final class Node {
     metrics.gauge(
         "gtflow_feature_level",
         "The format level that this node writes.",
-        FormatLevel::getWriteLevel);
+        cluster::getFeatureLevel);
   }
 
   /** Joins the cluster. Completes once the node is registered and serves clients. */

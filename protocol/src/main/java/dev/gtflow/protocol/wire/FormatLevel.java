@@ -1,7 +1,5 @@
 package dev.gtflow.protocol.wire;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 /**
  * The revisions of all records that have a {@link WireFormat}. A release that adds components
  * raises the level once. The reader of a stored format maps that format's version to a level.
@@ -20,19 +18,5 @@ public final class FormatLevel {
   /** The level of handshakes, of clients' messages, and of stored formats that name no level. */
   public static final int BASE = V2;
 
-  private static final AtomicInteger WRITE_LEVEL = new AtomicInteger(BASE);
-
   private FormatLevel() {}
-
-  /** Returns the highest level that every node of this process's cluster is known to read. */
-  public static int getWriteLevel() {
-    return WRITE_LEVEL.get();
-  }
-
-  /** Adopts the cluster's committed feature level, or throws if this release is too old for it. */
-  public static void raiseWriteLevel(int featureLevel) {
-    FormatVersions.requireVersion(
-        "the data of this cluster, whose upgrade was finalized", featureLevel, BASE, CURRENT);
-    WRITE_LEVEL.accumulateAndGet(featureLevel, Math::max);
-  }
 }
