@@ -17,6 +17,12 @@
       <artifactId>gtflow-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.gtflow</groupId>
+      <artifactId>gtflow-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <profiles>

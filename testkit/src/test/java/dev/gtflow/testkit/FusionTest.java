@@ -18,6 +18,7 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.testkit.TestJobs.Item;
+import dev.gtflow.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -98,6 +99,28 @@ class FusionTest {
     assertThatThrownBy(() -> sendValues(tester, LongStream.range(0, 20).toArray()))
         .hasMessageStartingWith("stage \"commit\" threw")
         .hasMessageContaining("key a does not belong to partition");
+  }
+
+  @Test
+  @KnownIssue(
+      title = "A respelled key before deduplicate suspends an unfused job",
+      failurePattern = "does not belong to partition")
+  void aKeyThatChangesOneToOnePassesAnUnfusedArrivalOrder() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("in", KEY, ',', 0)
+                .map("parse", ITEMS.codec(), line -> new Item("truck-" + line, 1))
+                .keyBy(KEY, Item::key)
+                .commitArrivalOrder("commit")
+                .deduplicate("forward", Item::value)
+                .writeTo("out", BY_KEY);
+    JobTester tester = new JobTester(Jobs.build(job, Map.of()), PlanOptions.of(3, false), 0);
+
+    LongStream.range(0, 20).forEach(index -> tester.sendLines("in", Long.toString(index)));
+    tester.flush();
+
+    assertThat(tester.readSink("out", Item.class)).hasSize(20);
   }
 
   @Test
