@@ -7,7 +7,7 @@
 **Cause.** The columns' checks were loaded once for each connection.
 
 **Fix.** Each commit compares a digest of the columns and their nested attributes, and a difference maps the table again. It costs
-a catalog query in each commit. With a default isolation level above read committed, one commit that waits for the `ALTER` may
-still see the old catalog; that was not tested.
+a catalog query in each commit. A digest of names and types alone failed under repeatable read, where a
+commit that waits for the `ALTER` sees the old catalog rows, so it includes their `xmax`.
 
 **Test.** `ValueCheckTest.insertsNothingAfterAColumnHasChanged`.

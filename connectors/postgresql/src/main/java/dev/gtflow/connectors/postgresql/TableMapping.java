@@ -39,14 +39,17 @@ final class TableMapping {
       WHERE (relpersistence <> 'p' OR relkind = 'f') AND oid = ANY (ARRAY(TABLE target))\
       """;
 
-  /** Selects a digest of the names and types of a table's columns and their nested attributes. */
+  /**
+   * Selects a digest of the names and types of a table's columns and their nested attributes. With
+   * xmax, it also differs in a snapshot that precedes their change.
+   */
   static final String COLUMN_DIGEST_QUERY =
       """
       WITH RECURSIVE used_type(id, definition) AS (
         SELECT reltype, '' COLLATE "C" FROM pg_class WHERE oid = to_regclass(?)
         UNION SELECT part.* FROM used_type, LATERAL (
           SELECT greatest(typbasetype, typelem), '' FROM pg_type WHERE oid = id
-          UNION ALL SELECT atttypid, concat_ws(' ', id, attname, atttypid, atttypmod) FROM pg_attribute
+          UNION ALL SELECT atttypid, concat_ws(' ', id, attname, atttypid, atttypmod, xmax) FROM pg_attribute
           WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = id) AND attnum > 0) AS part)
       SELECT encode(sha256(textsend(string_agg(definition, ',' ORDER BY definition))), 'hex') FROM used_type\
       """;
@@ -109,6 +112,8 @@ final class TableMapping {
     }
     // The digest is read first, so that a concurrent change of the columns fails the commit.
     String columnDigest = database.executeStatement(COLUMN_DIGEST_QUERY, table).get(0).get(0);
+    // This waits for an ALTER TABLE whose xmax is already in the digest, and needs no privilege.
+    database.executeStatement("SELECT pg_relation_size(to_regclass(?))", table);
     Map<String, ColumnType> columnTypes = listColumns(database, table);
     List<String> columnNames = matchColumns(table, columnTypes.keySet(), fields, formerNames);
     Map<String, ValueCheck> checks = ValueCheck.loadChecks(database, table, "", allowsRounding);

@@ -324,6 +324,28 @@ class PostgresqlConnectorTest extends PostgresqlTestBase {
   }
 
   @Test
+  void detectsAColumnChangeThatItsSnapshotPrecedes() throws Exception {
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties());
+        Connection owner = Database.openConnection(server.getUrl(), new Properties())) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      SinkCommand.Transaction transaction =
+          prepareTransaction(connection, "isolated", false, Codecs.DOUBLE, List.of(0.004));
+      owner.setAutoCommit(false);
+      new Database(owner).executeStatement("ALTER TABLE isolated ALTER value TYPE numeric(12, 2)");
+      Future<?> commit =
+          startThread(
+              () -> {
+                waitForRow("SELECT 1 FROM pg_locks WHERE NOT granted");
+                owner.commit();
+                return null;
+              });
+
+      assertThatThrownBy(transaction::commit).hasMessageContaining("columns of table");
+      commit.get();
+    }
+  }
+
+  @Test
   void refusesASearchPathThatHidesTheSavedPositions() throws SQLException {
     try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
       Database database = new Database(connection);

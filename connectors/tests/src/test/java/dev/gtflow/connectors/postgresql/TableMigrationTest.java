@@ -3,8 +3,17 @@ package dev.gtflow.connectors.postgresql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.evolution.SchemaHistory;
+import dev.gtflow.api.internal.plan.JobEndpoints;
+import dev.gtflow.api.internal.plan.Migration;
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.client.SinkConversion;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.read.SinkChunk;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -20,7 +29,13 @@ import org.junit.jupiter.api.condition.EnabledIf;
 class TableMigrationTest extends PostgresqlTestBase {
   record Original(int count, int rate, int discount, int total, int removed) {}
 
+  record Renamed(int count, int rate, int discount, int sum, int removed) {}
+
   record Migrated(long count, double rate, Optional<Integer> discount, int amount) {}
+
+  record Charge(int total) {}
+
+  record Payment(int amount) {}
 
   @Test
   void continuesInTheTableThatItCreated() throws SQLException {
@@ -30,12 +45,23 @@ class TableMigrationTest extends PostgresqlTestBase {
                 Codecs.ofRecord(Migrated.class),
                 List.of(new Migrated(5_000_000_000L, 2.5, Optional.empty(), 6)))
             .get(0);
-    Map<String, String> formerNames = Map.of("Migrated.amount", "sum", "Migrated.sum", "total");
+    Schema renamed = Codecs.ofRecord(Renamed.class).getSchema();
+    SchemaHistory history =
+        new SchemaHistory(
+            List.of(
+                new SchemaHistory.Step(
+                    Codecs.ofRecord(Original.class).getSchema(),
+                    renamed,
+                    new MigrationRules(Map.of("Original.total", "sum"), Map.of())),
+                new SchemaHistory.Step(
+                    renamed,
+                    batch.schema(),
+                    new MigrationRules(Map.of("Migrated.sum", "amount"), Map.of()))));
 
     try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
       openWriter(connection, "charges", Set.of())
           .prepareTransaction(
-              List.of(new SinkBatch(0, 0, 0, 1, batch.records(), batch.schema(), formerNames, 0)),
+              List.of(new SinkBatch(0, 0, 0, 1, batch.records(), batch.schema(), history, 0)),
               CURSOR)
           .commit();
     }
@@ -43,6 +69,32 @@ class TableMigrationTest extends PostgresqlTestBase {
     assertThat(server.executeStatement("TABLE charges ORDER BY count"))
         .containsExactly(
             List.of("1", "2", "3", "4", "5"), Arrays.asList("5000000000", "2.5", null, "6", null));
+  }
+
+  @Test
+  void continuesAfterARenameOfAClassAndItsField() throws SQLException {
+    Codec<Charge> oldCodec = Codecs.ofRecord(Charge.class);
+    writeRecord("payments", false, oldCodec, new Charge(1));
+    SinkBatch encoded =
+        createBatches(Codecs.ofRecord(Payment.class), List.of(new Payment(2))).get(0);
+    Migration migration =
+        new Migration(1, new MigrationRules(Map.of("Charge.total", "amount"), Map.of()), List.of());
+    SinkBatch batch =
+        new SinkConversion(
+                encoded.schema(),
+                List.of(
+                    new JobEndpoints.SchemaChange(
+                        "sink", migration, oldCodec.getSchema(), encoded.schema())))
+            .createBatch(new TaskId(1, 1, 0), new SinkChunk(0, 1, encoded.records()));
+
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
+      openWriter(connection, "payments", Set.of())
+          .prepareTransaction(List.of(batch), CURSOR)
+          .commit();
+    }
+
+    assertThat(server.executeStatement("TABLE payments"))
+        .containsExactly(List.of("1"), List.of("2"));
   }
 
   @Test
