@@ -100,6 +100,17 @@ public final class GtflowClient implements AutoCloseable {
             CompletableFuture.completedFuture(routes.getClusterId() + "/" + routes.getJobId()));
   }
 
+  /** Like {@link #identifyJob}, for each job from whose backup this one descends. */
+  public List<String> identifyOrigins(String jobName) {
+    return callWithRoutes(
+        jobName,
+        routes ->
+            CompletableFuture.completedFuture(
+                routes.getOrigins().stream()
+                    .map(origin -> origin.clusterId() + "/" + origin.jobId())
+                    .toList()));
+  }
+
   /** Makes a source refuse a producer id from now on. Needs an administration token. */
   public void retireProducer(String jobName, String sourceName, String producerId) {
     retireProducers(jobName, sourceName, List.of(producerId));

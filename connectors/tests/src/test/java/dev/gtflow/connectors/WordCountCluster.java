@@ -81,7 +81,14 @@ public final class WordCountCluster implements AutoCloseable {
   }
 
   public void flushJob() {
-    assertThat(Main.createCommandLine().execute("flush", "words", getConfigOption())).isZero();
+    executeCommand("flush", "words");
+  }
+
+  /** Runs a gtflow command in this process. */
+  public void executeCommand(String... arguments) {
+    String[] allArguments =
+        Stream.concat(Stream.of(arguments), Stream.of(getConfigOption())).toArray(String[]::new);
+    assertThat(Main.createCommandLine().execute(allArguments)).isZero();
   }
 
   public GtflowClient connectClient() throws IOException {
@@ -108,7 +115,7 @@ public final class WordCountCluster implements AutoCloseable {
     cluster.close();
   }
 
-  private String getConfigOption() {
+  public String getConfigOption() {
     return "--config=" + cluster.getClientConfigFile();
   }
 }

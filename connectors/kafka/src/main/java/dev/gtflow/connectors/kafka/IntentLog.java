@@ -52,6 +52,14 @@ final class IntentLog {
     intentsBySlot.values().removeIf(intent -> intent.getLastOffset() < offset);
   }
 
+  /** Drops the stored entries from {@code offset} on, and every unresolved one. */
+  void truncateEntries(long offset) {
+    List<SendIntent.Entry> retained =
+        listEntries(true, 0).stream().filter(entry -> entry.offset() < offset).toList();
+    intentsBySlot.clear();
+    addEntries(true, retained);
+  }
+
   void removeUnresolvedIntents() {
     intentsBySlot.values().removeIf(intent -> !intent.isStored());
   }

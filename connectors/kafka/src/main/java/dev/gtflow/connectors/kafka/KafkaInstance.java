@@ -1,18 +1,23 @@
 package dev.gtflow.connectors.kafka;
 
+import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
+import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
+
 import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.connectors.common.ConnectorException.Kind;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.IsolationLevel;
@@ -56,18 +61,37 @@ final class KafkaInstance {
   }
 
   void runSession(KafkaOptions options, String connectorName, SessionBody body) throws IOException {
+    runSession(options, connectorName, (topic, state) -> {}, body);
+  }
+
+  /**
+   * Runs {@code stateCheck} before fencing older instances, so that a start that is refused does
+   * not end a running connector.
+   */
+  void runSession(
+      KafkaOptions options,
+      String connectorName,
+      BiConsumer<TopicDescription, Map<String, String>> stateCheck,
+      SessionBody body)
+      throws IOException {
     TopicPartition statePartition = new TopicPartition("gtflow-connector-" + connectorName, 0);
     KafkaProducer<String, byte[]> producer = null;
     try (Admin admin = createAdmin(options)) {
       KafkaTopics topics = new KafkaTopics(admin);
-      TopicDescription topic = topics.prepareTopics(options.getTopic(), statePartition.topic());
+      TopicDescription topic =
+          topics.prepareTopics(options.getTopic(), statePartition.topic(), hasClaimedOwnership);
       if (hasClaimedOwnership) {
         requireOwnership(
-            readState(options, statePartition, IsolationLevel.READ_UNCOMMITTED), connectorName);
+            readState(options, statePartition, READ_UNCOMMITTED, READ_UNCOMMITTED), connectorName);
+      } else {
+        stateCheck.accept(
+            topic, readState(options, statePartition, READ_COMMITTED, READ_COMMITTED));
       }
       producer = options.createProducer(statePartition.topic());
       producer.initTransactions();
-      Map<String, String> state = readState(options, statePartition, IsolationLevel.READ_COMMITTED);
+      // The last stable offset precedes a committed transaction until its marker has been written.
+      Map<String, String> state =
+          readState(options, statePartition, READ_COMMITTED, READ_UNCOMMITTED);
       if (hasClaimedOwnership) {
         // A newer instance may have started since the first check. It reconnects by itself.
         requireOwnership(state, connectorName);
@@ -100,24 +124,25 @@ final class KafkaInstance {
     }
   }
 
-  // The end is the high watermark, because the last stable offset precedes a committed transaction
-  // until its marker has been written.
+  /** Returns the entries in the order of their last change. */
   private static Map<String, String> readState(
-      KafkaOptions options, TopicPartition partition, IsolationLevel isolation) throws IOException {
-    try (KafkaConsumer<String, byte[]> uncommitted =
-            options.createConsumer(IsolationLevel.READ_UNCOMMITTED);
-        KafkaConsumer<String, byte[]> consumer = options.createConsumer(isolation)) {
-      long endOffset =
-          Objects.requireNonNull(uncommitted.endOffsets(List.of(partition)).get(partition));
+      KafkaOptions options,
+      TopicPartition partition,
+      IsolationLevel isolation,
+      IsolationLevel endIsolation)
+      throws IOException {
+    long endOffset =
+        Objects.requireNonNull(
+            options.fetchEndOffsets(List.of(partition), endIsolation).get(partition));
+    try (KafkaConsumer<String, byte[]> consumer = options.createConsumer(isolation)) {
       consumer.assign(List.of(partition));
       consumer.seekToBeginning(List.of(partition));
-      Map<String, String> state = new HashMap<>();
+      Map<String, String> state = new LinkedHashMap<>();
       while (consumer.position(partition) < endOffset) {
-        consumer
-            .poll(POLL_TIMEOUT)
-            .forEach(
-                record ->
-                    state.put(record.key(), new String(record.value(), StandardCharsets.UTF_8)));
+        for (ConsumerRecord<String, byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+          state.remove(record.key());
+          state.put(record.key(), new String(record.value(), StandardCharsets.UTF_8));
+        }
       }
       return state;
     }

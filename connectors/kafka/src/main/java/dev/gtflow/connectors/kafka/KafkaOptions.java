@@ -3,12 +3,14 @@ package dev.gtflow.connectors.kafka;
 import dev.gtflow.connectors.common.ConnectorCommand;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -86,6 +88,14 @@ final class KafkaOptions {
                 "false")),
         new StringDeserializer(),
         new ByteArrayDeserializer());
+  }
+
+  /** Returns high watermarks, or for {@code READ_COMMITTED} the starts of open transactions. */
+  Map<TopicPartition, Long> fetchEndOffsets(
+      List<TopicPartition> partitions, IsolationLevel isolation) throws IOException {
+    try (KafkaConsumer<String, byte[]> consumer = createConsumer(isolation)) {
+      return consumer.endOffsets(partitions);
+    }
   }
 
   /** The user's file overrides {@code defaults}, but not what exactly-once delivery requires. */

@@ -2,10 +2,12 @@ package dev.gtflow.connectors.kafka;
 
 import dev.gtflow.connectors.common.ConnectorException;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -16,11 +18,15 @@ import org.apache.kafka.common.TopicPartition;
  * unlike a consumer group's offsets has neither a size limit of a few kilobytes nor an expiry.
  */
 final class KafkaSession {
+  private static final String HEARTBEAT_KEY = "heartbeat";
+  private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   private final KafkaProducer<String, byte[]> producer;
   private final KafkaTopics topics;
   private final TopicPartition statePartition;
   private final TopicDescription topic;
   private final Map<String, String> state;
+  private long lastCommitNanos = System.nanoTime();
 
   KafkaSession(
       KafkaProducer<String, byte[]> producer,
@@ -51,6 +57,18 @@ final class KafkaSession {
     return Optional.ofNullable(state.get(key));
   }
 
+  /** Returns the entries, ordered by their last change before this session. */
+  Map<String, String> getState() {
+    return Collections.unmodifiableMap(state);
+  }
+
+  /** Only a commit tells an idle instance that a newer one has fenced it. */
+  void commitHeartbeatIfDue() {
+    if (System.nanoTime() - lastCommitNanos >= HEARTBEAT_INTERVAL_NANOS) {
+      commitRecords(List.of(), Map.of(HEARTBEAT_KEY, ""));
+    }
+  }
+
   /** Commits the state entries that have changed, if there are any. */
   void commitState(Map<String, String> entries) {
     Map<String, String> changes = new HashMap<>(entries);
@@ -79,5 +97,6 @@ final class KafkaSession {
     // Throws if any of the sends failed.
     producer.commitTransaction();
     state.putAll(entries);
+    lastCommitNanos = System.nanoTime();
   }
 }

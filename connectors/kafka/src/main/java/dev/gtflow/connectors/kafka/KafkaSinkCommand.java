@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -50,17 +51,27 @@ final class KafkaSinkCommand extends SinkCommand {
 
   @Override
   protected void copyRecords(GtflowClient client) throws IOException {
-    instance.runSession(kafka, connectorName, session -> writeTopic(client, session));
+    instance.runSession(
+        kafka,
+        connectorName,
+        (topic, state) -> checkStart(client, findPosition(state), formatTarget(topic)),
+        session -> writeTopic(client, session));
+  }
+
+  private static Optional<SinkPosition> findPosition(Map<String, String> state) {
+    return Optional.ofNullable(state.get(CURSOR_KEY)).map(SinkPosition::decode);
+  }
+
+  private static String formatTarget(TopicDescription topic) {
+    return topic.name() + ":" + topic.topicId();
   }
 
   private void writeTopic(GtflowClient client, KafkaSession session) {
-    String target = session.getTopic().name() + ":" + session.getTopic().topicId();
+    String target = formatTarget(session.getTopic());
     copyTransactions(
         client,
-        session
-            .findState(CURSOR_KEY)
-            .map(saved -> checkPosition(SinkPosition.decode(saved), target)),
-        () -> {},
+        findPosition(session.getState()).map(saved -> checkPosition(saved, target)),
+        session::commitHeartbeatIfDue,
         (batches, cursor) -> {
           List<ProducerRecord<String, byte[]>> records =
               batches.stream().flatMap(batch -> convertBatch(batch, session.getTopic())).toList();

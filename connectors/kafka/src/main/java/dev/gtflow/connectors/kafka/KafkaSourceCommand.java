@@ -9,12 +9,17 @@ import dev.gtflow.connectors.common.ConnectorCommand;
 import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.RecordCursor;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -23,6 +28,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,6 +44,9 @@ final class KafkaSourceCommand extends ConnectorCommand {
 
   /** Each poll with records costs a Kafka transaction. */
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(25);
+
+  /** Each unacknowledged record takes about 60 bytes outside its producer's buffer. */
+  private static final long MAX_PENDING_RECORD_COUNT = Runtime.getRuntime().maxMemory() / 512;
 
   private final KafkaInstance instance = new KafkaInstance();
   private final Map<TopicPartition, PartitionForwarder> forwarders = new HashMap<>();
@@ -61,31 +70,69 @@ final class KafkaSourceCommand extends ConnectorCommand {
           "Continues where Kafka truncated a log whose lost records the job has, instead of stopping.")
   private boolean acceptsTruncation;
 
+  @Option(
+      names = "--skip-oversized",
+      description = "Reports and omits each value above 1 MiB, instead of stopping.")
+  private boolean skipsOversizedRecords;
+
+  @Option(
+      names = "--continue-from",
+      paramLabel = "NAME",
+      description =
+          "For a new --name: the connector whose records the job has, which are not sent again. Default: the one that fed a restored job before its backup.")
+  private @Nullable String previousName;
+
   @Override
   protected void copyRecords(GtflowClient client) throws IOException {
-    instance.runSession(kafka, connectorName, session -> readTopic(client, session));
+    SourceHistory history = new SourceHistory(client, jobName, sourceName, connectorName);
+    instance.runSession(
+        kafka,
+        connectorName,
+        history::requireRelatedJob,
+        session -> readTopic(client, session, history));
   }
 
-  private void readTopic(GtflowClient client, KafkaSession session) throws IOException {
+  private void readTopic(GtflowClient client, KafkaSession session, SourceHistory history)
+      throws IOException {
+    history.requireRelatedJob(session.getTopic(), session.getState());
+    history
+        .findIncompleteTopics(session)
+        .forEach(
+            topicId ->
+                acceptLoss(
+                    "the job lacks records of this connector's earlier topic with id "
+                        + topicId
+                        + "; if that topic exists, copy it first with --topic and --until-end"));
+    TopicState topic = history.loadTopicState(session, Optional.ofNullable(previousName));
     try (KafkaConsumer<String, byte[]> consumer =
-        kafka.createConsumer(IsolationLevel.READ_COMMITTED)) {
-      while (!assignOnlinePartitions(client, session, consumer) || !isAtEnd()) {
+            kafka.createConsumer(IsolationLevel.READ_COMMITTED);
+        StallReporter stalls = new StallReporter(kafka.createAdmin())) {
+      CompletableFuture<?> topicBookmark = history.saveTopicState(session, topic);
+      while (!assignOnlinePartitions(client, session, consumer, topic) || !isAtEnd()) {
         long startNanos = System.nanoTime();
-        ConsumerRecords<String, byte[]> records = pollRecords(session, consumer);
-        session.requireSameTopic();
-        records
-            .nextOffsets()
-            .forEach(
-                (partition, endOffset) ->
-                    getForwarder(partition).prepareRecords(records.records(partition), endOffset));
+        boolean isFull =
+            forwarders.values().stream().mapToLong(PartitionForwarder::countPendingRecords).sum()
+                >= MAX_PENDING_RECORD_COUNT;
+        if (!isFull) {
+          prepareRecords(session, consumer);
+        }
+        stalls.checkProgress(forwarders, isFull);
         saveState(session);
         forwarders.values().forEach(PartitionForwarder::sendPreparedRecords);
+        forwarders.forEach(
+            (partition, forwarder) -> forwarder.verifyReplay(getEndOffset(partition)));
         LockSupport.parkNanos(startNanos + MIN_POLL_INTERVAL.toNanos() - System.nanoTime());
       }
       forwarders.values().forEach(PartitionForwarder::flushRecords);
       saveState(session);
       forwarders.values().forEach(forwarder -> forwarder.saveBookmark().join());
+      topicBookmark.join();
     } catch (RequestException e) {
+      if (e.getCode().equals(ProducerErrors.FENCED)) {
+        // The other instance may be the older one. The next session finds out in Kafka.
+        throw new ConnectorException(
+            requireNonNull(e.getMessage()), e, ConnectorException.Kind.TRANSIENT);
+      }
       throw e.getCode().equals(ProducerErrors.INPUT_MISMATCH)
           ? new ConnectorException(
               "the job has records after the saved position that Kafka no longer has; a new --name sends all that Kafka has, and the job gets twice those already sent")
@@ -97,6 +144,56 @@ final class KafkaSourceCommand extends ConnectorCommand {
     }
   }
 
+  private void prepareRecords(KafkaSession session, KafkaConsumer<String, byte[]> consumer) {
+    ConsumerRecords<String, byte[]> records = pollRecords(session, consumer);
+    session.requireSameTopic();
+    records
+        .nextOffsets()
+        .forEach(
+            (partition, endOffset) -> {
+              PartitionForwarder forwarder = getForwarder(partition);
+              if (!forwarder.prepareRecords(
+                  omitOversizedRecords(records.records(partition)), endOffset)) {
+                consumer.seek(partition, forwarder.getNextOffset());
+              }
+              checkMissingRecords(partition);
+            });
+  }
+
+  private List<ConsumerRecord<String, byte[]>> omitOversizedRecords(
+      List<ConsumerRecord<String, byte[]>> records) {
+    if (!skipsOversizedRecords) {
+      return records;
+    }
+    List<ConsumerRecord<String, byte[]>> retained = new ArrayList<>();
+    for (ConsumerRecord<String, byte[]> record : records) {
+      if (record.serializedValueSize() <= RecordCursor.MAX_RECORD_BYTES) {
+        retained.add(record);
+      } else {
+        System.err.printf(
+            "gtflow: skipping the %s bytes at offset %s of Kafka partition %s%n",
+            record.serializedValueSize(), record.offset(), record.partition());
+      }
+    }
+    return retained;
+  }
+
+  private void checkMissingRecords(TopicPartition partition) {
+    long missingCount = getForwarder(partition).detectMissingRecords(getEndOffset(partition));
+    if (missingCount > 0) {
+      acceptLoss(
+          "Kafka has compacted or deleted at least %d records of %s that the job had before its restore"
+              .formatted(missingCount, partition));
+    }
+  }
+
+  private void acceptLoss(String cause) {
+    if (!skipsDeletedRecords) {
+      throw new ConnectorException(cause + "; --skip-deleted accepts their loss");
+    }
+    System.err.println("gtflow: " + cause);
+  }
+
   private boolean isAtEnd() {
     return isBounded
         && endOffsets.entrySet().stream()
@@ -105,7 +202,11 @@ final class KafkaSourceCommand extends ConnectorCommand {
 
   /** Starts the new partitions that have a leader, and returns whether all have been started. */
   private boolean assignOnlinePartitions(
-      GtflowClient client, KafkaSession session, KafkaConsumer<String, byte[]> consumer) {
+      GtflowClient client,
+      KafkaSession session,
+      KafkaConsumer<String, byte[]> consumer,
+      TopicState topic)
+      throws IOException {
     List<PartitionInfo> partitions = consumer.partitionsFor(kafka.getTopic());
     reportOfflinePartitions(partitions);
     List<TopicPartition> added =
@@ -116,7 +217,6 @@ final class KafkaSourceCommand extends ConnectorCommand {
             .toList();
     if (!added.isEmpty()) {
       long bufferBytes = ProducerOptions.DEFAULT.bufferBytes() / partitions.size();
-      endOffsets.putAll(consumer.endOffsets(added));
       consumer
           .beginningOffsets(added)
           .forEach(
@@ -125,19 +225,50 @@ final class KafkaSourceCommand extends ConnectorCommand {
                       partition,
                       new PartitionForwarder(
                           session,
-                          formatStateKey(session, partition),
-                          firstOffset,
+                          formatPartitionKey(connectorName, session, partition),
+                          partition.partition() < topic.initialPartitionCount() ? firstOffset : 0,
                           new PositionBookmark(
-                              client, jobName, sourceName, formatStateKey(session, partition)),
+                              client,
+                              jobName,
+                              sourceName,
+                              formatPartitionKey(topic.producerName(), session, partition)),
                           options -> openProducer(client, options.withBufferBytes(bufferBytes)))));
+      // Committed records may follow the start of another producer's open transaction.
+      endOffsets.putAll(kafka.fetchEndOffsets(added, IsolationLevel.READ_UNCOMMITTED));
       consumer.assign(forwarders.keySet());
       added.forEach(
           partition -> consumer.seek(partition, getForwarder(partition).getNextOffset().offset()));
       for (TopicPartition partition : added) {
+        validateStoredRecords(consumer, partition);
         validateOffset(session, consumer, partition);
+        checkMissingRecords(partition);
       }
     }
     return forwarders.size() == partitions.size();
+  }
+
+  /** Detects a truncation of the records that the job has beyond the next offset. */
+  private void validateStoredRecords(
+      KafkaConsumer<String, byte[]> consumer, TopicPartition partition) {
+    PartitionForwarder forwarder = getForwarder(partition);
+    OffsetAndMetadata storedEnd = forwarder.findStoredEndOffset().orElse(null);
+    if (storedEnd == null) {
+      return;
+    }
+    try {
+      consumer.seek(partition, storedEnd);
+      consumer.position(partition);
+    } catch (LogTruncationException e) {
+      if (!e.partitions().contains(partition)) {
+        throw e;
+      }
+      OffsetAndMetadata divergence = e.divergentOffsets().get(partition);
+      if (divergence == null) {
+        throw createBeyondEndError(partition, storedEnd.offset());
+      }
+      forwarder.truncateStoredRecords(
+          acceptTruncation(partition, storedEnd.offset(), divergence).offset());
+    }
   }
 
   /** Detects a truncation, also of a partition that seems to be at its end. */
@@ -150,8 +281,12 @@ final class KafkaSourceCommand extends ConnectorCommand {
       replaceInvalidOffsets(session, consumer, e);
     }
     OffsetAndMetadata next = getForwarder(partition).getNextOffset();
-    if (next.leaderEpoch().isEmpty() && next.offset() > requireNonNull(endOffsets.get(partition))) {
-      throw createBeyondEndError(partition, next.offset());
+    if (next.leaderEpoch().isEmpty() && next.offset() > 0) {
+      if (next.offset() > getEndOffset(partition)) {
+        throw createBeyondEndError(partition, next.offset());
+      }
+      // The preceding record supplies the missing leader epoch, and is not sent.
+      consumer.seek(partition, next.offset() - 1);
     }
   }
 
@@ -187,6 +322,13 @@ final class KafkaSourceCommand extends ConnectorCommand {
         .offsetOutOfRangePartitions()
         .forEach(
             (partition, offset) -> {
+              PartitionForwarder forwarder = getForwarder(partition);
+              if (forwarder.cancelRepeat() || offset < forwarder.getNextOffset().offset()) {
+                // The job may already have the records that Kafka lacks.
+                validateStoredRecords(consumer, partition);
+                consumer.seek(partition, forwarder.getNextOffset());
+                return;
+              }
               OffsetAndMetadata divergence =
                   failure instanceof LogTruncationException truncation
                       ? truncation.divergentOffsets().get(partition)
@@ -195,7 +337,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
                   divergence == null
                       ? skipDeletedRecords(consumer, partition, offset)
                       : acceptTruncation(partition, offset, divergence);
-              getForwarder(partition).moveToOffset(replacement);
+              forwarder.moveToOffset(replacement);
               consumer.seek(partition, replacement);
             });
   }
@@ -235,7 +377,11 @@ final class KafkaSourceCommand extends ConnectorCommand {
   }
 
   private Producer openProducer(GtflowClient client, ProducerOptions options) {
-    Producer producer = client.openProducer(jobName, sourceName, options);
+    Producer producer =
+        StallReporter.reportIfSlow(
+            "source \"%s\" of job \"%s\", which may be stopped; see gtflow status"
+                .formatted(sourceName, jobName),
+            () -> client.openProducer(jobName, sourceName, options));
     if (!producer.acceptsLines()) {
       throw new ConnectorException("source \"" + sourceName + "\" does not take lines of text");
     }
@@ -246,14 +392,19 @@ final class KafkaSourceCommand extends ConnectorCommand {
     return requireNonNull(forwarders.get(partition));
   }
 
-  /** A topic that is deleted and created again has a new id, so it is read from its start. */
-  private String formatStateKey(KafkaSession session, TopicPartition partition) {
-    return connectorName + "/" + session.getTopic().topicId() + "/" + partition.partition();
+  private long getEndOffset(TopicPartition partition) {
+    return requireNonNull(endOffsets.get(partition));
+  }
+
+  private static String formatPartitionKey(
+      String name, KafkaSession session, TopicPartition partition) {
+    return SourceHistory.formatTopicKey(name, session.getTopic()) + "/" + partition.partition();
   }
 
   private void saveState(KafkaSession session) {
     Map<String, String> state = new HashMap<>();
     forwarders.values().forEach(forwarder -> forwarder.collectState(state));
     session.commitState(state);
+    session.commitHeartbeatIfDue();
   }
 }

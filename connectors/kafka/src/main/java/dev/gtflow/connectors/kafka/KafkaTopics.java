@@ -41,11 +41,18 @@ final class KafkaTopics {
     this.admin = admin;
   }
 
-  /** Creates or checks {@code stateTopic}, and returns the description of {@code dataTopic}. */
-  TopicDescription prepareTopics(String dataTopic, String stateTopic) {
+  /**
+   * Creates or checks {@code stateTopic}, and returns the description of {@code dataTopic}.
+   *
+   * @param isReconnecting whether a missing {@code dataTopic} may be about to be created again
+   */
+  TopicDescription prepareTopics(String dataTopic, String stateTopic, boolean isReconnecting) {
     Set<String> names = awaitResult(admin.listTopics().names());
     if (!names.contains(dataTopic)) {
-      throw new ConnectorException("Kafka has no topic \"" + dataTopic + "\"; create it first");
+      throw new ConnectorException(
+          "Kafka has no topic \"" + dataTopic + "\"; create it first",
+          null,
+          isReconnecting ? ConnectorException.Kind.TRANSIENT : ConnectorException.Kind.PERMANENT);
     }
     TopicDescription description = describeTopic(dataTopic);
     if (names.contains(stateTopic)) {

@@ -8,30 +8,41 @@ import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.connectors.kafka.SendIntent.Entry;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.RecordCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one Kafka partition through a producer of its own. For each poll, the caller prepares the
  * records, commits the {@linkplain #collectState state} that names them, and then sends them.
  */
 final class PartitionForwarder {
+  private static final String INITIAL_KEY_SUFFIX = "/initial";
+
   private final String stateKey;
   private final Function<ProducerOptions, Producer> producerFactory;
   private final IntentLog intents;
   private final PositionBookmark bookmark;
+  private final ReplayTarget replayTarget;
 
   /** Records after the saved position that an earlier instance has stored. */
-  private final Set<Entry> storedEntries;
+  private final Set<Entry> storedEntries = new HashSet<>();
+
+  /** Saved intents that Kafka is expected to return again; see {@link #resolveIntents}. */
+  private final Deque<Entry> repeatedEntries = new ArrayDeque<>();
 
   /** The records from index {@code acknowledgedCount} of the producer's sequence on. */
   private final Deque<Entry> unacknowledgedEntries = new ArrayDeque<>();
@@ -43,6 +54,9 @@ final class PartitionForwarder {
    * Intents saved before the producer has verified those would pass other records for them.
    */
   private long replayEndCount;
+
+  /** The position before the first bookmark, for a backup that has none. */
+  private @Nullable String initialPosition;
 
   private Producer producer;
   private long acknowledgedCount;
@@ -59,28 +73,34 @@ final class PartitionForwarder {
     this.bookmark = bookmark;
     this.producerFactory = producerFactory;
     intents = new IntentLog(session, stateKey);
-    SourcePosition saved = session.findState(stateKey).map(SourcePosition::decode).orElse(null);
-    if (saved == null) {
-      producer = producerFactory.apply(ProducerOptions.DEFAULT.withProducerId(stateKey));
-      acknowledgedOffset = new OffsetAndMetadata(firstOffset);
-    } else {
-      try {
-        producer = producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(saved.token()));
-      } catch (RequestException e) {
-        saved = rewindToBookmark(e);
-        producer = producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(saved.token()));
-      }
-      acknowledgedOffset = resolveIntents(saved.offset());
-    }
-    nextOffset = acknowledgedOffset;
-    acknowledgedCount = producer.getAcknowledgedCount();
-    long unnamedCount = producer.getPreviouslyStoredCount();
-    replayEndCount = unnamedCount == 0 ? 0 : acknowledgedCount + unnamedCount;
-    storedEntries = new HashSet<>(intents.listEntries(true, 0));
+    replayTarget = new ReplayTarget(session, stateKey);
+    initialPosition = session.findState(stateKey + INITIAL_KEY_SUFFIX).orElse(null);
+    OpenPosition start =
+        session
+            .findState(stateKey)
+            .map(saved -> openSavedPosition(SourcePosition.decode(saved)))
+            .orElseGet(() -> openFirstPosition(firstOffset));
+    producer = start.producer();
+    continueFromOffset(start.offset(), /* canRepeat= */ true);
   }
+
+  private record OpenPosition(OffsetAndMetadata offset, Producer producer) {}
 
   OffsetAndMetadata getNextOffset() {
     return nextOffset;
+  }
+
+  /** Returns the offset after the job's last record, if that is beyond the next offset. */
+  Optional<OffsetAndMetadata> findStoredEndOffset() {
+    return Stream.concat(storedEntries.stream(), repeatedEntries.stream())
+        .filter(entry -> entry.offset() >= nextOffset.offset())
+        .max(Comparator.comparingLong(Entry::offset))
+        .map(Entry::getNextOffset);
+  }
+
+  /** Returns how many records will be acknowledged without further input. */
+  int countPendingRecords() {
+    return replayEndCount == 0 && repeatedEntries.isEmpty() ? unacknowledgedEntries.size() : 0;
   }
 
   /** Continues at an offset that need not follow the records read so far. */
@@ -90,16 +110,44 @@ final class PartitionForwarder {
       removeAcknowledgedEntries();
     }
     // After a truncation, their offsets belong to other records.
-    intents.removeUnresolvedIntents();
+    intents.truncateEntries(
+        offset.offset() < nextOffset.offset() ? offset.offset() : Long.MAX_VALUE);
+    loadStoredEntries();
     acknowledgedOffset = offset;
     nextOffset = offset;
   }
 
-  /** Takes the records of one poll, after which the consumer is at {@code endOffset}. */
-  void prepareRecords(List<ConsumerRecord<String, byte[]>> records, OffsetAndMetadata endOffset) {
+  /** Drops what the job has from {@code offset} on. Call it before preparing any record. */
+  void truncateStoredRecords(long offset) {
+    cancelRepeat();
+    intents.truncateEntries(offset);
+    loadStoredEntries();
+  }
+
+  /**
+   * Stops relying on Kafka to return stored records again. Returns whether it did rely on that; the
+   * next offset has then changed.
+   */
+  boolean cancelRepeat() {
+    if (repeatedEntries.isEmpty()) {
+      return false;
+    }
+    reopenProducer(removeAcknowledgedEntries());
+    repeatedEntries.clear();
+    unacknowledgedEntries.clear();
+    continueFromOffset(acknowledgedOffset, /* canRepeat= */ false);
+    return true;
+  }
+
+  /**
+   * Takes the records of one poll, after which the consumer is at {@code endOffset}. Returns false
+   * if it took none, and the consumer must seek to {@link #getNextOffset}.
+   */
+  boolean prepareRecords(
+      List<ConsumerRecord<String, byte[]>> records, OffsetAndMetadata endOffset) {
     List<Entry> entries = new ArrayList<>();
     for (ConsumerRecord<String, byte[]> record : records) {
-      if (record.value() != null) {
+      if (record.value() != null && record.offset() >= nextOffset.offset()) {
         int leaderEpoch = record.leaderEpoch().orElse(SourcePosition.NO_EPOCH);
         Entry entry =
             new Entry(record.offset(), leaderEpoch, producer.computeRoutingHash(record.value()));
@@ -109,11 +157,48 @@ final class PartitionForwarder {
         }
       }
     }
+    List<Entry> expectedEntries =
+        repeatedEntries.stream().takeWhile(entry -> entry.offset() < endOffset.offset()).toList();
+    int repeatedCount = Math.min(entries.size(), repeatedEntries.size());
+    if (!entries.subList(0, repeatedCount).equals(expectedEntries)) {
+      preparedRecords.clear();
+      cancelRepeat();
+      return false;
+    }
+    expectedEntries.forEach(unused -> repeatedEntries.remove());
     if (replayEndCount == 0) {
-      intents.addEntries(false, entries);
+      intents.addEntries(false, entries.subList(repeatedCount, entries.size()));
     }
     unacknowledgedEntries.addAll(entries);
-    nextOffset = endOffset;
+    // An empty fetch reports no leader epoch, without which a truncation would go unnoticed.
+    if (endOffset.offset() > nextOffset.offset()
+        || (endOffset.offset() == nextOffset.offset() && nextOffset.leaderEpoch().isEmpty())) {
+      nextOffset = endOffset;
+    }
+    return true;
+  }
+
+  /**
+   * After a rewind, returns how many records that had been acknowledged are known to be gone from
+   * Kafka. A positive result ends the check.
+   *
+   * @param endOffset the end of the Kafka partition when this forwarder was created
+   */
+  long detectMissingRecords(long endOffset) {
+    return replayTarget.detectMissingRecords(
+        nextOffset.offset(),
+        endOffset,
+        offset ->
+            acknowledgedCount
+                + unacknowledgedEntries.stream().filter(entry -> entry.offset() < offset).count()
+                - intents.listEntries(true, offset).size());
+  }
+
+  /** Throws if the job has records that Kafka did not return before {@code endOffset}. */
+  void verifyReplay(long endOffset) {
+    if (replayEndCount > 0 && nextOffset.offset() >= endOffset) {
+      producer.flush();
+    }
   }
 
   /** Adds the acknowledged position, and the intents after it, to {@code state}. */
@@ -127,22 +212,34 @@ final class PartitionForwarder {
     state.put(stateKey, position);
     intents.removeIntentsBefore(acknowledgedOffset.offset());
     intents.collectState(state);
+    replayTarget.collectState(state);
     // Otherwise the token counts records after the offset.
     if (intents.listEntries(true, acknowledgedOffset.offset()).isEmpty()) {
       bookmark.setPosition(position);
+      if (initialPosition == null) {
+        initialPosition = position;
+        state.put(stateKey + INITIAL_KEY_SUFFIX, position);
+      }
     }
   }
 
   void sendPreparedRecords() {
+    producer.throwIfFailed();
     for (ConsumerRecord<String, byte[]> record : preparedRecords) {
       try {
         producer.send(record.value(), 0, record.value().length);
       } catch (RequestException | IllegalArgumentException e) {
-        // The remedy deletes the earlier records too, so the job must have them.
+        // Deleting this record from Kafka deletes the earlier ones too, so the job must have them.
         producer.flush();
         throw new ConnectorException(
-            "cannot send offset %d of Kafka partition %d: %s"
-                .formatted(record.offset(), record.partition(), e.getMessage()),
+            "cannot send offset %d of Kafka partition %d: %s%s"
+                .formatted(
+                    record.offset(),
+                    record.partition(),
+                    e.getMessage(),
+                    record.value().length > RecordCursor.MAX_RECORD_BYTES
+                        ? "; --skip-oversized omits such values"
+                        : ""),
             e,
             ConnectorException.Kind.PERMANENT);
       }
@@ -162,23 +259,87 @@ final class PartitionForwarder {
     producer.abort();
   }
 
-  /** Returns the position to use if the job refuses the saved one, or throws {@code refusal}. */
-  private SourcePosition rewindToBookmark(RequestException refusal) {
-    if (!refusal.getCode().equals(ProducerErrors.POSITION_AHEAD)) {
-      throw refusal;
+  private OpenPosition openPosition(SourcePosition position) {
+    return new OpenPosition(
+        position.offset(),
+        producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(position.token())));
+  }
+
+  /** Returns empty if the job lacks records before {@code position}. */
+  private Optional<OpenPosition> tryOpenPosition(SourcePosition position) {
+    try {
+      return Optional.of(openPosition(position));
+    } catch (RequestException e) {
+      if (!e.getCode().equals(ProducerErrors.POSITION_AHEAD)) {
+        throw e;
+      }
+      return Optional.empty();
     }
-    SourcePosition position = bookmark.findRewindPosition().orElseThrow(() -> refusal);
+  }
+
+  /** The job knows more than Kafka if the state topic was lost, or belongs to another name. */
+  private OpenPosition openFirstPosition(long firstOffset) {
+    SourcePosition first = bookmark.createStartPosition(firstOffset);
+    OpenPosition start = openPosition(first);
+    if (start.producer().getPreviouslyStoredCount() == 0
+        && bookmark.getProducerId().equals(stateKey)) {
+      return start;
+    }
+    start.producer().abort();
+    return openPosition(bookmark.findPosition().orElse(first));
+  }
+
+  private OpenPosition openSavedPosition(SourcePosition saved) {
+    return tryOpenPosition(saved).orElseGet(() -> rewindPosition(saved));
+  }
+
+  private OpenPosition rewindPosition(SourcePosition refused) {
+    OpenPosition start =
+        bookmark
+            .findPosition()
+            .or(() -> Optional.ofNullable(initialPosition).map(SourcePosition::decode))
+            .flatMap(this::tryOpenPosition)
+            .orElseGet(() -> openPosition(bookmark.createStartPosition(0)));
     System.err.println(
         "gtflow: the job lacks records before the saved position of "
             + stateKey
             + "; rewinding to offset "
-            + position.offset().offset());
+            + start.offset().offset());
+    long refusedOffset = refused.offset().offset();
+    replayTarget.extendTarget(
+        refusedOffset,
+        refused.token().recordCount() - intents.listEntries(true, refusedOffset).size());
     intents.removeIntentsBefore(Long.MAX_VALUE);
-    return position;
+    return start;
   }
 
-  /** Finds which intended records were stored, and returns the offset of the first other one. */
-  private OffsetAndMetadata resolveIntents(OffsetAndMetadata savedOffset) {
+  private void continueFromOffset(OffsetAndMetadata offset, boolean canRepeat) {
+    acknowledgedOffset = resolveIntents(offset, canRepeat);
+    nextOffset = acknowledgedOffset;
+    acknowledgedCount = producer.getAcknowledgedCount();
+    long unnamedCount = repeatedEntries.isEmpty() ? producer.getPreviouslyStoredCount() : 0;
+    replayEndCount = unnamedCount == 0 ? 0 : acknowledgedCount + unnamedCount;
+    loadStoredEntries();
+  }
+
+  private void loadStoredEntries() {
+    storedEntries.clear();
+    storedEntries.addAll(intents.listEntries(true, 0));
+  }
+
+  private void reopenProducer(ResumeToken token) {
+    producer.abort();
+    producer = producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(token));
+  }
+
+  /**
+   * Finds which intended records were stored, and returns the offset from which to read.
+   *
+   * <p>A source without a key routes by the index in the producer's sequence. Skipping stored
+   * records that are no prefix would change the others' indexes, which no later replay could
+   * reproduce. They are therefore repeated, if {@code canRepeat}.
+   */
+  private OffsetAndMetadata resolveIntents(OffsetAndMetadata savedOffset, boolean canRepeat) {
     List<Entry> entries = intents.listEntries(false, savedOffset.offset());
     intents.removeUnresolvedIntents();
     // The result is empty if Kafka has lost intents. The producer then verifies a replay.
@@ -189,10 +350,19 @@ final class PartitionForwarder {
     if (stored == null || stored.indexes().isEmpty()) {
       return savedOffset;
     }
-    intents.addEntries(true, stored.indexes().stream().mapToObj(entries::get).toList());
-    producer.abort();
-    producer = producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(stored.token()));
     int prefixLength = stored.indexes().nextClearBit(0);
+    List<Entry> sentEntries = entries.subList(0, stored.indexes().length());
+    // With a key, records that have one routing hash are stored in order.
+    if (canRepeat
+        && prefixLength < sentEntries.size()
+        && sentEntries.stream()
+            .allMatch(entry -> entry.routingHash() == entries.get(0).routingHash())) {
+      intents.addEntries(false, sentEntries);
+      repeatedEntries.addAll(sentEntries);
+      return savedOffset;
+    }
+    intents.addEntries(true, stored.indexes().stream().mapToObj(entries::get).toList());
+    reopenProducer(stored.token());
     return prefixLength == 0 ? savedOffset : entries.get(prefixLength - 1).getNextOffset();
   }
 

@@ -32,20 +32,18 @@ final class PositionBookmark {
     this.producerId = producerId;
   }
 
-  /** A restored job without a bookmark was backed up before the connector's first run. */
-  Optional<SourcePosition> findRewindPosition() {
-    return client
-        .findBookmark(jobName, sourceName, producerId)
-        .map(SourcePosition::decode)
-        .or(
-            () ->
-                client
-                    .findRestoredBackupId(jobName)
-                    .map(
-                        unused ->
-                            new SourcePosition(
-                                new OffsetAndMetadata(0),
-                                new ResumeToken(0, sourceName, producerId, 0, Map.of()))));
+  String getProducerId() {
+    return producerId;
+  }
+
+  Optional<SourcePosition> findPosition() {
+    return client.findBookmark(jobName, sourceName, producerId).map(SourcePosition::decode);
+  }
+
+  /** Returns the position of a producer whose first record is at {@code offset}. */
+  SourcePosition createStartPosition(long offset) {
+    return new SourcePosition(
+        new OffsetAndMetadata(offset), new ResumeToken(0, sourceName, producerId, 0, Map.of()));
   }
 
   void setPosition(String encodedPosition) {

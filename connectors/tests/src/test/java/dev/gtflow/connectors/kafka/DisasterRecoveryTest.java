@@ -106,7 +106,7 @@ class DisasterRecoveryTest {
             () ->
                 cluster
                     .runCommand("producers words lines --prefix=in/")
-                    .matches("(?s).* \\d{5,} .*"));
+                    .matches("(?s).*\"recordCount\":\\d{5,}.*"));
         cluster.runCommand(backupCommand);
         cluster.runCommand("job repartition words --partitions=2");
         ChildProcess backup = cluster.startConnector(Main.class, backupCommand);

@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import org.apache.kafka.common.Uuid;
 
 /** A Kafka broker in a child process, on loopback. */
@@ -48,6 +49,7 @@ final class KafkaBroker implements AutoCloseable {
         controller.listener.names=CONTROLLER
         log.dirs=kafka-data
         log.cleaner.dedupe.buffer.size=4194304
+        log.cleaner.backoff.ms=200
         broker.heartbeat.interval.ms=200
         broker.session.timeout.ms=3000
         transaction.state.log.replication.factor=1
@@ -83,6 +85,10 @@ final class KafkaBroker implements AutoCloseable {
 
   void awaitStart() throws Exception {
     process.waitForOutput("Kafka Server started");
+  }
+
+  void waitUntil(Callable<Boolean> condition) throws Exception {
+    process.waitUntil(condition);
   }
 
   void pauseProcess() throws Exception {

@@ -5,61 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
-import dev.gtflow.client.ReaderOptions;
-import dev.gtflow.client.SinkReader;
 import dev.gtflow.connectors.ChildProcess;
-import dev.gtflow.connectors.WordCountCluster;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 
 /** Replaces and truncates the topics of connectors that have a saved position. */
-class KafkaTopicChangeTest {
-  @TempDir private static Path directory;
-  private static KafkaBroker broker;
-  private static WordCountCluster cluster;
-  private static Map<String, Object> config;
-
-  @BeforeAll
-  static void startServers() throws Exception {
-    broker = new KafkaBroker(directory);
-    broker.awaitStart();
-    cluster = new WordCountCluster(directory);
-    cluster.deployJob();
-    config = broker.createClientConfig();
-  }
-
-  @AfterAll
-  static void stopServers() throws IOException {
-    broker.close();
-    cluster.close();
-  }
-
+class KafkaTopicChangeTest extends KafkaTestBase {
   @Test
   void sinkRefusesThePositionOfAnotherTopic() throws Exception {
     Uuid firstId = createTopic("first", 1);
@@ -103,11 +63,17 @@ class KafkaTopicChangeTest {
       sendValues("input", 0, "in2", "in3", "in4");
       connector.sendSignal("CONT");
       connector.waitUntil(() -> !readCounts("in4").isEmpty());
+
+      deleteTopic("input");
+      connector.waitForOutput("Kafka has no topic");
+      createTopic("input", 1);
+      sendValues("input", 0, "in5");
+      connector.waitUntil(() -> !readCounts("in5").isEmpty());
     }
     startConnector("kafka-source words lines --name=input --topic=input --until-end").awaitExit(0);
     cluster.flushJob();
 
-    assertThat(readCounts("in")).isEqualTo(formatCounts("in0", "in1", "in2", "in3", "in4"));
+    assertThat(readCounts("in")).isEqualTo(formatCounts("in0", "in1", "in2", "in3", "in4", "in5"));
   }
 
   @Test
@@ -182,6 +148,63 @@ class KafkaTopicChangeTest {
   }
 
   @Test
+  void followingSourceWithoutItsStateStopsAtTheEndOfAShortReplay() throws Exception {
+    ProducerOptions options =
+        ProducerOptions.DEFAULT.withProducerId("short/" + createTopic("short", 1) + "/0");
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer = client.openProducer("words", "lines", options)) {
+      producer.sendLine("sh0");
+    }
+
+    assertThat(startConnector("kafka-source words lines --name=short --topic=short").awaitExit(1))
+        .contains("records after the saved position that Kafka no longer has");
+  }
+
+  @Test
+  void sourceNoticesDeletedRecordsOfAnAddedPartition() throws Exception {
+    createTopic("grown", 1);
+    runSource("words", "grown", "", 0);
+    try (Admin admin = Admin.create(config)) {
+      admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(2))).all().get();
+    }
+    sendValues("grown", 1, "gr0", "gr1");
+    deleteRecords("grown", 1, 1);
+
+    assertThat(runSource("words", "grown", "", 1)).contains("offsets 0 to 0 of grown-1");
+  }
+
+  @Test
+  void emptyFetchKeepsTheLeaderEpoch() throws Exception {
+    Uuid topicId = createTopic("idle", 1);
+    sendValues("idle", 0, "id0");
+    prepareFirstRecords(
+        "words",
+        "idle",
+        topicId,
+        0,
+        1,
+        forwarder -> {
+          forwarder.prepareRecords(List.of(), new OffsetAndMetadata(1));
+          assertThat(forwarder.getNextOffset().leaderEpoch()).contains(0);
+        });
+  }
+
+  @Test
+  void sourceStopsAtATruncationBeyondItsSavedOffset() throws Exception {
+    Uuid topicId = createTopic("gap", 1);
+    sendValues("gap", 0, "ga0", "ga1");
+    // The job has offset 4 but not offset 0, and Kafka's epoch 0 ends at offset 2.
+    SendIntent stored = SendIntent.create(true, List.of(new SendIntent.Entry(4, 0, 0)));
+    commitState("gap", "gap/" + topicId + "/0/intent/0", stored.text());
+
+    assertThat(runSource("words", "gap", "", 1)).contains("truncated gap-0 at offset 2");
+    runSource("words", "gap", "--accept-truncation", 0);
+    runSource("words", "gap", "", 0);
+    cluster.flushJob();
+    assertThat(readCounts("ga")).isEqualTo(formatCounts("ga0", "ga1"));
+  }
+
+  @Test
   void sourceStoresTheRecordsBeforeAnOversizedOne() throws Exception {
     createTopic("oversized", 1);
     sendValues("oversized", 0, "ov0", "x".repeat((1 << 20) + 1));
@@ -191,6 +214,12 @@ class KafkaTopicChangeTest {
         .contains("cannot send offset 1");
     cluster.flushJob();
     assertThat(readCounts("ov")).isEqualTo(formatCounts("ov0"));
+
+    sendValues("oversized", 0, "ov1");
+    assertThat(runSource("words", "oversized", "--skip-oversized", 0))
+        .contains("skipping the 1048577 bytes at offset 1");
+    cluster.flushJob();
+    assertThat(readCounts("ov")).isEqualTo(formatCounts("ov0", "ov1"));
   }
 
   @Test
@@ -245,120 +274,5 @@ class KafkaTopicChangeTest {
       connector.waitForOutput("waiting for a leader of Kafka partitions [1]");
       connector.waitUntil(() -> readCounts("pa").equals(formatCounts("pa0")));
     }
-  }
-
-  /** Sends a partition's first records as a connector does, but saves no position after them. */
-  private static void crashAfterSending(String topic, Uuid topicId, int partition, String... values)
-      throws IOException {
-    KafkaOptions options =
-        CommandLine.populateCommand(
-            new KafkaOptions(), "--bootstrap-servers=" + broker.getAddress(), "--topic=" + topic);
-    TopicPartition topicPartition = new TopicPartition(topic, partition);
-    try (GtflowClient client = cluster.connectClient();
-        var consumer = options.createConsumer(IsolationLevel.READ_COMMITTED)) {
-      consumer.assign(List.of(topicPartition));
-      consumer.seek(topicPartition, 0);
-      var records = consumer.poll(ChildProcess.TIMEOUT);
-      assertThat(records.count()).isEqualTo(values.length);
-      KafkaInstance.SessionBody body =
-          session -> {
-            PartitionForwarder forwarder =
-                new PartitionForwarder(
-                    session,
-                    topic + "/" + topicId + "/" + partition,
-                    0,
-                    new PositionBookmark(
-                        client, "words", "lines", topic + "/" + topicId + "/" + partition),
-                    producerOptions -> client.openProducer("words", "lines", producerOptions));
-            forwarder.prepareRecords(
-                records.records(topicPartition), records.nextOffsets().get(topicPartition));
-            Map<String, String> state = new HashMap<>();
-            forwarder.collectState(state);
-            session.commitState(state);
-            forwarder.sendPreparedRecords();
-            forwarder.flushRecords();
-          };
-      new KafkaInstance().runSession(options, topic, body);
-    }
-  }
-
-  private static void deleteRecords(String topic, int partition, long endOffset) throws Exception {
-    try (Admin admin = Admin.create(config)) {
-      admin
-          .deleteRecords(
-              Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(endOffset)))
-          .all()
-          .get();
-    }
-  }
-
-  private static ChildProcess startConnector(String arguments) throws IOException {
-    return cluster.startConnector(
-        KafkaMain.class, arguments + " --bootstrap-servers=" + broker.getAddress());
-  }
-
-  private static Uuid createTopic(String topic, int partitionCount) throws Exception {
-    try (Admin admin = Admin.create(config)) {
-      return admin
-          .createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1)))
-          .topicId(topic)
-          .get();
-    }
-  }
-
-  private static void recreateTopic(String topic) throws Exception {
-    try (Admin admin = Admin.create(config)) {
-      admin.deleteTopics(List.of(topic)).all().get();
-    }
-    createTopic(topic, 1);
-  }
-
-  private static void sendValues(String topic, int partition, String... values) throws Exception {
-    // Compression lets a value above 1 MiB pass the broker's limit.
-    Map<String, Object> producerConfig = new HashMap<>(config);
-    producerConfig.putAll(Map.of("compression.type", "gzip", "max.request.size", 2 << 20));
-    try (KafkaProducer<String, String> producer =
-        new KafkaProducer<>(producerConfig, new StringSerializer(), new StringSerializer())) {
-      for (String value : values) {
-        producer.send(new ProducerRecord<>(topic, partition, null, value)).get();
-      }
-    }
-  }
-
-  private static List<String> readTopicUntil(ChildProcess connector, String topic, String... words)
-      throws Exception {
-    List<String> values = new ArrayList<>();
-    try (KafkaConsumer<String, String> consumer =
-        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
-      consumer.assign(List.of(new TopicPartition(topic, 0)));
-      connector.waitUntil(
-          () -> {
-            consumer.poll(Duration.ofMillis(50)).forEach(record -> values.add(record.value()));
-            return values.containsAll(formatCounts(words));
-          });
-    }
-    return values;
-  }
-
-  private static List<String> readCounts(String wordPrefix) throws IOException {
-    return readSink("words", "counts").stream()
-        .filter(json -> json.contains(":\"" + wordPrefix))
-        .sorted()
-        .toList();
-  }
-
-  private static List<String> readSink(String jobName, String sinkName) throws IOException {
-    List<String> records = new ArrayList<>();
-    try (GtflowClient client = cluster.connectClient();
-        SinkReader reader = client.openReader(jobName, sinkName, ReaderOptions.TO_END)) {
-      while (!reader.isAtEnd()) {
-        reader.poll(Duration.ofSeconds(1)).ifPresent(batch -> records.addAll(batch.toJson()));
-      }
-    }
-    return records;
-  }
-
-  private static List<String> formatCounts(String... words) {
-    return Stream.of(words).map(word -> "{\"word\":\"" + word + "\",\"count\":1}").toList();
   }
 }

@@ -1,0 +1,214 @@
+package dev.gtflow.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.Producer;
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.ResumeToken;
+import dev.gtflow.connectors.ChildProcess;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+
+/** Feeds jobs that were restored from a backup. */
+class KafkaRestoreTest extends KafkaTestBase {
+  @Test
+  void newNameFeedsACloneFromItsCut() throws Exception {
+    deployJob("production");
+    createTopic("production", 1);
+    sendValues("production", 0, "a", "b");
+    runSource("production", "production", "", 0);
+    cloneJob("production", "staging");
+    sendValues("production", 0, "c");
+
+    runSource("staging", "production", "staging", "", 0);
+    assertEachWordOnce("staging", "a", "b", "c");
+
+    assertThat(runSource("staging", "production", "renamed", "--continue-from=typo", 1))
+        .contains("has not sent this topic");
+    runSource("staging", "production", "renamed", "--continue-from=staging", 0);
+    assertEachWordOnce("staging", "a", "b", "c");
+  }
+
+  @Test
+  void restoredJobRefusesTheConnectorOfAnotherJob() throws Exception {
+    createTopic("foreign", 1);
+    sendValues("foreign", 0, "a");
+    runSource("words", "foreign", "", 0);
+    deployJob("payroll");
+    cloneJob("payroll", "payroll2");
+
+    assertThat(runSource("payroll2", "foreign", "", 1)).contains("choose a new --name");
+    assertEachWordOnce("payroll2");
+  }
+
+  @Test
+  void rewindStopsAtCompactedRecords() throws Exception {
+    deployJob("compacted");
+    cloneJob("compacted", "compacted2");
+    createTopic("compacted", 1);
+    try (Admin admin = Admin.create(config);
+        KafkaProducer<String, String> producer =
+            new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+        KafkaConsumer<String, String> consumer =
+            new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+      producer.send(new ProducerRecord<>("compacted", "key", "a")).get();
+      producer.send(new ProducerRecord<>("compacted", "key", "b")).get();
+      runSource("compacted", "compacted", "", 0);
+      List<AlterConfigOp> changes =
+          Stream.of(
+                  new ConfigEntry("cleanup.policy", "compact"),
+                  new ConfigEntry("segment.ms", "1"),
+                  new ConfigEntry("min.cleanable.dirty.ratio", "0"))
+              .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+              .toList();
+      admin
+          .incrementalAlterConfigs(
+              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "compacted"), changes))
+          .all()
+          .get();
+      consumer.assign(List.of(new TopicPartition("compacted", 0)));
+      broker.waitUntil(
+          () -> {
+            // The tombstone starts a new segment, so that the previous one can be compacted.
+            producer.send(new ProducerRecord<>("compacted", "other", null)).get();
+            consumer.seekToBeginning(consumer.assignment());
+            return consumer.poll(ChildProcess.TIMEOUT).iterator().next().offset() > 0;
+          });
+    }
+
+    assertThat(runSource("compacted2", "compacted", "", 1))
+        .contains("at least 1 records of compacted-0");
+    assertEachWordOnce("compacted2");
+    runSource("compacted2", "compacted", "--skip-deleted", 0);
+    assertEachWordOnce("compacted2", "b");
+  }
+
+  @Test
+  void rewindRequiresTheRecordsOfTheEarlierTopic() throws Exception {
+    deployJob("moved");
+    cloneJob("moved", "moved2");
+    Uuid earlierId = createTopic("earlier", 1);
+    createTopic("later", 1);
+    sendValues("earlier", 0, "a");
+    sendValues("later", 0, "b");
+    runSource("moved", "earlier", "moved", "", 0);
+    runSource("moved", "later", "moved", "", 0);
+
+    assertThat(runSource("moved2", "later", "moved", "", 1))
+        .contains("earlier topic with id " + earlierId);
+    runSource("moved2", "earlier", "moved", "", 0);
+    runSource("moved2", "later", "moved", "", 0);
+    assertEachWordOnce("moved2", "a", "b");
+  }
+
+  @Test
+  void backupWithoutABookmarkContinuesAtItsCut() throws Exception {
+    deployJob("legacy");
+    String producerId = "legacy/" + createTopic("legacy", 1) + "/0";
+    sendValues("legacy", 0, "a", "b", "c");
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer =
+            client.openProducer(
+                "legacy", "lines", ProducerOptions.DEFAULT.withProducerId(producerId))) {
+      producer.sendLine("a");
+      producer.sendLine("b");
+      producer.flush();
+      commitState("legacy", producerId, "2 " + producer.getResumeToken().encode());
+    }
+    cloneJob("legacy", "legacy2", "legacy3");
+
+    runSource("legacy3", "legacy", "legacy3", "", 0);
+    assertEachWordOnce("legacy3", "a", "b", "c");
+
+    deleteRecords("legacy", 0, 1);
+    runSource("legacy", "legacy", "", 0);
+    assertThat(runSource("legacy2", "legacy", "", 0)).contains("rewinding to offset 2");
+    assertEachWordOnce("legacy2", "a", "b", "c");
+  }
+
+  @Test
+  void restartKeepsUnkeyedRecordsInTheOrderOfAReplay() throws Exception {
+    String producerId = storeRecordAfterGap("unordered");
+
+    runSource("unordered", "unordered", "", 0);
+
+    try (GtflowClient client = cluster.connectClient();
+        Producer replay =
+            client.openProducer(
+                "unordered", "lines", ProducerOptions.DEFAULT.withProducerId(producerId))) {
+      Stream.of(listWords(0)).forEach(replay::sendLine);
+    }
+    assertEachWordOnce("unordered", listWords(0));
+  }
+
+  @Test
+  void restartSendsNoUnkeyedRecordTwiceAfterADeletion() throws Exception {
+    storeRecordAfterGap("expired");
+    deleteRecords("expired", 0, 1);
+
+    runSource("expired", "expired", "--skip-deleted", 0);
+
+    assertEachWordOnce("expired", listWords(1));
+  }
+
+  /**
+   * Creates a job and a topic as after a crash: only one record is stored, which is not the first.
+   * Returns the producer id.
+   */
+  private static String storeRecordAfterGap(String name) throws Exception {
+    deployJob(name);
+    Uuid topicId = createTopic(name, 1);
+    String producerId = name + "/" + topicId + "/0";
+    String[] words = listWords(0);
+    sendValues(name, 0, words);
+    prepareFirstRecords(name, name, topicId, 0, words.length, forwarder -> {});
+    ProducerOptions options = ProducerOptions.DEFAULT.withProducerId(producerId);
+    deployJob(name + "-probe");
+    try (GtflowClient client = cluster.connectClient();
+        Producer probe = client.openProducer(name + "-probe", "lines", options)) {
+      while (probe.getResumeToken().positions().size() < 2) {
+        probe.sendLine("");
+        probe.flush();
+      }
+      int storedIndex = (int) probe.getAcknowledgedCount() - 1;
+      ResumeToken start;
+      try (Producer producer = client.openProducer(name, "lines", options)) {
+        start = producer.getResumeToken();
+      }
+      ResumeToken token =
+          new ResumeToken(
+              start.clusterId(), start.jobId(), "lines", producerId, storedIndex, Map.of());
+      try (Producer producer = client.openProducer(name, "lines", options.withResumeToken(token))) {
+        producer.sendLine(words[storedIndex]);
+      }
+    }
+    return producerId;
+  }
+
+  private static String[] listWords(int firstIndex) {
+    return IntStream.range(firstIndex, 50).mapToObj(index -> "w" + index).toArray(String[]::new);
+  }
+
+  private static void cloneJob(String jobName, String... cloneNames) {
+    String location = directory.resolve("backup-" + jobName).toString();
+    cluster.executeCommand("job", "backup", jobName, "--to=" + location);
+    for (String cloneName : cloneNames) {
+      cluster.executeCommand("job", "restore", location, "--name=" + cloneName);
+    }
+  }
+}
