@@ -16,6 +16,12 @@ public record FindOffset(TaskId task, String sinkName, long timeMillis) implemen
    */
   public static final long FIRST_STORED = Long.MIN_VALUE / 2;
 
+  /**
+   * The time that asks for the offset before which trims and the retention have deleted records.
+   * Unlike {@link #FIRST_STORED} it reads no block, and so may omit deletions by earlier releases.
+   */
+  public static final long DELETED_END = FIRST_STORED + 1;
+
   /** The offset is {@link ReadRequest#EARLIEST} if no stored record is known to be older. */
   public record Response(long taskEpoch, long offset) implements TaskResponse {}
 }

@@ -112,14 +112,20 @@ public final class SinkPlugin implements TaskPlugin {
         FindOffset.class,
         Permission.READ,
         (sender, request) -> {
-          if (request.timeMillis() == FindOffset.FIRST_STORED) {
+          if (request.timeMillis() == FindOffset.FIRST_STORED
+              || request.timeMillis() == FindOffset.DELETED_END) {
             long cutoffMillis =
                 retention.getCutoffMillis(request.task().jobId(), request.sinkName());
             return router.call(
                 request.task(),
                 Sinks.class,
-                sinks ->
-                    sinks.getSink(request.sinkName()).readService().findFirstOffset(cutoffMillis));
+                sinks -> {
+                  SinkReadService service = sinks.getSink(request.sinkName()).readService();
+                  service.hideExpiredRecords(cutoffMillis);
+                  return request.timeMillis() == FindOffset.FIRST_STORED
+                      ? service.findFirstOffset()
+                      : CompletableFuture.completedFuture(service.getDeletedOffset());
+                });
           }
           long steadyMillis = retention.convertTime(request.task().jobId(), request.timeMillis());
           return router.call(

@@ -85,9 +85,12 @@ final class SinkReadService {
     return new FindOffset.Response(context.getEpoch(), offset == 0 ? ReadRequest.EARLIEST : offset);
   }
 
+  FindOffset.Response getDeletedOffset() {
+    return new FindOffset.Response(context.getEpoch(), partition.getHistory().getDeletedOffset());
+  }
+
   /** Reads a record, since only the log knows what earlier releases have deleted. */
-  CompletableFuture<FindOffset.Response> findFirstOffset(long cutoffMillis) {
-    hideExpiredRecords(cutoffMillis);
+  CompletableFuture<FindOffset.Response> findFirstOffset() {
     return partition
         .readRecords(0, 1, /* isSizeStrict= */ false)
         .thenApply(

@@ -124,7 +124,7 @@ final class SinkPages {
         TaskCall.startAll(
             routes,
             List.copyOf(offsets.keySet()),
-            task -> new FindOffset(task, sinkName, FindOffset.FIRST_STORED),
+            task -> new FindOffset(task, sinkName, FindOffset.DELETED_END),
             FindOffset.Response.class);
     CompletableFuture<Boolean> result =
         lookup.thenApply(
