@@ -9,10 +9,12 @@ import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.channels.Channels;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Optional;
 import java.util.OptionalInt;
 
@@ -96,11 +98,38 @@ final class FileOutput implements RecordOutput {
       header.writeRaw(FORMAT.encode(append));
       header.writeString(append.offset() == 0 ? describeFile(outputPath) : "");
       DurableFiles.replaceFile(journal, header.toBytes().toArray(), lines);
-      Channels.newOutputStream(output).write(lines);
+      appendBytes(output, outputPath, lines);
       output.force(true);
     }
     cursorFile.writeCursor(cursor);
     Files.deleteIfExists(journal);
+  }
+
+  /**
+   * A write that fails on a full disk still changes the modification time. That of an empty file is
+   * reset, which needs no space, so that the next run does not take the change for a rotation.
+   */
+  static void appendBytes(WritableByteChannel output, Path outputPath, byte[] bytes)
+      throws IOException {
+    Optional<FileTime> emptyFileTime =
+        Files.exists(outputPath) && Files.size(outputPath) == 0
+            ? Optional.of(Files.getLastModifiedTime(outputPath))
+            : Optional.empty();
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    try {
+      while (buffer.hasRemaining()) {
+        output.write(buffer);
+      }
+    } catch (IOException e) {
+      if (buffer.position() == 0 && emptyFileTime.isPresent()) {
+        try {
+          Files.setLastModifiedTime(outputPath, emptyFileTime.get());
+        } catch (IOException resetFailure) {
+          e.addSuppressed(resetFailure);
+        }
+      }
+      throw e;
+    }
   }
 
   /**

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.protocol.cluster.TaskId;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.NonWritableChannelException;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -90,6 +92,32 @@ class RecordOutputTest {
     }
 
     assertThat(path).content().isEqualTo("11\n");
+  }
+
+  @Test
+  void appendOnAFullDiskKeepsTheModificationTimeOfAnEmptyFile() throws IOException {
+    Path path = Files.createFile(directory.resolve("output"));
+    FileTime expectedTime = Files.getLastModifiedTime(path);
+    WritableByteChannel fullDisk =
+        new WritableByteChannel() {
+          @Override
+          public int write(ByteBuffer source) throws IOException {
+            Files.setLastModifiedTime(path, FileTime.from(expectedTime.toInstant().plusSeconds(1)));
+            throw new IOException("No space left on device");
+          }
+
+          @Override
+          public boolean isOpen() {
+            return true;
+          }
+
+          @Override
+          public void close() {}
+        };
+
+    assertThatThrownBy(() -> FileOutput.appendBytes(fullDisk, path, "11\n".getBytes(UTF_8)))
+        .hasMessage("No space left on device");
+    assertThat(Files.getLastModifiedTime(path)).isEqualTo(expectedTime);
   }
 
   @Test
