@@ -12,8 +12,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -31,6 +34,10 @@ final class S3Transport implements com.github.davidmoten.aws.lw.client.HttpClien
   /** The JDK sets these itself. */
   private static final Set<String> RESTRICTED_HEADERS = Set.of("host", "content-length");
 
+  private static final Set<String> CREDENTIAL_HEADERS =
+      Set.of("authorization", "x-amz-security-token");
+  private static final Set<Integer> REDIRECT_STATUS_CODES = Set.of(301, 302, 307, 308);
+  private static final int MAX_REDIRECT_COUNT = 5;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
 
   private final HttpClient client =
@@ -48,10 +55,21 @@ final class S3Transport implements com.github.davidmoten.aws.lw.client.HttpClien
       int connectTimeoutMillis,
       int readTimeoutMillis)
       throws IOException {
+    return sendRequest(
+        URI.create(url.toString()), method, headers, requestBody, readTimeoutMillis, 0);
+  }
+
+  private ResponseInputStream sendRequest(
+      URI uri,
+      String method,
+      Map<String, String> headers,
+      byte @Nullable [] requestBody,
+      int readTimeoutMillis,
+      int redirectCount)
+      throws IOException {
     AtomicLong progressNanos = new AtomicLong(System.nanoTime());
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(url.toString()))
-            .method(method, createPublisher(requestBody, progressNanos));
+        HttpRequest.newBuilder(uri).method(method, createPublisher(requestBody, progressNanos));
     headers.forEach(
         (name, value) -> {
           if (!RESTRICTED_HEADERS.contains(name.toLowerCase(Locale.ROOT))) {
@@ -70,11 +88,32 @@ final class S3Transport implements com.github.davidmoten.aws.lw.client.HttpClien
                     })),
             progressNanos,
             readTimeoutMillis);
+    Optional<URI> target = findRedirectTarget(response);
+    if (target.isPresent() && redirectCount < MAX_REDIRECT_COUNT) {
+      Map<String, String> targetHeaders = new HashMap<>(headers);
+      if (!Objects.equals(uri.getAuthority(), target.get().getAuthority())) {
+        targetHeaders
+            .keySet()
+            .removeIf(name -> CREDENTIAL_HEADERS.contains(name.toLowerCase(Locale.ROOT)));
+      }
+      return sendRequest(
+          target.get(), method, targetHeaders, requestBody, readTimeoutMillis, redirectCount + 1);
+    }
     return new ResponseInputStream(
         () -> {},
         response.statusCode(),
         response.headers().map(),
         new ByteArrayInputStream(body.toByteArray()));
+  }
+
+  /** The JDK's redirect policy would discard S3's wrong-region error, a 301 without a location. */
+  private static Optional<URI> findRedirectTarget(HttpResponse<Void> response) {
+    return response
+        .headers()
+        .firstValue("location")
+        .filter(unused -> REDIRECT_STATUS_CODES.contains(response.statusCode()))
+        .map(response.uri()::resolve)
+        .filter(target -> response.uri().getScheme().equalsIgnoreCase(target.getScheme()));
   }
 
   private static HttpRequest.BodyPublisher createPublisher(

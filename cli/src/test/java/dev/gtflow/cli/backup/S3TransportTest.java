@@ -8,13 +8,17 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class S3TransportTest {
   private final AtomicInteger requestCount = new AtomicInteger();
@@ -72,6 +76,41 @@ class S3TransportTest {
         .execute();
 
     assertThat(receivedBytes).hasValue(content.length);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"127.0.0.1,true", "localhost,false"})
+  void followsARedirectWithCredentialsOnlyOnTheSameHost(String host, boolean hasCredentials) {
+    List<Object> received = new CopyOnWriteArrayList<>();
+    Map<String, String> environment =
+        startServer(
+            exchange -> {
+              int byteCount = exchange.getRequestBody().readAllBytes().length;
+              if (exchange.getRequestURI().getPath().equals("/moved")) {
+                received.addAll(
+                    List.of(
+                        exchange.getRequestMethod(),
+                        byteCount,
+                        exchange.getRequestHeaders().containsKey("Authorization")));
+                exchange.sendResponseHeaders(200, -1);
+              } else {
+                exchange
+                    .getResponseHeaders()
+                    .add(
+                        "Location",
+                        "http://" + host + ":" + server.getAddress().getPort() + "/moved");
+                exchange.sendResponseHeaders(307, -1);
+              }
+              exchange.close();
+            });
+
+    S3Store.createClient(environment)
+        .path("bucket", "name")
+        .method(HttpMethod.PUT)
+        .requestBody(new byte[100])
+        .execute();
+
+    assertThat(received).containsExactly("PUT", 100, hasCredentials);
   }
 
   private Map<String, String> startServer(HttpHandler handler) {
