@@ -15,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,16 @@ class SendRecoveryTest {
       SendExit.installShutdownHook();
       Main.createCommandLine().execute(arguments);
       System.exit(143);
+    }
+  }
+
+  /** Runs {@link Main} with a shutdown that never completes, so only {@link SendExit} ends it. */
+  public static final class BlockedShutdownMain {
+    private BlockedShutdownMain() {}
+
+    public static void main(String[] arguments) {
+      Runtime.getRuntime().addShutdownHook(new Thread(new Semaphore(0)::acquireUninterruptibly));
+      Main.main(arguments);
     }
   }
 
@@ -80,6 +91,11 @@ class SendRecoveryTest {
     scenario.deployFleetJob(true);
     Files.writeString(directory.resolve("input"), "invalid\n");
     assertThat(startCommand(LateSignalMain.class, "send fleet telemetry input").waitFor()).isZero();
+
+    Process blocked = startCommand(BlockedShutdownMain.class, "send fleet telemetry input");
+    scenario.waitUntil(
+        "the exit by Main's shutdown hook", Scenario.PROGRESS_LIMIT, () -> !blocked.isAlive());
+    assertThat(blocked.exitValue()).isZero();
   }
 
   @Test
