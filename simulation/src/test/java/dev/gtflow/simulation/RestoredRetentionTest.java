@@ -12,6 +12,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,26 @@ class RestoredRetentionTest {
     assertThat(restored.readLinesAfter(restored.findCursor(sendMillis))).containsExactly("added");
     simulator.runFor(Duration.ofSeconds(40));
     assertThat(restored.readLines()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      title = "A backup of the previous release makes an idle job's records younger",
+      failurePattern = "older")
+  void recordsOfAnIdleJobKeepTheirAgeInABackupOfLevel2() {
+    original.deployJob(Map.of());
+    original.sendLines(List.of("older"));
+    simulator.runFor(Duration.ofSeconds(20));
+    long timeMillis = simulator.getWallClockMillis();
+    simulator.runFor(Duration.ofSeconds(20));
+    original.sendLines(List.of("newer"));
+    simulator.runFor(Duration.ofSeconds(60));
+    rewriteManifest(original.backUpJob(repository), FormatLevel.V2);
+
+    CopyJobDriver restored = new CopyJobDriver(simulator, "target-");
+    restored.restoreJob(repository, false);
+
+    assertThat(restored.readLinesAfter(restored.findCursor(timeMillis))).containsExactly("newer");
   }
 
   @Test
