@@ -61,13 +61,15 @@ public final class FileDisk extends DirectoryDisk implements AutoCloseable {
       }
     }
     FileChannel channel = PrivateFiles.openFile(file);
-    if (isNew) {
-      try {
+    try {
+      // An earlier release may have created it with wider permissions.
+      PrivateFiles.restrictToOwner(file);
+      if (isNew) {
         syncParent(file);
-      } catch (IOException e) {
-        channel.close();
-        throw e;
       }
+    } catch (IOException e) {
+      channel.close();
+      throw e;
     }
     return new OpenFile(file, channel);
   }

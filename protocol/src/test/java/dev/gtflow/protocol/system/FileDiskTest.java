@@ -118,6 +118,19 @@ class FileDiskTest {
   }
 
   @Test
+  void restrictsTheFilesOfAnEarlierRelease() throws IOException {
+    Path file = Files.writeString(root.resolve("file"), "content");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+
+    try (FileDisk disk = new FileDisk(root)) {
+      disk.open("file").close();
+    }
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
   void doesNotRecreateADeletedDataDirectory() throws IOException {
     Path directory = root.resolve("data");
     try (FileDisk disk = new FileDisk(directory)) {
