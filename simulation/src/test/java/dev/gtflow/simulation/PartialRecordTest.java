@@ -3,11 +3,14 @@ package dev.gtflow.simulation;
 import static dev.gtflow.api.Guarantee.unordered;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.api.Job;
 import dev.gtflow.api.JobParameters;
 import dev.gtflow.api.Key;
 import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedProcess;
@@ -16,6 +19,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An unacknowledged record that its producer never repeats has all of its effects, or none. */
@@ -31,10 +35,25 @@ class PartialRecordTest {
 
   @Test
   void debitsAndCreditsBalanceAfterASourceAndItsProducerCrash() {
+    assertThat(readAfterCrash(this::defineTransfers).map(Booking::cents).reduce(Long::sum))
+        .hasValue(0L);
+  }
+
+  @Test
+  void distinctDebitsAndCreditsBalanceInAnAtLeastOnceSink() {
+    assertThat(
+            readAfterCrash(this::defineAtLeastOnceTransfers)
+                .distinct()
+                .map(Booking::cents)
+                .reduce(Long::sum))
+        .hasValue(0L);
+  }
+
+  private Stream<Booking> readAfterCrash(Job definition) {
     DeployedJob job =
         new DeployedJob(
             simulator,
-            this::defineTransfers,
+            definition,
             new DeployOptions(Map.of(), Optional.of(1), Map.of("unique", 3), true, Map.of()));
     job.openProducer("in")
         .append(
@@ -48,22 +67,13 @@ class PartialRecordTest {
     simulator.runFor(Duration.ofSeconds(5));
     job.flushChannels();
 
-    assertThat(job.readSink("out", BOOKINGS).stream().map(Booking::cents).reduce(Long::sum))
-        .hasValue(0L);
+    return job.readSink("out", BOOKINGS).stream();
   }
 
   private void defineTransfers(Pipeline pipeline, JobParameters unused) {
     pipeline
         .readLines("in")
-        .flatMap(
-            "split",
-            BOOKINGS,
-            (line, emitter) -> {
-              sourceProcess = SimulatedProcess.findRunning();
-              long cents = Long.parseLong(line.toString());
-              emitter.emit(new Booking("payer-" + line, -cents));
-              emitter.emit(new Booking("payee-" + line, cents));
-            })
+        .flatMap("split", BOOKINGS, this::splitTransfer)
         .atLeastOnce()
         .keyBy(Key.ofString("account"), Booking::account)
         .reorder(
@@ -75,5 +85,27 @@ class PartialRecordTest {
             0,
             1)
         .writeTo("out", unordered().exactlyOnce());
+  }
+
+  private void defineAtLeastOnceTransfers(Pipeline pipeline, JobParameters unused) {
+    pipeline
+        .readLines("in")
+        .flatMap("split", BOOKINGS, this::splitTransfer)
+        .atLeastOnce()
+        .keyBy(Key.ofString("account"), Booking::account)
+        .filter(
+            "unique",
+            booking -> {
+              hasRemoteBooking |= !SimulatedProcess.findRunning().equals(sourceProcess);
+              return true;
+            })
+        .writeTo("out", unordered().atLeastOnce());
+  }
+
+  private void splitTransfer(Text line, Emitter<Booking> emitter) {
+    sourceProcess = SimulatedProcess.findRunning();
+    long cents = Long.parseLong(line.toString());
+    emitter.emit(new Booking("payer-" + line, -cents));
+    emitter.emit(new Booking("payee-" + line, cents));
   }
 }
