@@ -129,6 +129,23 @@ final class SimulatedNode {
                     old.zone(), old.maxTolerance(), old.stateLimitBytes(), formatLevel)));
   }
 
+  /** Sets the machine label and the profile that later processes announce. */
+  void setPlacement(String machine, NodeProfile profile) {
+    ControlSettings old = settings.control();
+    setControlSettings(
+        new ControlSettings(
+                old.nodeId(),
+                machine,
+                old.role(),
+                old.servers(),
+                old.failureTimeout(),
+                old.hasHotStandbys(),
+                0,
+                "",
+                "")
+            .withProfile(profile));
+  }
+
   private void setControlSettings(ControlSettings control) {
     settings =
         new NodeSettings(

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -100,6 +101,24 @@ class StripeGroupPlannerTest {
     }
     assertThat(StripeGroupPlanner.planGroups(StripeGroups.EMPTY, servers, 1).computeTolerance(5))
         .isEqualTo(1);
+  }
+
+  /** The members of a group hold all shards of its segments. */
+  @Test
+  @KnownIssue(
+      title = "Above 90 machines, not every minority may fail",
+      failurePattern = "surviving members of a stripe group")
+  void everyGroupKeepsAMemberAfterTheLossOfAnyMinority() {
+    List<NodeInfo> servers = createServers(1000, 1);
+    int minorityCount = (servers.size() - 1) / 2;
+
+    for (List<String> group :
+        StripeGroupPlanner.planGroups(StripeGroups.EMPTY, servers, 1).groups()) {
+      // The worst minority includes as many members of this group as possible.
+      assertThat(group.stream().skip(minorityCount))
+          .as("surviving members of a stripe group")
+          .isNotEmpty();
+    }
   }
 
   private static long countMembers(List<String> group, int firstIndex, int endIndex) {
