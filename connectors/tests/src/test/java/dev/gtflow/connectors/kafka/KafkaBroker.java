@@ -26,8 +26,13 @@ final class KafkaBroker implements AutoCloseable {
 
   /** Starts the second broker of {@code controller}'s cluster, or else a new cluster. */
   KafkaBroker(Path directory, Optional<KafkaBroker> controller) throws Exception {
+    this(directory, controller, Optional.empty());
+  }
+
+  KafkaBroker(Path directory, Optional<KafkaBroker> controller, Optional<ControllerProxy> proxy)
+      throws Exception {
     this.directory = directory;
-    int controllerPort = controller.map(broker -> broker.port).orElse(port) + 1;
+    int controllerPort = controller.orElse(this).getControllerPort();
     String roleConfig =
         controller.isPresent()
             ? """
@@ -56,7 +61,7 @@ final class KafkaBroker implements AutoCloseable {
         transaction.state.log.min.isr=1
         transaction.state.log.num.partitions=1
         """
-                .formatted(controllerPort);
+                .formatted(proxy.map(ControllerProxy::getPort).orElse(controllerPort));
     configFile = Files.writeString(directory.resolve("broker.properties"), config).toString();
     ChildProcess.startJava(
             directory,
@@ -64,6 +69,10 @@ final class KafkaBroker implements AutoCloseable {
             List.of("format", "-c", configFile, "-t", new Uuid(1, controllerPort).toString()))
         .awaitExit(0);
     process = launchProcess();
+  }
+
+  int getControllerPort() {
+    return port + 1;
   }
 
   String getAddress() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.connectors.common.ConnectorException;
+import dev.gtflow.testsupport.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,6 +25,8 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RoundRobinPartitioner;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -50,6 +53,7 @@ class KafkaInstanceTest {
   @TempDir private static Path directory;
   private static KafkaBroker firstBroker;
   private static KafkaBroker secondBroker;
+  private static ControllerProxy controllerProxy;
   private static KafkaOptions options;
 
   /** Runs the hook once, while a producer is being created. */
@@ -64,9 +68,12 @@ class KafkaInstanceTest {
   static void startBrokers() throws Exception {
     firstBroker = new KafkaBroker(directory);
     firstBroker.awaitStart();
+    controllerProxy = new ControllerProxy(firstBroker.getControllerPort());
     secondBroker =
         new KafkaBroker(
-            Files.createDirectory(directory.resolve("second")), Optional.of(firstBroker));
+            Files.createDirectory(directory.resolve("second")),
+            Optional.of(firstBroker),
+            Optional.of(controllerProxy));
     secondBroker.awaitStart();
     Path configFile =
         Files.writeString(
@@ -95,8 +102,9 @@ class KafkaInstanceTest {
   }
 
   @AfterAll
-  static void stopBrokers() {
+  static void stopBrokers() throws IOException {
     Stream.of(firstBroker, secondBroker).filter(Objects::nonNull).forEach(KafkaBroker::close);
+    controllerProxy.close();
   }
 
   @Test
@@ -144,6 +152,42 @@ class KafkaInstanceTest {
         .hasFieldOrPropertyWithValue("kind", ConnectorException.Kind.PERMANENT);
   }
 
+  @Test
+  @KnownIssue(
+      title = "A lagging Kafka broker hides a recreated topic",
+      failurePattern = "checks that accept the deleted topic")
+  void topicCheckFailsAfterADeletionWhileABrokerLags() throws Exception {
+    List<Admin> admins = new ArrayList<>();
+    try (Admin admin = options.createAdmin()) {
+      Uuid topicId =
+          admin
+              .createTopics(List.of(new NewTopic("lagging", 1, (short) 1)))
+              .topicId("lagging")
+              .get();
+      // Each client connects to a random broker.
+      for (int index = 0; index < 24; index++) {
+        Admin checker = options.createAdmin();
+        admins.add(checker);
+        firstBroker.waitUntil(() -> isTopicCurrent(checker, topicId));
+      }
+
+      long acceptedCount =
+          controllerProxy.callWhilePaused(
+              () -> {
+                admin.deleteTopics(List.of("lagging")).all().get();
+                admin
+                    .createTopics(List.of(new NewTopic("lagging", Map.of(0, List.of(1)))))
+                    .all()
+                    .get();
+                return admins.stream().filter(checker -> isTopicCurrent(checker, topicId)).count();
+              });
+
+      assertThat(acceptedCount).as("checks that accept the deleted topic").isZero();
+    } finally {
+      admins.forEach(Admin::close);
+    }
+  }
+
   /** Runs last, because it leaves the second broker paused. */
   @Test
   @Order(Integer.MAX_VALUE)
@@ -168,6 +212,14 @@ class KafkaInstanceTest {
       assertThat(results).extracting(result -> result.join().name()).containsOnly("data");
     } finally {
       admins.forEach(Admin::close);
+    }
+  }
+
+  private static boolean isTopicCurrent(Admin admin, Uuid topicId) {
+    try {
+      return new KafkaTopics(admin).describeTopic("lagging").topicId().equals(topicId);
+    } catch (KafkaException e) {
+      return false;
     }
   }
 
