@@ -313,15 +313,21 @@ class RecordInterfacesTest {
         "deploy --name shared gtflow/examples/fleet/target/fleet.jar --partitions 1");
     byte[] content = new byte[400_000];
     new Random(1).nextBytes(content);
-    String largeLine = HexFormat.of().formatHex(content);
+    String eightLines = HexFormat.of().formatHex(content).replaceAll(".{100000}", "$0\n");
     String sourcePath = "shared/sources/telemetry/records?producer=web&sequence=";
     String sinkPath = "shared/sinks/rejects/records?waitMillis=30000&cursor=";
     String cursor = "";
-    for (int sequence = 0; sequence < 3; sequence++) {
-      assertThat(callApi(sourcePath + sequence, largeLine).status()).isEqualTo(200);
-      cursor = callApi(sinkPath + cursor, "").body().get("cursor").asText();
+    int recordCount = 0;
+    for (int sequence = 0; sequence < 24; sequence += 8) {
+      assertThat(callApi(sourcePath + sequence, eightLines).status()).isEqualTo(200);
+      while (recordCount < sequence + 8) {
+        JsonNode page = callApi(sinkPath + cursor, "").body();
+        assertThat(page.get("records")).isNotEmpty();
+        recordCount += page.get("records").size();
+        cursor = page.get("cursor").asText();
+      }
     }
-    assertThat(callApi(sourcePath + 3, "shared,1").status()).isEqualTo(200);
+    assertThat(callApi(sourcePath + recordCount, "shared,1").status()).isEqualTo(200);
 
     List<String> processIds =
         JSON.readTree(product.runCommand("status --json")).findValuesAsText("pid");
@@ -334,7 +340,7 @@ class RecordInterfacesTest {
     }
 
     assertThat(sumReadBytes(processIds) - startBytes)
-        .isBetween(1L, (long) pageCount * content.length / 2);
+        .isBetween(1L, (long) pageCount * content.length / 4);
   }
 
   @Test
