@@ -12,6 +12,7 @@ import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.server.salvage.SinkSalvage;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.testsupport.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +59,21 @@ class SinkDeletionTest {
 
     job.restartServers();
     simulator.runFor(RETENTION.minusSeconds(9));
+    assertThat(job.readLines()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      title = "A crash just after a commit resets its records' age",
+      failurePattern = "expired-line")
+  void aRecordKeepsItsAgeAfterACrashJustAfterItsCommit() {
+    job.deployJob(Map.of(CopyJobDriver.SINK, RETENTION.toMillis()));
+    job.sendLines(List.of("expired-line"));
+    assertThat(job.readLines().size()).isEqualTo(1);
+    job.cluster.getServers().forEach(server -> server.getProcess().kill());
+    simulator.runFor(RETENTION.plusSeconds(10));
+    job.restartServers();
+
     assertThat(job.readLines()).isEmpty();
   }
 
