@@ -1,6 +1,8 @@
 package dev.gtflow.server.admin;
 
+import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.Reconfiguration;
+import dev.gtflow.api.internal.plan.UpgradeChecker;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
@@ -84,7 +86,7 @@ final class ReconfigurationDriver {
               if (upgrade.isEmpty() || !failure.getCode().equals(JobDrain.NOT_DRAINED)) {
                 throw failure;
               }
-              if (upgrade.get().migration().isPresent()) {
+              if (upgrade.get().migration().isPresent() || mayMisreadBacklog(job)) {
                 throw new RequestException(
                     AdminErrors.JOB_REJECTED,
                     failure.getMessage()
@@ -98,6 +100,15 @@ final class ReconfigurationDriver {
               }
               return steps.mixVersions(job);
             });
+  }
+
+  /** A repartitioning may have fused a channel in which encoded records still wait. */
+  private static boolean mayMisreadBacklog(JobInfo job) {
+    JobDefinition definition = JobDefinitions.decodeDefinition(job);
+    return !definition.retiredPlans().isEmpty()
+        && UpgradeChecker.findChangedFusedChannel(
+                definition.plan(), definition.reconfiguration().orElseThrow().plan().graph())
+            .isPresent();
   }
 
   private CompletableFuture<JobInfo> awaitNewTasks(JobInfo job) {

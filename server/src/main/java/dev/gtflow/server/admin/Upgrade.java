@@ -12,6 +12,7 @@ import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
@@ -149,8 +150,23 @@ final class Upgrade {
             plan -> {
               TaskLimit.checkPlanChange(context.getCluster(), oldDefinition.plan(), plan.plan());
               checkReaddedSources(plan.plan());
+              plan.migration().ifPresent(migration -> checkNodeReleases());
               return checkLosses(plan.losses()).thenApply(checked -> plan);
             });
+  }
+
+  /** The importing tasks apply a migration's rules, and earlier releases lose data in that. */
+  private void checkNodeReleases() {
+    List<String> nodeIds =
+        context.getCluster().getNodes().stream()
+            .filter(node -> node.profile().formatLevel() < FormatLevel.V3)
+            .map(NodeInfo::id)
+            .toList();
+    if (context.getCluster().getFeatureLevel() < FormatLevel.V3 && !nodeIds.isEmpty()) {
+      throw new RequestException(
+          AdminErrors.JOB_REJECTED,
+          "this upgrade migrates state; first upgrade gtflow on the nodes " + nodeIds);
+    }
   }
 
   /** Below level 3, only a running relay forgets the positions of a removed source. */

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -174,6 +175,22 @@ class SchemaChangeTest {
                     MERGE))
         .hasMessageContaining("two entries of a map in field Totals.cents");
     assertThat(getState()).isEqualTo(state);
+  }
+
+  @Test
+  void refusesToMergeRecordsOfASet() {
+    record Before(V1.Status status, long cents) {}
+    record After(V2.Status status, long cents) {}
+    deployJob(
+        createStateJob(
+            Codecs.ofSet(Codecs.ofRecord(Before.class)),
+            Set.of(new Before(V1.Status.PAID, 500), new Before(V1.Status.VOID, 500))));
+
+    assertThatThrownBy(
+            () ->
+                upgradeJob(
+                    createStateJob(Codecs.ofSet(Codecs.ofRecord(After.class)), Set.of()), MERGE))
+        .hasMessageContaining("two elements of a set");
   }
 
   @Test

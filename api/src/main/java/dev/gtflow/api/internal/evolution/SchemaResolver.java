@@ -188,9 +188,22 @@ public final class SchemaResolver {
 
   /** An optional's flag has the bytes of a count of 0 or 1. */
   private ValueConverter resolveContainer(String path, Schema from, Schema to) {
+    int previousMergeCount = mergeCount;
     ValueConverter element =
         resolve(path, from.fields().get(0).schema(), to.fields().get(0).schema());
     boolean isSet = to.name().equals("set");
+    // Merged constants are one element by intent, but a record also holds other data.
+    boolean mayLoseElements =
+        isSet
+            && mergeCount > previousMergeCount
+            && to.fields().get(0).schema().kind() != Schema.Kind.ENUM;
+    if (mayLoseElements && isSink) {
+      losses.add("set elements that become equal in %s of %s".formatted(path, subject));
+    }
+    boolean checksElements = mayLoseElements && !isSink;
+    String failure =
+        "%s: two elements of a set in %s would be equal; keep them distinct, or first merge them in the job's code"
+            .formatted(subject, path);
     return (source, target) -> {
       Set<Text> elements = new HashSet<>();
       int countPosition = target.reserveCount();
@@ -200,6 +213,8 @@ public final class SchemaResolver {
         if (!isSet || elements.add(converted)) {
           Codecs.TEXT.writeRecord(target, converted);
           count++;
+        } else if (checksElements) {
+          throw new IllegalArgumentException(failure);
         }
       }
       target.setCount(countPosition, count);

@@ -9,6 +9,7 @@ import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -39,6 +40,21 @@ public final class UpgradeChecker {
       chain.inboundChannels().forEach(channel -> checker.checkChannel(channel.channel()));
     }
     return checker.violations;
+  }
+
+  /** Returns a fused channel whose records {@code newGraph} would decode with another schema. */
+  public static Optional<Channel> findChangedFusedChannel(
+      ExecutionPlan runningPlan, JobGraph newGraph) {
+    UpgradeChecker checker = new UpgradeChecker(newGraph);
+    for (ChainPlan chain : runningPlan.chains()) {
+      for (Channel channel : chain.fusedChannels()) {
+        checker.checkChannel(channel);
+        if (!checker.violations.isEmpty()) {
+          return Optional.of(channel);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private void checkStage(Stage oldStage) {
