@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.state;
 
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +26,24 @@ final class CellSpiller {
   private int nextSlot;
   private long loadedBytes;
   private long sweptBytes;
+  private boolean isSpillDeferred;
 
   CellSpiller(KeyedStore store) {
     this.store = store;
   }
 
   boolean isSpillNeeded() {
-    return store.getNodeMemory().isShareNearlyExhausted();
+    return isSpillAllowed() && store.getNodeMemory().isShareNearlyExhausted();
+  }
+
+  /** Returns whether the feature level now allows a spill that {@link #spillCells} has skipped. */
+  boolean isDeferredSpillDue() {
+    return isSpillDeferred && isSpillAllowed();
+  }
+
+  /** Below level 3, a node may return to a release that restores all cells into its heap. */
+  private boolean isSpillAllowed() {
+    return store.getFormatLevel() >= FormatLevel.V3;
   }
 
   /** Sweeps the slots in a cycle until enough is free. No invocation may be running. */
@@ -75,6 +87,7 @@ final class CellSpiller {
   void freeReleasedBlocks() {
     releasedBlocks.forEach(block -> store.spillFile.freeBlock(block.position(), block.length()));
     releasedBlocks.clear();
+    isSpillDeferred = !isSpillAllowed() && store.getNodeMemory().isShareNearlyExhausted();
   }
 
   /** Returns a stub that replaces {@code bucket}, or the bucket if it stays as it is. */

@@ -288,7 +288,8 @@ public final class KeyedStore implements CheckpointParticipant {
 
   @Override
   public boolean hasChanges() {
-    return writer.hasChanges();
+    // A task paused at the state limit changes nothing, but spills only in writeSection.
+    return writer.hasChanges() || (spiller.isDeferredSpillDue() && reader.isReplayFinished());
   }
 
   @Override

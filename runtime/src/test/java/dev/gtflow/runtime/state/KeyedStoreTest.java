@@ -262,6 +262,28 @@ class KeyedStoreTest {
   }
 
   @Test
+  void valuesAndMapsSpillOnlyAfterTheUpgradeIsFinalized() {
+    States states = new States(1);
+    states.formatLevel = FormatLevel.V2;
+    for (long index = 0; index < 200; index++) {
+      states.selectKey("key-" + index);
+      states.value.set("x".repeat(1000));
+      states.map.put(index, "x".repeat(1000));
+      states.writeSection();
+    }
+    assertThat(states.disk.getUsedBytes()).isZero();
+    assertThat(states.memory.isExhausted()).isTrue();
+    assertThat(states.store.hasChanges()).isFalse();
+
+    states.formatLevel = FormatLevel.V3;
+
+    assertThat(states.store.hasChanges()).isTrue();
+    states.writeSection();
+    assertThat(states.memory.isExhausted()).isFalse();
+    assertThat(states.store.hasChanges()).isFalse();
+  }
+
+  @Test
   void restoringASpilledMapReusesItsDiskBlocks() {
     States states = new States(1);
     States restored = new States(2);
