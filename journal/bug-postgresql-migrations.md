@@ -11,3 +11,7 @@ renamed field keeps its column, so queries keep working. Columns that earlier re
 they need the comment first.
 
 **Test.** `TableMigrationTest`.
+
+**Regression: reused names.** A model reviewer found that renaming `net` to `base` and `gross` to `net` swapped two columns, because the
+renames of all migrations were merged. Names are now traced one migration at a time. The connector stops if a renamed field has a former
+column and would use one named like another field. Fields that only exchange names are still matched by name. `TableMigrationTest` shows it.

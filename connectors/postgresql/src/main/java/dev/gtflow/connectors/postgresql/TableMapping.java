@@ -1,11 +1,11 @@
 package dev.gtflow.connectors.postgresql;
 
 import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.internal.evolution.SchemaHistory;
 import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.connectors.postgresql.ColumnArray.Encoding;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -84,14 +84,14 @@ final class TableMapping {
    * Creates the table if it is missing, and returns the statement that inserts {@code fields}, or
    * with {@code keyFields} upserts them.
    *
-   * @param formerNames the previous name of each renamed field
+   * @param history the migrations that led to {@code fields}
    * @param savedTarget the table that has this connector's earlier records
    */
   static Insert prepareInsert(
       Database database,
       String tableName,
       List<Schema.Field> fields,
-      Map<String, String> formerNames,
+      SchemaHistory history,
       List<String> keyFields,
       String savedTarget,
       boolean allowsRounding)
@@ -108,14 +108,14 @@ final class TableMapping {
           database,
           table,
           fields,
-          matchColumns(table, listColumns(database, table).keySet(), fields, formerNames));
+          matchColumns(table, listColumns(database, table).keySet(), fields, history));
     }
     // The digest is read first, so that a concurrent change of the columns fails the commit.
     String columnDigest = database.executeStatement(COLUMN_DIGEST_QUERY, table).get(0).get(0);
     // This waits for an ALTER TABLE whose xmax is already in the digest, and needs no privilege.
     database.executeStatement("SELECT pg_relation_size(to_regclass(?))", table);
     Map<String, ColumnType> columnTypes = listColumns(database, table);
-    List<String> columnNames = matchColumns(table, columnTypes.keySet(), fields, formerNames);
+    List<String> columnNames = matchColumns(table, columnTypes.keySet(), fields, history);
     Map<String, ValueCheck> checks = ValueCheck.loadChecks(database, table, "", allowsRounding);
     List<String> targets = new ArrayList<>();
     List<String> values = new ArrayList<>();
@@ -224,25 +224,31 @@ final class TableMapping {
 
   /** Returns each field's column. A renamed field without one keeps that of its former name. */
   private static List<String> matchColumns(
-      String table,
-      Set<String> columns,
-      List<Schema.Field> fields,
-      Map<String, String> formerNames) {
+      String table, Set<String> columns, List<Schema.Field> fields, SchemaHistory history) {
     Set<String> unusedColumns = new HashSet<>(columns);
     fields.forEach(field -> findColumns(columns, field.name()).forEach(unusedColumns::remove));
     List<String> columnNames = new ArrayList<>();
     for (Schema.Field field : fields) {
       List<String> matches = findColumns(columns, field.name());
-      Map<String, String> remainingNames = new HashMap<>(formerNames);
-      for (String name = remainingNames.remove(field.name());
-          matches.isEmpty() && name != null;
-          name = remainingNames.remove(name)) {
-        matches = findColumns(unusedColumns, name);
+      FieldHistory fieldHistory = FieldHistory.traceField(field.name(), history);
+      boolean hasFormerColumn = false;
+      for (String name : fieldHistory.names()) {
+        List<String> formerColumns = findColumns(unusedColumns, name);
+        hasFormerColumn |= !formerColumns.isEmpty();
+        if (matches.isEmpty()) {
+          matches = formerColumns;
+        }
       }
       if (matches.size() != 1) {
         throw new ConnectorException(
             "table %s needs exactly one column for the field \"%s\", but has the columns %s"
                 .formatted(table, field.name(), columns));
+      }
+      if (hasFormerColumn && !findColumns(fieldHistory.otherNames(), matches.get(0)).isEmpty()) {
+        throw new ConnectorException(
+            "column \"%s\" of table %s may hold another field than the renamed field \"%s\""
+                    .formatted(matches.get(0), table, field.name())
+                + "; use ALTER TABLE RENAME COLUMN to give each column its field's current name");
       }
       unusedColumns.remove(matches.get(0));
       columnNames.add(matches.get(0));

@@ -3,7 +3,6 @@ package dev.gtflow.connectors.postgresql;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.gtflow.api.codec.Schema;
-import dev.gtflow.api.internal.evolution.SchemaHistory;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.connectors.common.ConnectorException;
@@ -14,13 +13,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends batches as one array for each column, which the server expands into rows. */
@@ -93,22 +88,6 @@ final class TableWriter {
         : Database.convertFailure(failure);
   }
 
-  /** Returns the previous name of each renamed top-level field. */
-  private static Map<String, String> collectFormerNames(SinkBatch batch) {
-    Map<String, String> formerNames = new HashMap<>();
-    for (SchemaHistory.Step step : batch.history().steps()) {
-      for (Schema.Field field : step.from().fields()) {
-        // A rule may use the old or the new name of the class.
-        Stream.of(step.from(), step.to())
-            .map(type -> step.rules().renames().get(type.name() + "." + field.name()))
-            .filter(Objects::nonNull)
-            .findFirst()
-            .ifPresent(newName -> formerNames.put(newName, field.name()));
-      }
-    }
-    return formerNames;
-  }
-
   TableMapping.Insert getInsert(SinkBatch batch) {
     if (insert == null) {
       Schema schema = batch.schema();
@@ -122,7 +101,7 @@ final class TableWriter {
                 database,
                 tableName,
                 fields,
-                collectFormerNames(batch),
+                batch.history(),
                 keyFields,
                 cursorRow.getSavedTarget(),
                 allowedChanges.contains(AllowedChange.ROUND));

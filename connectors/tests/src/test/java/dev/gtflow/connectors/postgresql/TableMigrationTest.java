@@ -33,6 +33,14 @@ class TableMigrationTest extends PostgresqlTestBase {
 
   record Migrated(long count, double rate, Optional<Integer> discount, int amount) {}
 
+  record Price(int net, int gross) {}
+
+  record RenamedPrice(int base, int net) {}
+
+  record Gross(int gross) {}
+
+  record Net(int net) {}
+
   record Charge(int total) {}
 
   record Payment(int amount) {}
@@ -95,6 +103,59 @@ class TableMigrationTest extends PostgresqlTestBase {
 
     assertThat(server.executeStatement("TABLE payments"))
         .containsExactly(List.of("1"), List.of("2"));
+  }
+
+  @Test
+  void stopsAfterAChainOfRenamesUntilTheColumnsAreRenamed() throws SQLException {
+    writeRecord("prices", false, Codecs.ofRecord(Price.class), new Price(100, 119));
+    SinkBatch batch =
+        createBatches(Codecs.ofRecord(RenamedPrice.class), List.of(new RenamedPrice(100, 119)))
+            .get(0);
+    SchemaHistory.Step step =
+        new SchemaHistory.Step(
+            Codecs.ofRecord(Price.class).getSchema(),
+            batch.schema(),
+            new MigrationRules(Map.of("Price.net", "base", "Price.gross", "net"), Map.of()));
+
+    assertThatThrownBy(() -> writeMigratedBatch("prices", batch, step))
+        .hasMessageContaining("field \"base\"");
+    server.executeStatement("ALTER TABLE prices RENAME net TO base");
+    server.executeStatement("ALTER TABLE prices RENAME gross TO net");
+    writeMigratedBatch("prices", batch, step);
+
+    assertThat(server.executeStatement("SELECT base, net FROM prices"))
+        .containsExactly(List.of("100", "119"), List.of("100", "119"));
+  }
+
+  @Test
+  void doesNotWriteARenamedFieldToTheColumnOfARemovedField() throws SQLException {
+    writeRecord("reused", false, Codecs.ofRecord(Price.class), new Price(100, 119));
+    SinkBatch batch = createBatches(Codecs.ofRecord(Net.class), List.of(new Net(119))).get(0);
+    Schema gross = Codecs.ofRecord(Gross.class).getSchema();
+    SchemaHistory.Step removal =
+        new SchemaHistory.Step(
+            Codecs.ofRecord(Price.class).getSchema(),
+            gross,
+            new MigrationRules(Map.of(), Map.of()));
+    SchemaHistory.Step rename =
+        new SchemaHistory.Step(
+            gross, batch.schema(), new MigrationRules(Map.of("Gross.gross", "net"), Map.of()));
+
+    assertThatThrownBy(() -> writeMigratedBatch("reused", batch, removal, rename))
+        .hasMessageContaining("may hold another field");
+    assertThat(server.executeStatement("TABLE reused")).containsExactly(List.of("100", "119"));
+  }
+
+  private void writeMigratedBatch(String table, SinkBatch batch, SchemaHistory.Step... steps)
+      throws SQLException {
+    SchemaHistory history = new SchemaHistory(List.of(steps));
+    try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
+      openWriter(connection, table, Set.of())
+          .prepareTransaction(
+              List.of(new SinkBatch(0, 0, 0, 1, batch.records(), batch.schema(), history, 0)),
+              CURSOR)
+          .commit();
+    }
   }
 
   @Test

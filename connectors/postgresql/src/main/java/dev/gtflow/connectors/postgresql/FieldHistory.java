@@ -1,0 +1,54 @@
+package dev.gtflow.connectors.postgresql;
+
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.internal.evolution.SchemaHistory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The names of a top-level field across migrations.
+ *
+ * @param names the field's name in each schema, the current one first
+ * @param otherNames the names of all other fields in earlier schemas
+ */
+record FieldHistory(List<String> names, Set<String> otherNames) {
+  static FieldHistory traceField(String currentName, SchemaHistory history) {
+    List<String> names = new ArrayList<>(List.of(currentName));
+    Set<String> otherNames = new HashSet<>();
+    String name = currentName;
+    for (int index = history.steps().size() - 1; index >= 0; index--) {
+      SchemaHistory.Step step = history.steps().get(index);
+      name = name == null ? null : collectFormerNames(step).get(name);
+      for (Schema.Field field : step.from().fields()) {
+        if (field.name().equals(name)) {
+          names.add(field.name());
+        } else {
+          otherNames.add(field.name());
+        }
+      }
+    }
+    return new FieldHistory(names, otherNames);
+  }
+
+  /** Maps each field's name after {@code step} to its name before it. */
+  private static Map<String, String> collectFormerNames(SchemaHistory.Step step) {
+    Map<String, String> formerNames = new HashMap<>();
+    for (Schema.Field field : step.from().fields()) {
+      // A rule may use the old or the new name of the class.
+      Stream.of(step.from(), step.to())
+          .map(type -> step.rules().renames().get(type.name() + "." + field.name()))
+          .filter(Objects::nonNull)
+          .findFirst()
+          .ifPresentOrElse(
+              newName -> formerNames.put(newName, field.name()),
+              () -> formerNames.putIfAbsent(field.name(), field.name()));
+    }
+    return formerNames;
+  }
+}
