@@ -5,12 +5,16 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Adapts the columns that the connector created, which a comment marks, to a migrated schema. */
 final class ManagedColumns {
   private static final String COMMENT = "managed by gtflow";
   private static final Set<String> WIDENED_INTEGER_TYPES = Set.of("bigint", "double precision");
+
+  /** The SQL states of a dependent object, such as a view or key, and of a missing privilege. */
+  private static final Pattern REFUSED_SQL_STATE = Pattern.compile("(0A|2B|42)...");
 
   private ManagedColumns() {}
 
@@ -53,10 +57,21 @@ final class ManagedColumns {
         }
       }
     }
-    if (!changes.isEmpty()) {
-      String statement = "ALTER TABLE " + table + " " + String.join(", ", changes);
-      System.err.println("gtflow: the sink's schema needs: " + statement);
+    for (String change : changes) {
+      alterColumn(database, "ALTER TABLE " + table + " " + change);
+    }
+  }
+
+  /** A refused change keeps the column, so only a value that does not fit stops the connector. */
+  private static void alterColumn(Database database, String statement) throws SQLException {
+    System.err.println("gtflow: the sink's schema needs: " + statement);
+    try {
       database.executeStatement(statement);
+    } catch (SQLException e) {
+      if (!REFUSED_SQL_STATE.matcher(String.valueOf(e.getSQLState())).matches()) {
+        throw e;
+      }
+      System.err.println("gtflow: keeping the column unchanged: " + e.getMessage());
     }
   }
 }

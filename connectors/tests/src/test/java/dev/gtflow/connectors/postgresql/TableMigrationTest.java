@@ -159,6 +159,18 @@ class TableMigrationTest extends PostgresqlTestBase {
   }
 
   @Test
+  void keepsAColumnThatAViewReads() throws SQLException {
+    writeRecord("viewed", false, Codecs.INT, 1);
+    server.executeStatement("CREATE VIEW report AS SELECT value FROM viewed");
+
+    writeRecord("viewed", false, Codecs.LONG, 2L);
+
+    assertThatThrownBy(() -> writeRecord("viewed", false, Codecs.LONG, 5_000_000_000L))
+        .hasMessageContaining("out of range");
+    assertThat(server.executeStatement("TABLE report")).containsExactly(List.of("1"), List.of("2"));
+  }
+
+  @Test
   void doesNotAlterTheColumnsOfAUser() throws SQLException {
     server.executeStatement("CREATE TABLE custom (value integer NOT NULL)");
     writeRecord("custom", false, Codecs.INT, 1);
