@@ -7,12 +7,14 @@ import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedNetwork;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,36 @@ class CongestionTest {
     }
     network.setLatency(Duration.ofMillis(1), Duration.ofMillis(2));
     assertThat(listEpochs()).isEqualTo(epochs);
+  }
+
+  @Test
+  void repeatsTheShardsThatAClosedConnectionHasLost() {
+    AsyncProducer producer = job.openProducer("lines");
+    sendLines(producer);
+    network.setCongested(true);
+    List<Peer> servers =
+        job.getCluster().getServers().stream().map(SimulatedNode::getAddress).toList();
+    for (Peer source : servers) {
+      servers.forEach(target -> network.blockLink(source, target));
+    }
+    producer.append(List.of(Bytes.encodeUtf8("line")));
+    CompletableFuture<?> flush = producer.flush();
+    simulator.runFor(Duration.ofSeconds(8));
+    assertThat(flush).isNotDone();
+
+    for (SimulatedNode server : job.getCluster().getServers()) {
+      server
+          .getProcess()
+          .getMainLoop()
+          .execute(
+              () ->
+                  servers.forEach(
+                      peer -> server.getProcess().getNetwork().closeConnection(peer, "timeout")));
+    }
+    network.heal();
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(flush).isCompleted();
   }
 
   /** Returns the bytes on the network until the lines are acknowledged. */

@@ -26,6 +26,7 @@ final class SimulatedEndpoint implements Network {
     // from its own.
     final Peer localName;
     final Peer remoteName;
+    long connectNanos = NEVER;
     long lastArrivalNanos;
     long lastReceiveNanos = NEVER;
     long lastSendNanos;
@@ -153,12 +154,18 @@ final class SimulatedEndpoint implements Network {
     return connection == null ? NEVER : connection.lastReceiveNanos;
   }
 
-  /** As with sockets, the frames of one pass of the loop are queued until that pass ends. */
+  @Override
+  public long getConnectNanos(Peer peer) {
+    Connection connection = connections.get(peer);
+    return connection == null ? NEVER : connection.connectNanos;
+  }
+
   @Override
   public boolean isCongested(Peer peer) {
     return network.isCongested();
   }
 
+  /** As with sockets, the frames of one pass of the loop are queued until that pass ends. */
   @Override
   public long getQueuedBytes(Peer peer) {
     Connection connection = connections.get(peer);
@@ -308,6 +315,9 @@ final class SimulatedEndpoint implements Network {
     Connection connection =
         connections.computeIfAbsent(
             senderName, key -> new Connection(sender, localName, senderName));
+    if (connection.connectNanos == NEVER) {
+      connection.connectNanos = loop.nowNanos();
+    }
     connection.lastReceiveNanos = loop.nowNanos();
   }
 

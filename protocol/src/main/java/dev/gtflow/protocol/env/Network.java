@@ -75,6 +75,9 @@ public interface Network {
     return false;
   }
 
+  /** Returns when the connection to {@code peer} was established, or {@link #NEVER}. */
+  long getConnectNanos(Peer peer);
+
   /** Returns the bytes sent to all peers so far, before encryption. */
   long getSentByteCount();
 

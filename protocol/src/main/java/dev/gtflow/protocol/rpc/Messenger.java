@@ -96,6 +96,11 @@ public final class Messenger {
     return network.getQueuedBytes(peer);
   }
 
+  /** See {@link Network#getConnectNanos}. Frames that were sent earlier may be lost. */
+  public long getConnectNanos(Peer peer) {
+    return network.getConnectNanos(peer);
+  }
+
   /** See {@link Network#isCongested}. */
   public boolean isCongested(Peer peer) {
     return network.isCongested(peer);

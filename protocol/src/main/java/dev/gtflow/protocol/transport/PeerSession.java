@@ -93,6 +93,10 @@ final class PeerSession {
     return lastReceiveNanos;
   }
 
+  long getEstablishedNanos() {
+    return establishedNanos;
+  }
+
   CongestionDetector getCongestion() {
     return congestion;
   }

@@ -171,6 +171,12 @@ public final class SocketNetwork implements Network {
   }
 
   @Override
+  public long getConnectNanos(Peer peer) {
+    PeerSession session = sessions.get(peer);
+    return session != null && session.isEstablished() ? session.getEstablishedNanos() : NEVER;
+  }
+
+  @Override
   public boolean isCongested(Peer peer) {
     PeerSession session = sessions.get(peer);
     return session != null

@@ -39,6 +39,12 @@ record LogContext(
     return view.findNode(member.nodeId()).map(NodeInfo::address);
   }
 
+  boolean hasConnectedSince(Member member, long nanos) {
+    return findAddress(member)
+        .filter(address -> messenger.getConnectNanos(address) > nanos)
+        .isPresent();
+  }
+
   boolean isCongested(Member member) {
     return findAddress(member).filter(messenger::isCongested).isPresent();
   }

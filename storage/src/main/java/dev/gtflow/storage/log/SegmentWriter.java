@@ -57,6 +57,7 @@ final class SegmentWriter {
     /** Members whose retransmission waits for a shorter socket queue. */
     long retransmissionMask;
 
+    long lastSendNanos;
     int tickCount;
     int retransmitTick;
 
@@ -65,6 +66,7 @@ final class SegmentWriter {
       this.length = length;
       this.shards = shards;
       this.startNanos = startNanos;
+      lastSendNanos = startNanos;
     }
   }
 
@@ -259,7 +261,8 @@ final class SegmentWriter {
     for (InFlightEntry entry : window.values()) {
       entry.tickCount++;
       if (Long.bitCount(entry.confirmedMask) < segment.writeQuorum()) {
-        if (entry.tickCount >= entry.retransmitTick && !isCongested) {
+        if (entry.tickCount >= entry.retransmitTick && (!isCongested || mayBeLost(entry))) {
+          entry.lastSendNanos = context.loop().nowNanos();
           entry.retransmitTick += Math.min(entry.tickCount, MAX_RETRANSMIT_TICKS);
           entry.retransmissionMask = ~entry.confirmedMask;
         }
@@ -270,6 +273,12 @@ final class SegmentWriter {
     if (!isCongested) {
       findDelay().ifPresent(listener::onDelay);
     }
+  }
+
+  /** A congested connection only delays shards, but its predecessor may have lost them. */
+  private boolean mayBeLost(InFlightEntry entry) {
+    return segment.members().stream()
+        .anyMatch(member -> context.hasConnectedSince(member, entry.lastSendNanos));
   }
 
   /** A retransmission, other members or another owner would then only add traffic. */
