@@ -11,4 +11,7 @@ and the allocation that failed was outside a stage.
 `JobLimitError` in the stage, so the task is suspended with the stage and record. It is no exception, because a record must not become a dead letter
 for the size of one node's heap. A larger value that is already stored is still restored and read.
 
+The first fix also refused to replace such a value with a smaller one, which a reviewer found by a rolling upgrade. A replacement that does not grow is now
+accepted (`KeyedStoreTest.aRestoredValueAboveTheSizeLimitCanBeReplacedButCannotGrow`).
+
 **Test.** `KeyedStoreTest.aValueTooLargeForACheckpointIsRefusedInEveryKindOfState`.

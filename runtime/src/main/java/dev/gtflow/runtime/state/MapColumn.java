@@ -63,19 +63,24 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
     if (!cells.contains(store.currentSlot)) {
       return null;
     }
-    Text key = keyCodec.encode(mapKey);
+    Text key = keyCodec.encodeUnchecked(mapKey);
     V cached = cache == null ? null : cache.findValue(key);
     return cached != null ? cached : readFromBucket(key);
   }
 
   @Override
   public void put(M mapKey, V value) {
-    update(keyCodec.encode(mapKey), valueCodec.encode(value));
+    Text key = keyCodec.encodeUnchecked(mapKey);
+    Text encoded = valueCodec.encodeUnchecked(value);
+    if (keyCodec.exceedsLimit(key) || valueCodec.exceedsLimit(encoded)) {
+      checkOversizedEntry(key, encoded);
+    }
+    update(key, encoded);
   }
 
   @Override
   public void remove(M mapKey) {
-    update(keyCodec.encode(mapKey), null);
+    update(keyCodec.encodeUnchecked(mapKey), null);
   }
 
   @Override
@@ -262,6 +267,18 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
       if (!scans.isEmpty()) {
         scans.remove(scans.size() - 1);
       }
+    }
+  }
+
+  /** Above the size limit, {@code key} must exist and {@code value} must not grow. */
+  private void checkOversizedEntry(Text key, Text value) {
+    Object cell = findCurrentCell();
+    Text previous = cell == null ? null : findValue(cell, key);
+    if (previous == null) {
+      throw keyCodec.exceedsLimit(key) ? keyCodec.createSizeError() : valueCodec.createSizeError();
+    }
+    if (valueCodec.exceedsLimit(value) && value.getLength() > previous.getLength()) {
+      throw valueCodec.createSizeError();
     }
   }
 

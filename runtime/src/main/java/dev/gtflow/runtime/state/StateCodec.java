@@ -39,14 +39,24 @@ final class StateCodec<T> {
 
   /** Returns a view that is valid until the next call. */
   Text encode(T value) {
+    Text encoded = encodeUnchecked(value);
+    if (exceedsLimit(encoded)) {
+      throw createSizeError();
+    }
+    return encoded;
+  }
+
+  boolean exceedsLimit(Text encoded) {
+    return encoded.getLength() > valueLimitBytes;
+  }
+
+  /** Like {@link #encode} without the size limit, which restored state may already exceed. */
+  Text encodeUnchecked(T value) {
     if (encoder.getArray().length > Math.max(MAX_RETAINED_BYTES, 4L * encoder.getLength())) {
       encoder = new Encoder();
     }
     encoder.reset();
     codec.writeRecord(encoder, value);
-    if (encoder.getLength() > valueLimitBytes) {
-      throw createSizeError();
-    }
     return Text.wrap(encoder.getArray(), 0, encoder.getLength());
   }
 
@@ -57,7 +67,7 @@ final class StateCodec<T> {
   }
 
   /** The limit depends on the node, so the record must not become a dead letter. */
-  private JobLimitError createSizeError() {
+  JobLimitError createSizeError() {
     int valueBytes = encoder.getLength();
     encoder = new Encoder();
     return new JobLimitError(

@@ -47,7 +47,10 @@ final class ValueColumn<T> extends CellColumn<Object> implements ValueState<T> {
 
   @Override
   public void set(T value) {
-    Text encoded = codec.encode(value);
+    Text encoded = codec.encodeUnchecked(value);
+    if (codec.exceedsLimit(encoded) && encoded.getLength() > getEncodedLength(findCurrentCell())) {
+      throw codec.createSizeError();
+    }
     boolean wasCached = cache != null && cache.find(store.currentSlot) != null;
     byte[] cell = findCurrentCell() instanceof byte[] resident ? resident : null;
     // Only a key's last value reaches the checkpoint.
@@ -103,6 +106,13 @@ final class ValueColumn<T> extends CellColumn<Object> implements ValueState<T> {
   private byte @Nullable [] readCell(int slot) {
     Object cell = cells.get(slot);
     return cell instanceof CellSpiller.Block block ? store.spiller.readBlock(block) : (byte[]) cell;
+  }
+
+  private static int getEncodedLength(@Nullable Object cell) {
+    if (cell instanceof CellSpiller.Block block) {
+      return block.length();
+    }
+    return cell == null ? 0 : ((byte[]) cell).length;
   }
 
   private static long estimateBytes(@Nullable Object cell) {

@@ -61,7 +61,11 @@ class KeyedStoreTest {
     int formatLevel = FormatLevel.V3;
 
     States(long seed) {
-      memory = new StateMemory(seed % 2 == 0 ? 1 : 200_000);
+      this(seed, seed % 2 == 0 ? 1 : 200_000);
+    }
+
+    States(long seed, long limitBytes) {
+      memory = new StateMemory(limitBytes);
       store = new KeyedStore(memory, new SpillFile(disk, "spill"), seed, 300);
       value = store.createValueState("value", Codecs.STRING);
       row = store.createRowState("row", Field.class);
@@ -311,6 +315,36 @@ class KeyedStoreTest {
           .hasMessageContaining("4194305 bytes exceeds the limit of 4194304");
     }
     assertMatches(states, Map.of("key", new Model()));
+  }
+
+  @Test
+  void aRestoredValueAboveTheSizeLimitCanBeReplacedButCannotGrow() {
+    States source = new States(1, Long.MAX_VALUE);
+    String stored = "x".repeat(5 << 20);
+    source.selectKey("key");
+    source.value.set(stored);
+    source.map.put(1L, stored);
+    Bytes section = source.writeSection();
+    // The first store spills the restored cells; the second keeps them in memory.
+    for (States states : List.of(new States(3), new States(3, 64 << 20))) {
+      states.store.restoreSection(section);
+      states.store.finishReplay();
+      states.selectKey("key");
+      String replacement = "y".repeat(stored.length());
+
+      states.value.set(replacement);
+      states.map.put(1L, replacement);
+
+      for (Runnable change :
+          List.<Runnable>of(
+              () -> states.value.set(stored + "z"),
+              () -> states.map.put(1L, stored + "z"),
+              () -> states.map.put(2L, stored))) {
+        assertThatThrownBy(change::run).isInstanceOf(JobLimitError.class);
+      }
+      assertThat(states.value.get()).isEqualTo(replacement);
+      assertThat(states.map.get(1L)).isEqualTo(replacement);
+    }
   }
 
   @Test
