@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -25,8 +24,7 @@ class LeakDetectorTest {
   private static final List<String> STATIC_TEXTS = new ArrayList<>();
 
   private final HeapWatchdog watchdog = new HeapWatchdog(10 << 20, thread -> 0);
-  private final ClassLoader jobClassLoader = new ClassLoader() {};
-  private final LeakDetector detector = new LeakDetector(() -> 0, jobClassLoader);
+  private final LeakDetector detector = new LeakDetector(() -> 0);
 
   @AfterEach
   void clearLimit() {
@@ -72,23 +70,15 @@ class LeakDetectorTest {
   }
 
   @Test
-  void sumsTheTasksOfOneJobAndCountsTheirSharedTableOnce() {
-    byte[] sharedTable = new byte[1 << 20];
+  void acceptsBoundedCachesWhoseSumExceedsTheFreeHeap() {
     watchdog.publishLimit(8 << 20, /* isFullCollection= */ true);
-    Consumer<ClassLoader> taskChecker =
-        loader ->
-            new LeakDetector(() -> 0, loader)
-                .checkOperators(
-                    Map.of("apply", List.of(sharedTable, new byte[900_000])),
-                    IllegalStateException::new);
 
-    IntStream.range(0, 3).forEach(index -> taskChecker.accept(jobClassLoader));
-    taskChecker.accept(new ClassLoader() {});
-
-    assertThatThrownBy(() -> taskChecker.accept(jobClassLoader))
-        .hasCauseInstanceOf(JobLimitError.class);
-    assertThatThrownBy(() -> checkOperator("small")).hasCauseInstanceOf(JobLimitError.class);
-    assertThatCode(() -> taskChecker.accept(jobClassLoader)).doesNotThrowAnyException();
+    for (int taskIndex = 0; taskIndex < 12; taskIndex++) {
+      Map<String, byte[]> caches = Map.of("apply", new byte[600_000]);
+      assertThatCode(
+              () -> new LeakDetector(() -> 0).checkOperators(caches, IllegalStateException::new))
+          .doesNotThrowAnyException();
+    }
   }
 
   @Test
