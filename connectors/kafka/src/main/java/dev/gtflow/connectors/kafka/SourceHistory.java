@@ -150,10 +150,11 @@ final class SourceHistory {
           .filter(name -> !name.equals(connectorName))
           .map(name -> loadStateOfName(session, name));
     }
-    if (jobIds.size() == 1) {
-      return Optional.empty();
-    }
     Optional<TopicState> bookmark = findTopicBookmark(session.getTopic().topicId().toString());
+    if (jobIds.size() == 1) {
+      // After the loss of the state topic, only the bookmark has this connector's producerName.
+      return bookmark.filter(state -> state.connectorName().equals(connectorName));
+    }
     if (bookmark.isPresent()) {
       // Once a connector has fed this job, any further name copies all records, as in other jobs.
       return bookmark.filter(

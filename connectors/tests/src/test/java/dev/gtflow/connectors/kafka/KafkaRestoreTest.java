@@ -42,6 +42,13 @@ class KafkaRestoreTest extends KafkaTestBase {
         .contains("has not sent this topic");
     runSource("staging", "production", "renamed", "--continue-from=staging", 0);
     assertEachWordOnce("staging", "a", "b", "c");
+
+    // Inherited producer ids outlast the state topic, also in a job that was never restored.
+    runSource("production", "production", "successor", "--continue-from=production", 0);
+    deleteTopic("gtflow-connector-successor");
+    sendValues("production", 0, "d");
+    runSource("production", "production", "successor", "", 0);
+    assertEachWordOnce("production", "a", "b", "c", "d");
   }
 
   @Test
