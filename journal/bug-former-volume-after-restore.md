@@ -15,3 +15,8 @@ would have needed new formats, would not have covered existing volumes, and woul
 told from a restore, so a plain old copy from before one is rebuilt whole, and takes disk space until the operator deletes it.
 
 **Test.** `FormerVolumeTest`, in five variants.
+
+**Still open.** An independent model tester of the fix found that it needs the server to have run on its copy. If it was down since the restore, its former volume
+ends the other two servers; if it was rebuilt from an empty disk and all restart, all wait (4 of 4 runs). Without `journal/positions`, the volume also replaced 659 and 1,304 of
+2,000 records, in 2 of 5 runs. `StartupCheck.confirmDecision` then leaves `isReplacedCopy` false, so `JournalHistoryCheck` never runs. Removing only the refusals would
+probably expose that loss. `FormerVolumeTest` has the first case as a known issue.

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -58,6 +60,29 @@ class FormerVolumeTest {
     job.listOtherServers(server).forEach(other -> mountDisk(other, simulator.createDisk()));
     assertThat(readIds()).isEqualTo(expected);
     assertThat(formerVolume.listAllFiles()).anyMatch(path -> path.startsWith("journal.old-"));
+  }
+
+  @Test
+  @KnownIssue(
+      title = "A former volume can end the other servers",
+      failurePattern = "halted: .*refuses this process")
+  void theVolumeOfAServerThatNeverRanOnItsCopyStopsNoServer() {
+    job.deployJob(Map.of());
+    List<String> expected = new ArrayList<>(sendBlocks("before-copy"));
+    List<SimulatedDisk> copies = servers.stream().map(node -> node.getDisk().copy()).toList();
+    job.restartServers();
+    sendBlocks("abandoned");
+    servers.forEach(node -> node.getProcess().kill());
+    for (int index = 1; index < servers.size(); index++) {
+      servers.get(index).replaceDisk(copies.get(index));
+      servers.get(index).ensureRunning();
+    }
+    expected.addAll(sendBlocks("after-restore"));
+
+    mountDisk(servers.get(0), servers.get(0).getDisk());
+
+    expected.addAll(sendBlocks("last"));
+    assertThat(readIds()).isEqualTo(expected);
   }
 
   /** Returns the ids of the lines. */
