@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
+import dev.gtflow.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -79,6 +80,30 @@ class LeakDetectorTest {
               () -> new LeakDetector(() -> 0).checkOperators(caches, IllegalStateException::new))
           .doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  @KnownIssue(
+      title = "A leak spread over many tasks ends nodes",
+      failurePattern = "Expecting code to raise a throwable")
+  void detectsALeakSpreadOverManyTasks() {
+    Map<LeakDetector, List<byte[]>> caches = new HashMap<>();
+    IntStream.range(0, 24)
+        .forEach(index -> caches.put(new LeakDetector(() -> 0), new ArrayList<>()));
+
+    assertThatThrownBy(
+            () -> {
+              for (long entryCount = 1; entryCount <= 10; entryCount++) {
+                caches.values().forEach(cache -> cache.add(new byte[40 << 10]));
+                watchdog.publishLimit(
+                    entryCount * caches.size() * (40 << 10), /* isFullCollection= */ true);
+                caches.forEach(
+                    (taskDetector, cache) ->
+                        taskDetector.checkOperators(
+                            Map.of("apply", cache), IllegalStateException::new));
+              }
+            })
+        .hasCauseInstanceOf(JobLimitError.class);
   }
 
   @Test
