@@ -89,6 +89,9 @@ final class DeclarationContext implements KeyedContext<Object>, InternalStates {
   }
 
   @Override
+  public void checkStoredRecord(int inputIndex, Object record) {}
+
+  @Override
   public boolean mayWriteInternalState() {
     return false;
   }

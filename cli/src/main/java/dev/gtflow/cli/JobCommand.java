@@ -82,6 +82,11 @@ final class JobCommand {
               description = "Passes the records of channels that cannot drain to the new code.")
           boolean allowsMixedVersions,
       @Option(
+              names = "--allow-regrouping",
+              description =
+                  "Allows other key selectors and windows. Stored state stays where it is.")
+          boolean allowsRegrouping,
+      @Option(
               names = "--rename",
               paramLabel = "OLD=NEW",
               description = "The new name of STAGE, STAGE/STATE, Record.field or Enum.CONSTANT.")
@@ -111,6 +116,9 @@ final class JobCommand {
       throw new ParameterException(
           command.subcommands().get("upgrade"),
           "upgrade needs JAR, --param, --retention or --reset");
+    }
+    if (allowsRegrouping) {
+      options = options.withRegrouping();
     }
     Optional<Bytes> content = jar.hasJar() ? Optional.of(jar.readJar()) : Optional.empty();
     try {

@@ -86,7 +86,8 @@ final class JobExecution {
   }
 
   /** Takes over the state, sink records and time of {@code previous}, which must be idle. */
-  void migrateFrom(JobExecution previous, MigrationRules rules, boolean convertsState) {
+  void migrateFrom(
+      JobExecution previous, MigrationRules rules, boolean convertsState, boolean checksGrouping) {
     timeMillis = previous.timeMillis;
     for (ChainPlan chain : plan.chains()) {
       for (int partition = 0; partition < chain.partitionCount(); partition++) {
@@ -100,7 +101,7 @@ final class JobExecution {
             }
           }
         }
-        task.checkAddedProducers();
+        task.checkUpgrade(checksGrouping);
         task.writeSnapshot();
       }
       for (Stage sink : chain.getSinks()) {

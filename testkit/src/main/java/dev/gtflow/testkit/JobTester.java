@@ -128,10 +128,13 @@ public final class JobTester {
     upgradeJob(job, new UpgradeOptions(parameters, Map.of(), /* isReset= */ true));
   }
 
-  /** Takes the parameters, renames, defaults and permission to lose data from {@code options}. */
+  /**
+   * Takes the parameters, renames, defaults and the permissions to lose data and to regroup from
+   * {@code options}.
+   */
   public void upgradeJob(Job job, UpgradeOptions options) {
     flush();
-    LoadedJob loaded = Jobs.build(job, options.parameters());
+    LoadedJob loaded = Jobs.build(job, options.selectJobParameters());
     MigrationRules rules = new MigrationRules(options.renames(), options.defaults());
     List<String> losses = MigrationChecker.checkMigration(graph, loaded.graph(), rules);
     if (!losses.isEmpty() && !options.allowsDataLoss()) {
@@ -145,12 +148,10 @@ public final class JobTester {
                 Planner.createPlan(loaded.graph(), defaults),
                 rules)
             .isEmpty();
-    if (isMigration) {
-      MigrationChecker.checkMigratable(graph);
-    }
     JobExecution upgraded =
-        new JobExecution(() -> Jobs.build(job, options.parameters()), null, seed, ++deploymentId);
-    upgraded.migrateFrom(execution, rules, isMigration);
+        new JobExecution(
+            () -> Jobs.build(job, options.selectJobParameters()), null, seed, ++deploymentId);
+    upgraded.migrateFrom(execution, rules, isMigration, !options.allowsRegrouping());
     graph = loaded.graph();
     execution = upgraded;
   }

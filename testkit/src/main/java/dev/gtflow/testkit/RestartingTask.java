@@ -93,8 +93,9 @@ final class RestartingTask {
     store.finishReplay();
   }
 
-  void checkAddedProducers() {
+  void checkUpgrade(boolean checksGrouping) {
     try {
+      chain.finishRestore(checksGrouping);
       chain.checkAddedProducers();
     } catch (StageFailure e) {
       throw new JobRejectedException(List.of(String.valueOf(e.getMessage())));
@@ -157,6 +158,7 @@ final class RestartingTask {
     chain = chainFactory.apply(store);
     sections.forEach(store::restoreSection);
     store.finishReplay();
+    chain.finishRestore(/* checksGrouping= */ false);
     snapshotStartIndex = 0;
   }
 }

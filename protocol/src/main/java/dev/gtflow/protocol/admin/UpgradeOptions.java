@@ -26,6 +26,9 @@ public record UpgradeOptions(
     Map<String, String> defaults) {
   public static final UpgradeOptions DEFAULT = new UpgradeOptions(Map.of(), Map.of(), false);
 
+  /** A client's message cannot get a new component, so this option travels as a parameter. */
+  private static final String REGROUPING_PARAMETER = "gtflow.allow-regrouping";
+
   public UpgradeOptions {
     parameters = Collections.unmodifiableMap(new TreeMap<>(parameters));
     retentionMillis = Collections.unmodifiableMap(new TreeMap<>(retentionMillis));
@@ -51,6 +54,32 @@ public record UpgradeOptions(
   public UpgradeOptions withMixedVersions() {
     return new UpgradeOptions(
         parameters, retentionMillis, isReset, allowsDataLoss, true, isDryRun, renames, defaults);
+  }
+
+  /** Allows code that gives records other keys or windows than those of their stored state. */
+  public UpgradeOptions withRegrouping() {
+    Map<String, String> extended = new TreeMap<>(parameters);
+    extended.put(REGROUPING_PARAMETER, "true");
+    return new UpgradeOptions(
+        extended,
+        retentionMillis,
+        isReset,
+        allowsDataLoss,
+        allowsMixedVersions,
+        isDryRun,
+        renames,
+        defaults);
+  }
+
+  public boolean allowsRegrouping() {
+    return Boolean.parseBoolean(parameters.get(REGROUPING_PARAMETER));
+  }
+
+  /** Returns the parameters that the upgraded job keeps. */
+  public Map<String, String> selectJobParameters() {
+    Map<String, String> selected = new TreeMap<>(parameters);
+    selected.remove(REGROUPING_PARAMETER);
+    return selected;
   }
 
   public UpgradeOptions withRules(Map<String, String> newRenames, Map<String, String> newDefaults) {

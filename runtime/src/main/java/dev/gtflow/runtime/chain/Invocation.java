@@ -20,6 +20,7 @@ final class Invocation {
 
   final KeyedStore store;
   final KeySampler keySampler = new KeySampler();
+  final KeySamples keySamples;
 
   /** The keys of the batch that a keyed stage on the call stack is processing, if any. */
   private Object @Nullable [] activeKeys;
@@ -50,10 +51,14 @@ final class Invocation {
   private @Nullable StageFailure failure;
   private int stepCount;
 
+  /** The index of the active key if it is {@link #markKeyObsolete obsolete}, or -1. */
+  private int obsoleteKeyIndex = -1;
+
   Invocation(KeyedStore store, int partition, int partitionCount) {
     this.store = store;
     this.partition = partition;
     this.partitionCount = partitionCount;
+    keySamples = new KeySamples(store);
     store.setStringKeySource(this::findStringKey);
   }
 
@@ -74,6 +79,19 @@ final class Invocation {
 
   void deactivateKeys() {
     activeKeys = null;
+    obsoleteKeyIndex = -1;
+  }
+
+  /**
+   * States that an upgrade has given the stored records of the active key another key. Later stages
+   * accept them, since no version of the job's code could release them along with newer ones.
+   */
+  void markKeyObsolete() {
+    obsoleteKeyIndex = activeKeyIndex;
+  }
+
+  boolean isKeyObsolete() {
+    return obsoleteKeyIndex == activeKeyIndex;
   }
 
   boolean hasActiveKey() {
@@ -118,12 +136,16 @@ final class Invocation {
     }
   }
 
-  void requireActiveKey(Object key, Codec<Object> keyCodec) {
+  boolean isActiveKey(Object key, Codec<Object> keyCodec) {
     // Another class may define equals by a part of its content.
     boolean isEqual =
         (key instanceof String || key instanceof Text || key instanceof Long)
             && key.equals(getActiveKey());
-    if (!isEqual && !Arrays.equals(keyCodec.encode(key), store.copyCurrentKey())) {
+    return isEqual || Arrays.equals(keyCodec.encode(key), store.copyCurrentKey());
+  }
+
+  void requireActiveKey(Object key, Codec<Object> keyCodec) {
+    if (!isActiveKey(key, keyCodec) && !isKeyObsolete()) {
       throw new IllegalStateException(
           "a stage changed the key from "
               + getActiveKey()

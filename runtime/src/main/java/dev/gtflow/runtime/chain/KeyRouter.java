@@ -75,7 +75,9 @@ final class KeyRouter implements ToIntFunction<Object> {
       return routeInvalidRecord(record, e, senderPartition % receiverCount, true);
     }
     int partition = Partitioner.selectPartition(hash, receiverCount);
-    if (originCount == 0 || computeOrigin(record, hash) == originGetter.getAsInt()) {
+    if (originCount == 0
+        || computeOrigin(record, hash) == originGetter.getAsInt()
+        || invocation.isKeyObsolete()) {
       return partition;
     }
     // Only a receiver that does not own the key notices the fault.

@@ -6,15 +6,27 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.internal.eventtime.Event;
 import dev.gtflow.api.internal.eventtime.EventCodec;
+import dev.gtflow.protocol.wire.Bytes;
+import java.util.OptionalLong;
 
 /** Reads a complete channel, whose records are events or, with an impossible time, marks. */
-record MarkCodec(EventCodec<?> events) implements Codec<Object> {
+public record MarkCodec(EventCodec<?> events) implements Codec<Object> {
   /**
    * States that no later record of partition {@code sender} has a time before {@code timeMillis}.
    */
   record Mark(int sender, long timeMillis) {}
 
   private static final long MARK_TAG = Long.MIN_VALUE;
+
+  /** Returns the time of an encoded record, or empty if it is a mark. */
+  public static OptionalLong readEventTime(Bytes record, boolean carriesOrigin) {
+    Decoder decoder = new Decoder().reset(record.array(), record.offset(), record.length());
+    if (carriesOrigin) {
+      decoder.readUnsigned();
+    }
+    long timeMillis = decoder.readLong();
+    return timeMillis == MARK_TAG ? OptionalLong.empty() : OptionalLong.of(timeMillis);
+  }
 
   static void writeMark(Encoder encoder, Mark mark) {
     encoder.writeLong(MARK_TAG);

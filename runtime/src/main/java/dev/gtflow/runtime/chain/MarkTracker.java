@@ -78,6 +78,8 @@ final class MarkTracker {
     }
   }
 
+  static final String COLUMN_NAME = "#event-time";
+
   /** While a stage works through a backlog, each mark on a link follows this many timers. */
   private static final int TIMERS_PER_MARK = 8;
 
@@ -125,7 +127,7 @@ final class MarkTracker {
     this.deploymentId = deploymentId;
     this.job = job;
     this.store = store;
-    entries = store.createSharedEntries("#event-time");
+    entries = store.createSharedEntries(COLUMN_NAME);
     for (Stage stage : chain.stages()) {
       if (stage.kind() == StageKind.PROGRESS
           || stage.inputs().stream().anyMatch(input -> input.requiredType().isComplete())) {
@@ -192,21 +194,25 @@ final class MarkTracker {
   /** Throws if an upgrade adds a producer for a time whose results are final. Changes no state. */
   void checkAddedProducers() {
     Map<String, Long> valuesBySubject = new HashMap<>();
-    Map<String, Long> finalMillisByStage = new HashMap<>();
     entries
         .copyEntries()
         .forEach(
-            (name, value) -> {
-              EventTimeEntry entry = EventTimeEntry.decodeName(name);
-              valuesBySubject.put(entry.subject(), value);
-              if (entry.kind() == Kind.FINAL_TIME) {
-                finalMillisByStage.merge(entry.subject(), value, Math::max);
-              }
-            });
+            (name, value) -> valuesBySubject.put(EventTimeEntry.decodeName(name).subject(), value));
     producersByStage.forEach(
         (stageName, producers) ->
-            producers.checkAddedProducers(
-                valuesBySubject, finalMillisByStage.getOrDefault(stageName, Long.MIN_VALUE)));
+            producers.checkAddedProducers(valuesBySubject, readFinalMillis(stageName)));
+  }
+
+  /** Returns the latest restored time before which a stage may have emitted results. */
+  long readFinalMillis(String stageName) {
+    long millis = Long.MIN_VALUE;
+    for (Map.Entry<Text, Long> stored : entries.copyEntries().entrySet()) {
+      EventTimeEntry entry = EventTimeEntry.decodeName(stored.getKey());
+      if (entry.kind() == Kind.FINAL_TIME && entry.subject().equals(stageName)) {
+        millis = Math.max(millis, stored.getValue());
+      }
+    }
+    return millis;
   }
 
   /** Returns whether marks have yet to be applied or passed on. */

@@ -27,6 +27,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.guard.LeakDetector;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.lang.invoke.MethodHandles;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +36,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
@@ -234,6 +236,37 @@ public final class OperatorChain {
   public void checkAddedProducers() {
     if (marks != null) {
       marks.checkAddedProducers();
+    }
+  }
+
+  /**
+   * Must follow the replay of the store. With {@code checksGrouping}, it throws a {@link
+   * StageFailure} if this code gives records other keys or windows than those of their state.
+   */
+  public void finishRestore(boolean checksGrouping) {
+    Optional<String> changedKey = invocation.keySamples.loadSamples();
+    if (checksGrouping) {
+      Stream.concat(
+              changedKey.stream(),
+              runnersByStage.values().stream()
+                  .flatMap(runner -> runner.findChangedWindow().stream()))
+          .findFirst()
+          .ifPresent(
+              change -> {
+                throw StageFailure.createRefusal(
+                    change,
+                    "Undo that change, or pass --allow-regrouping: the state then stays where it is, and the new keys or windows start empty");
+              });
+    }
+  }
+
+  /** Throws a {@link StageFailure} if an event that an upgrade moves here has a final time. */
+  public void checkReroutedEvent(String stageName, long timeMillis) {
+    if (timeMillis < Objects.requireNonNull(marks).readFinalMillis(stageName)) {
+      throw StageFailure.createRefusal(
+          "a waiting record of %s gets a key of stage \"%s\" whose results for that time are final"
+              .formatted(Instant.ofEpochMilli(timeMillis), stageName),
+          "First upgrade to a fix that keeps the key selector");
     }
   }
 

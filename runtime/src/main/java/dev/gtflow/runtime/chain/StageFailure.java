@@ -1,11 +1,13 @@
 package dev.gtflow.runtime.chain;
 
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A stage threw. The chain's state is then partly updated, and must never be checkpointed. */
 public final class StageFailure extends RuntimeException {
   private static final long serialVersionUID = 1;
+  private static final String REFUSAL_PREFIX = "the upgrade regroups records: ";
   private static final int MAX_TEXT_LENGTH = 1000;
   private static final int MAX_CAUSE_COUNT = 20;
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}]");
@@ -19,6 +21,21 @@ public final class StageFailure extends RuntimeException {
             + " on record "
             + abbreviate(record),
         cause);
+  }
+
+  private StageFailure(String message) {
+    super(message);
+  }
+
+  /** Returns a failure by which a task refuses an upgrade that does not suit its restored state. */
+  static StageFailure createRefusal(String reason, String remedy) {
+    return new StageFailure(REFUSAL_PREFIX + abbreviate(reason) + ". " + remedy);
+  }
+
+  /** Returns the part of a task's stall cause that {@link #createRefusal} wrote, if any. */
+  public static Optional<String> findRefusal(String stallCause) {
+    int index = stallCause.indexOf(REFUSAL_PREFIX);
+    return index < 0 ? Optional.empty() : Optional.of(stallCause.substring(index));
   }
 
   /** Returns a copy for the log, since the message of any cause may quote a producer's record. */

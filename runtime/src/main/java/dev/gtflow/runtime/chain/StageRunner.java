@@ -2,6 +2,7 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.internal.compile.ClassCopier;
+import dev.gtflow.api.internal.eventtime.EventWindowOperator;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
@@ -9,6 +10,7 @@ import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.internal.plan.StageCode;
+import dev.gtflow.api.library.Window;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
@@ -26,10 +28,12 @@ import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.TimerColumn;
 import java.lang.invoke.MethodHandles;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -253,6 +257,43 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   @Override
   public <F extends Enum<F>> RowState<F> getRowState(String name, Class<F> fields) {
     return invocation.store.createRowState(StateNames.ofState(stage, name), fields);
+  }
+
+  @Override
+  public void checkStoredRecord(int inputIndex, Object record) {
+    if (!hasActiveKey(inputIndex, record)) {
+      invocation.markKeyObsolete();
+    }
+  }
+
+  private boolean hasActiveKey(int inputIndex, Object record) {
+    try {
+      return invocation.isActiveKey(
+          code.keySelectors().get(inputIndex).apply(record),
+          Objects.requireNonNull(code.keyCodec()));
+    } catch (RuntimeException e) {
+      // The selector accepted this record when it arrived, so it has changed.
+      return false;
+    }
+  }
+
+  /** Describes a stored window that the operator's definition of windows does not have. */
+  Optional<String> findChangedWindow() {
+    if (operator instanceof EventWindowOperator<?, ?, ?, ?> windows) {
+      KeyedStore store = invocation.store;
+      for (int slot = store.selectNextKey(0); slot >= 0; slot = store.selectNextKey(slot + 1)) {
+        Optional<Window> changed = windows.findChangedWindow();
+        if (changed.isPresent()) {
+          return Optional.of(
+              "stage \"%s\" has an open window from %s to %s, whose records now get other windows"
+                  .formatted(
+                      stage.name(),
+                      Instant.ofEpochMilli(changed.get().startMillis()),
+                      Instant.ofEpochMilli(changed.get().endMillis())));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   @Override

@@ -13,9 +13,11 @@ import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.runtime.state.InternalColumns;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateAccessor;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -69,6 +71,7 @@ public final class StateMigration {
   private final KeyedStore source;
   private final KeyedStore target;
   private final MigrationRules rules;
+  private final SharedEntryMigration sharedEntries;
 
   /** Each copies one state of the selected key, and runs its argument after every entry. */
   private final List<Consumer<Runnable>> copiers = new ArrayList<>();
@@ -83,6 +86,7 @@ public final class StateMigration {
     this.source = source;
     this.target = target;
     this.rules = rules;
+    sharedEntries = new SharedEntryMigration(source, target, rules);
     for (Stage stage : oldChain.stages()) {
       if (hasState(stage)) {
         addStage(
@@ -127,6 +131,12 @@ public final class StateMigration {
         discardChanges(memoryCheck);
       }
     }
+    sharedEntries.convertEntries(
+        () -> {
+          if (target.isCheckpointNeeded()) {
+            discardChanges(memoryCheck);
+          }
+        });
   }
 
   /** A section holds all changes in one array, so it must not wait for the end of a large key. */
@@ -170,6 +180,41 @@ public final class StateMigration {
                 addCopier(oldName, newName, createConverter(state, newState, newName));
               });
     }
+    newStage.ifPresent(
+        stage -> {
+          sharedEntries.addStage(oldStage, stage);
+          target
+              .getInternalColumns()
+              .getAccessors()
+              .forEach((name, column) -> addInternalCopier(oldStage, stage, name, column));
+        });
+  }
+
+  /**
+   * An internal value has a fixed schema. An internal list holds elements of the declared list
+   * whose name its own extends.
+   */
+  private void addInternalCopier(Stage oldStage, Stage newStage, String newName, StateAccessor to) {
+    if (!newName.startsWith(StateNames.ofState(newStage, ""))
+        && !newName.startsWith(StateNames.ofTimers(newStage))) {
+      return;
+    }
+    String oldName = oldStage.name() + newName.substring(newStage.name().length());
+    Schema newSchema = to.codecs().get(0).getSchema();
+    Optional<Schema> oldSchema =
+        InternalColumns.isList(newName)
+            ? oldStage.states().stream()
+                .filter(state -> state.kind() == StateSpec.Kind.LIST)
+                .filter(state -> oldName.startsWith(StateNames.ofState(oldStage, state.name())))
+                .max(Comparator.comparingInt(state -> state.name().length()))
+                .map(state -> state.schemas().get(0))
+            : Optional.of(newSchema);
+    oldSchema.ifPresent(
+        schema ->
+            addCopier(
+                source.getInternalColumns().createColumn(oldName, new RawCodec(schema)),
+                to,
+                createEntryConverter(List.of(schema), List.of(newSchema), newName, to.codecs())));
   }
 
   private void declareState(String name, StateSpec state) {
@@ -186,8 +231,11 @@ public final class StateMigration {
   }
 
   private void addCopier(String oldName, String newName, UnaryOperator<List<Object>> converter) {
-    StateAccessor from = source.getAccessor(oldName);
-    StateAccessor to = target.getAccessor(newName);
+    addCopier(source.getAccessor(oldName), target.getAccessor(newName), converter);
+  }
+
+  private void addCopier(
+      StateAccessor from, StateAccessor to, UnaryOperator<List<Object>> converter) {
     copiers.add(
         afterEntry ->
             from.scanner()
@@ -216,14 +264,18 @@ public final class StateMigration {
                   .map(index -> index < 0 ? 0L : ((List<?>) entry.get(0)).get(index))
                   .toList());
     }
-    List<Codec<Object>> codecs = target.getAccessor(newName).codecs();
+    return createEntryConverter(
+        from.schemas(), to.schemas(), newName, target.getAccessor(newName).codecs());
+  }
+
+  private UnaryOperator<List<Object>> createEntryConverter(
+      List<Schema> from, List<Schema> to, String newName, List<Codec<Object>> codecs) {
     List<ValueConverter> converters =
         IntStream.range(0, codecs.size())
             .mapToObj(
                 index ->
                     new SchemaResolver(rules)
-                        .resolveRecordForm(
-                            newName, from.schemas().get(index), to.schemas().get(index)))
+                        .resolveRecordForm(newName, from.get(index), to.get(index)))
             .toList();
     return entry -> {
       List<Object> converted = new ArrayList<>();

@@ -1,17 +1,21 @@
 package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.internal.eventtime.ProgressOperator;
+import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** The producers whose records can reach an event-time stage. */
 final class UpstreamProducers {
   private record Producer(String progressStageName, String name, long startMillis) {}
+
+  private static final String SUBJECT_INFIX = "#producer/";
 
   private final String stageName;
   private final Map<String, Producer> producersBySubject = new LinkedHashMap<>();
@@ -78,6 +82,20 @@ final class UpstreamProducers {
   }
 
   private String getSubjectPrefix() {
-    return stageName + "#producer/";
+    return stageName + SUBJECT_INFIX;
+  }
+
+  /** Returns the subject after a migration, if it is that of a producer of {@code stageName}. */
+  static Optional<String> mapSubject(String subject, String stageName, MigrationRules rules) {
+    String prefix = stageName + SUBJECT_INFIX;
+    if (!subject.startsWith(prefix)) {
+      return Optional.empty();
+    }
+    int nameStart = subject.indexOf('/', prefix.length());
+    return Optional.of(
+        rules.mapStageName(stageName)
+            + SUBJECT_INFIX
+            + rules.mapStageName(subject.substring(prefix.length(), nameStart))
+            + subject.substring(nameStart));
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Replays one old task's {@link InputBacklog}, and holds only one new task's share of it. */
@@ -50,8 +51,11 @@ public final class BacklogImport {
         });
   }
 
-  /** Appends the selected records that the old task has not processed. */
-  public void finishImport(InputBacklog target) {
+  /**
+   * Appends the selected records that the old task has not processed, and passes each to {@code
+   * recordListener} with its channel's name.
+   */
+  public void finishImport(InputBacklog target, BiConsumer<String, Bytes> recordListener) {
     selectionsByChannel.forEach(
         (name, selection) -> {
           while (!selection.chunksByEnd.isEmpty()) {
@@ -62,6 +66,7 @@ public final class BacklogImport {
               Bytes record = reader.readBytes();
               if (sequence >= selection.start) {
                 records.writeBytes(record);
+                recordListener.accept(name, record);
               }
             }
             if (records.getSize() > 0) {

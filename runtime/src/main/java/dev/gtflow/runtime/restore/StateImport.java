@@ -2,17 +2,21 @@ package dev.gtflow.runtime.restore;
 
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.plan.ChainPlan;
+import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.Migration;
+import dev.gtflow.api.internal.plan.OrderOrigins;
 import dev.gtflow.api.internal.plan.Routing;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.runtime.chain.MarkCodec;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.chain.StateMigration;
 import dev.gtflow.runtime.channel.BacklogImport;
@@ -25,12 +29,15 @@ import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -54,6 +61,9 @@ public final class StateImport {
 
   /** New key selectors may route the backlog of any partition here. */
   private final boolean hasNewCode;
+
+  /** By stage, the earliest time of an event that comes from another partition. */
+  private final Map<String, Long> reroutedMillisByStage = new TreeMap<>();
 
   public StateImport(
       TaskSpec spec,
@@ -103,7 +113,9 @@ public final class StateImport {
                         : importPartition(source, oldCount));
       }
     }
-    return imported.thenRun(store::finishReplay);
+    return imported
+        .thenRun(store::finishReplay)
+        .thenRun(() -> reroutedMillisByStage.forEach(operators::checkReroutedEvent));
   }
 
   /**
@@ -134,10 +146,16 @@ public final class StateImport {
 
   private CompletableFuture<Void> importPartition(TaskId source, int oldCount) {
     BacklogImport backlog = new BacklogImport(name -> findRecordFilter(name, source, oldCount));
+    // Any other partition has none of this task's keys, and its final times do not apply to them.
+    boolean isPredecessor =
+        listOverlaps(spec.id().partition(), newChain.partitionCount(), oldCount)
+            .contains(source.partition());
     SectionConsumer keyedState =
         section -> {
-          store.importSection(section, routingHash -> isOwnKey(routingHash, source, oldCount));
-          checkMemory();
+          if (isPredecessor) {
+            store.importSection(section, routingHash -> isOwnKey(routingHash, source, oldCount));
+            checkMemory();
+          }
         };
     return new CheckpointReplay(
             Map.<String, SectionConsumer>of(
@@ -147,7 +165,27 @@ public final class StateImport {
                 backlog::importSection),
             name -> SectionNames.isChannelSection(name) || isEndpointSection(name))
         .replaySource(checkpointsByTask.apply(source))
-        .thenRun(() -> backlog.finishImport(inputBacklog));
+        .thenRun(
+            () ->
+                backlog.finishImport(
+                    inputBacklog, isPredecessor ? (name, record) -> {} : createRerouteListener()));
+  }
+
+  private BiConsumer<String, Bytes> createRerouteListener() {
+    Map<String, String> stageNamesByChannel = new HashMap<>();
+    for (ChannelPlan inbound : newChain.inboundChannels()) {
+      if (inbound.channel().type().isComplete()) {
+        stageNamesByChannel.put(
+            spec.plan().graph().getStableChannelName(inbound.id()), inbound.channel().toStage());
+      }
+    }
+    return (channelName, record) -> {
+      String stageName = stageNamesByChannel.get(channelName);
+      if (stageName != null) {
+        long timeMillis = MarkCodec.readEventTime(record, /* carriesOrigin= */ false).orElseThrow();
+        reroutedMillisByStage.merge(stageName, timeMillis, Math::min);
+      }
+    };
   }
 
   /** The channels and the backlog have drained, so only keyed state is left. */
@@ -198,7 +236,20 @@ public final class StateImport {
     return graph
         .findChannelId(channelName)
         .filter(id -> newChain.getStageNames().contains(graph.channels().get(id).toStage()))
-        .map(id -> createRecordFilter(id, source, oldCount));
+        .map(
+            id -> excludeMarks(graph.channels().get(id), createRecordFilter(id, source, oldCount)));
+  }
+
+  /** A mark does not hold for rerouted events. The new senders state theirs after the backlog. */
+  private BacklogImport.RecordFilter excludeMarks(
+      Channel channel, BacklogImport.RecordFilter filter) {
+    if (!channel.type().isComplete()) {
+      return filter;
+    }
+    boolean carriesOrigin = OrderOrigins.carriesOrigin(spec.plan(), channel);
+    return (sequence, record) ->
+        MarkCodec.readEventTime(record, carriesOrigin).isPresent()
+            && filter.isOwnRecord(sequence, record);
   }
 
   private BacklogImport.RecordFilter createRecordFilter(

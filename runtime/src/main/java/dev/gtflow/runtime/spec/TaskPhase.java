@@ -12,12 +12,14 @@ import java.util.Set;
  *
  * @param carriedChannelNames the channels whose input goes to the {@link InputBacklog}
  * @param processesCarriedInput false if the old code may fail on that input
+ * @param checksGrouping whether the task refuses code that gives records other keys or windows
  */
 public record TaskPhase(
     long jobVersion,
     JobState state,
     Set<String> carriedChannelNames,
-    boolean processesCarriedInput) {
+    boolean processesCarriedInput,
+    boolean checksGrouping) {
   public static TaskPhase of(JobInfo job) {
     if (job.state() == JobState.QUIESCING) {
       JobDefinition definition = JobDefinitions.decodeDefinition(job);
@@ -26,11 +28,19 @@ public record TaskPhase(
         return new TaskPhase(
             job.version(),
             job.state(),
-            CarriedChannels.listNames(definition.plan(), change.plan()),
-            change.upgrade().isEmpty());
+            CarriedChannels.listNames(definition.plan(), change),
+            change.upgrade().isEmpty(),
+            false);
       }
     }
-    return new TaskPhase(job.version(), job.state(), Set.of(), true);
+    boolean checksGrouping =
+        job.state() == JobState.IMPORTING
+            && JobDefinitions.decodeDefinition(job)
+                .reconfiguration()
+                .flatMap(Reconfiguration::upgrade)
+                .filter(Reconfiguration.Upgrade::checksGrouping)
+                .isPresent();
+    return new TaskPhase(job.version(), job.state(), Set.of(), true, checksGrouping);
   }
 
   /** Returns whether sources and timers run. */

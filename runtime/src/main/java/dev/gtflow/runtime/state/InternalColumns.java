@@ -1,5 +1,7 @@
 package dev.gtflow.runtime.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.state.ListState;
@@ -7,6 +9,7 @@ import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,7 @@ public final class InternalColumns {
   private final KeyedStore store;
   private final ColumnSet columns;
   private final Map<String, UpdatedColumn> columnsByName = new HashMap<>();
+  private final Map<String, StateAccessor> accessorsByName = new TreeMap<>();
 
   InternalColumns(KeyedStore store, ColumnSet columns) {
     this.store = store;
@@ -34,15 +38,39 @@ public final class InternalColumns {
   }
 
   public <T> ValueState<T> createValue(String name, Codec<T> codec) {
-    return declareColumn(name + VALUE_SUFFIX, new ValueColumn<>(store, codec));
+    ValueState<T> state = declareColumn(name + VALUE_SUFFIX, new ValueColumn<>(store, codec));
+    accessorsByName.put(name + VALUE_SUFFIX, StateAccessor.ofValue(state, codec));
+    return state;
   }
 
   public <T> ListState<T> createList(String name, Codec<T> codec) {
-    return declareColumn(name + LIST_SUFFIX, new ListColumn<>(store, codec));
+    ListState<T> state = declareColumn(name + LIST_SUFFIX, new ListColumn<>(store, codec));
+    accessorsByName.put(name + LIST_SUFFIX, StateAccessor.ofList(state, codec));
+    return state;
   }
 
   public SharedColumn createSharedEntries(String name) {
     return declareColumn(name + ENTRIES_SUFFIX, new SharedColumn(store));
+  }
+
+  public SharedColumn getSharedEntries(String name) {
+    return (SharedColumn) requireNonNull(columnsByName.get(name + ENTRIES_SUFFIX), name);
+  }
+
+  /** Returns the values and lists by their column names, which include the suffix. */
+  public Map<String, StateAccessor> getAccessors() {
+    return accessorsByName;
+  }
+
+  public static boolean isList(String columnName) {
+    return columnName.endsWith(LIST_SUFFIX);
+  }
+
+  /** Creates the value or list that the suffix of {@code columnName} stands for. */
+  public <T> StateAccessor createColumn(String columnName, Codec<T> codec) {
+    return isList(columnName)
+        ? StateAccessor.ofList(declareColumn(columnName, new ListColumn<>(store, codec)), codec)
+        : StateAccessor.ofValue(declareColumn(columnName, new ValueColumn<>(store, codec)), codec);
   }
 
   /** Adds the column that a section names to the store, if it is one of these. */

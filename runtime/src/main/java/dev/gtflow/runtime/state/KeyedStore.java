@@ -155,6 +155,10 @@ public final class KeyedStore implements CheckpointParticipant {
     return addColumn(name, new SharedColumn(this));
   }
 
+  public SharedColumn getSharedEntries(String name) {
+    return (SharedColumn) columns.getColumn(name);
+  }
+
   public CountColumn createCount(String name) {
     CountColumn column = addColumn(name, new CountColumn(this));
     accessorsByName.put(
@@ -211,6 +215,15 @@ public final class KeyedStore implements CheckpointParticipant {
     int slot = findOrInsert(key, offset, length);
     selectSlot(slot < 0 ? ~slot : slot);
     return slot < 0;
+  }
+
+  /** Returns whether any stage has state for an encoded key, without selecting it. */
+  public boolean hasState(byte[] key) {
+    int slot = findOrInsert(key, 0, key.length);
+    if (slot < 0) {
+      table.remove(~slot);
+    }
+    return slot >= 0 && !columns.isEmpty(slot);
   }
 
   public KeyPrefetcher getPrefetcher() {

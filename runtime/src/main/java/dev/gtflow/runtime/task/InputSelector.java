@@ -76,6 +76,7 @@ final class InputSelector {
   }
 
   void finishRestore() {
+    chain.finishRestore(phase.checksGrouping());
     backlog
         .listRecords()
         .forEach(

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.HashMap;
 import java.util.Map;
@@ -114,6 +115,13 @@ final class ReconfigurationDriver {
   private CompletableFuture<JobInfo> awaitNewTasks(JobInfo job) {
     return context
         .waitUntilStarted(job.id(), () -> isResponsible(job))
+        .exceptionally(
+            cause -> {
+              RequestException failure = RequestException.from(cause);
+              throw StageFailure.findRefusal(failure.getMessage())
+                  .map(refusal -> new RequestException(AdminErrors.JOB_REJECTED, refusal))
+                  .orElse(failure);
+            })
         .thenCompose(restored -> steps.commitChange(job));
   }
 

@@ -60,7 +60,7 @@ final class Upgrade {
     this.isActive = isActive;
     options = request.options();
     oldDefinition = JobDefinitions.decodeDefinition(context.getJob(request.job()));
-    parameters = mergeSettings(oldDefinition.parameters(), options.parameters());
+    parameters = mergeSettings(oldDefinition.parameters(), options.selectJobParameters());
     retentionMillis = mergeSettings(oldDefinition.retentionMillis(), options.retentionMillis());
   }
 
@@ -290,7 +290,9 @@ final class Upgrade {
             selectRetention(plan),
             artifact,
             options.allowsMixedVersions(),
-            plan.migration());
+            plan.migration(),
+            mustDrain && !options.allowsRegrouping(),
+            /* carriesEvents= */ true);
     return new ReconfigurationSteps(context)
         .beginChange(job, request.operationId(), plan.plan(), Optional.of(upgrade), mustDrain)
         .exceptionally(

@@ -37,7 +37,6 @@ final class UpgradePlanner {
     if (inPlace.isPresent()) {
       return new Result(inPlace.get(), Optional.empty(), losses);
     }
-    MigrationChecker.checkMigratable(oldPlan.graph());
     if (!RepartitionPlanner.canRetirePlan(definition)) {
       throw new JobRejectedException(
           List.of("the job has reached its limit of repartitionings and migrations"));

@@ -73,7 +73,7 @@ class ReconfigurationTest {
     assertThatThrownBy(() -> cluster.awaitResult(cluster.admin.upgradeJob(JOB, fix)))
         .hasMessageFindingMatch("[1-9][0-9]+ records wait.*suspended")
         .hasMessageContaining("--allow-mixed-versions");
-    cluster.awaitResult(cluster.admin.upgradeJob(JOB, fix.withMixedVersions()));
+    cluster.awaitResult(cluster.admin.upgradeJob(JOB, fix.withMixedVersions().withRegrouping()));
 
     sendLines(LINE_COUNT);
     readCharges(2 * LINE_COUNT);

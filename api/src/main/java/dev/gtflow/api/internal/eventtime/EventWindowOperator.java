@@ -14,6 +14,7 @@ import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.state.MapState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Folds each event into its windows on arrival, so it stores accumulators and no events. */
 public final class EventWindowOperator<K, T, A, R>
@@ -91,6 +92,20 @@ public final class EventWindowOperator<K, T, A, R>
   public void editState(byte[] key, Runnable edit) {
     openWindows.clearUnexposedEvents();
     edit.run();
+  }
+
+  /** Returns an open window of the selected key that {@link #windows} lacks. It only reads. */
+  public Optional<Window> findChangedWindow() {
+    List<Window> changed = new ArrayList<>();
+    accumulators.forEach(
+        (window, accumulator) -> {
+          if (changed.isEmpty()
+              && (windows.getStartMillis(window.startMillis()) != window.startMillis()
+                  || windows.getEndMillis(window.startMillis()) != window.endMillis())) {
+            changed.add(window);
+          }
+        });
+    return changed.stream().findFirst();
   }
 
   static <K, A, R> void emitResult(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Encodings;
+import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.operator.KeyedContext;
@@ -24,7 +25,7 @@ public final class SortingOperator<K, A, B>
         TwoInputOperator<Event<A>, Event<B>>,
         StateEditHandler,
         RestoreHandler {
-  private record Input<T>(Codec<T> codec, EventQueue<T> queue, Consumer<T> consumer) {}
+  private record Input<T>(int index, Codec<T> codec, EventQueue<T> queue, Consumer<T> consumer) {}
 
   private final KeyedContext<K> stage;
   private final EventTimeContext<K> context;
@@ -45,12 +46,12 @@ public final class SortingOperator<K, A, B>
     operator = factory.apply(context);
     waitingCount = stage.getRecordCount("waiting");
     if (secondCodec == null) {
-      first = createInput("first-events", firstCodec, ((OneInputOperator<A>) operator)::process);
+      first = createInput(0, "first-events", firstCodec, ((OneInputOperator<A>) operator)::process);
       second = null;
     } else {
       TwoInputOperator<A, B> inputs = (TwoInputOperator<A, B>) operator;
-      first = createInput("first-events", firstCodec, inputs::processFirst);
-      second = createInput("second-events", secondCodec, inputs::processSecond);
+      first = createInput(0, "first-events", firstCodec, inputs::processFirst);
+      second = createInput(1, "second-events", secondCodec, inputs::processSecond);
     }
   }
 
@@ -135,8 +136,8 @@ public final class SortingOperator<K, A, B>
         + (second == null ? 0 : second.queue.countExposedEvents());
   }
 
-  private <T> Input<T> createInput(String name, Codec<T> codec, Consumer<T> consumer) {
-    return new Input<>(codec, new EventQueue<>(stage, name, codec), consumer);
+  private <T> Input<T> createInput(int index, String name, Codec<T> codec, Consumer<T> consumer) {
+    return new Input<>(index, codec, new EventQueue<>(stage, name, codec), consumer);
   }
 
   private <T> void addEvent(Input<T> input, Event<T> event) {
@@ -148,6 +149,7 @@ public final class SortingOperator<K, A, B>
 
   private <T> void releaseEvent(Input<T> input) {
     Event<T> event = input.queue.removeFirst();
+    ((InternalStates) stage).checkStoredRecord(input.index, event);
     waitingCount.add(-1);
     context.beginEvent(event.timeMillis());
     stage.runIsolated(

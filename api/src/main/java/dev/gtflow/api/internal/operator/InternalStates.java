@@ -16,4 +16,10 @@ public interface InternalStates {
   <T> ValueState<T> getInternalValue(String name, Codec<T> codec);
 
   <T> ListState<T> getInternalList(String name, Codec<T> elementCodec);
+
+  /**
+   * Precedes the use of an input record that has waited in the selected key's state, and whose key
+   * an upgrade may have changed meanwhile.
+   */
+  void checkStoredRecord(int inputIndex, Object record);
 }

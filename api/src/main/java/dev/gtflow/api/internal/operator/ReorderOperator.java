@@ -134,10 +134,15 @@ public final class ReorderOperator<T>
   private boolean tryEmitStoredRecord() {
     T record = earlyRecords.get(getNextSequence());
     if (record != null) {
-      earlyRecords.remove(getNextSequence());
+      removeStoredRecord(getNextSequence(), record);
       emitNext(record);
     }
     return record != null;
+  }
+
+  private void removeStoredRecord(long sequence, T record) {
+    earlyRecords.remove(sequence);
+    ((InternalStates) context).checkStoredRecord(0, record);
   }
 
   private boolean hasGapBefore(long sequence) {
@@ -170,7 +175,7 @@ public final class ReorderOperator<T>
         sequence++) {
       T record = earlyRecords.get(sequence);
       if (record != null) {
-        earlyRecords.remove(sequence);
+        removeStoredRecord(sequence, record);
         emitter.emit(record);
         missingCount--;
       }

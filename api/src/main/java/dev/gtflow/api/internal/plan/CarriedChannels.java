@@ -13,20 +13,27 @@ public final class CarriedChannels {
   private CarriedChannels() {}
 
   /** Returns the {@link JobGraph#getStableChannelName stable names} of those channels. */
-  public static Set<String> listNames(ExecutionPlan oldPlan, ExecutionPlan newPlan) {
-    Set<String> names = listMovable(oldPlan, hasSameCounts(oldPlan, newPlan));
-    names.retainAll(listMovable(newPlan, hasSameCounts(oldPlan, newPlan)));
+  public static Set<String> listNames(ExecutionPlan oldPlan, Reconfiguration change) {
+    boolean keepsPartitions = hasSameCounts(oldPlan, change.plan());
+    boolean carriesEvents =
+        change.upgrade().filter(Reconfiguration.Upgrade::carriesEvents).isPresent();
+    Set<String> names = listMovable(oldPlan, keepsPartitions, carriesEvents);
+    names.retainAll(listMovable(change.plan(), keepsPartitions, carriesEvents));
     return names;
   }
 
-  /** An ordered record without a key can only stay in its partition, and marks cannot move. */
-  private static Set<String> listMovable(ExecutionPlan plan, boolean keepsPartitions) {
+  /**
+   * An ordered record without a key can only stay in its partition. Only an upgrade carries events,
+   * since it keeps the partitions and their final times.
+   */
+  private static Set<String> listMovable(
+      ExecutionPlan plan, boolean keepsPartitions, boolean carriesEvents) {
     JobGraph graph = plan.graph();
     Set<String> names = new TreeSet<>();
     for (int id = 0; id < graph.channels().size(); id++) {
       Channel channel = graph.channels().get(id);
       if (plan.getChainOf(channel.toStage()).checkpointed()
-          && !channel.type().isComplete()
+          && (carriesEvents || !channel.type().isComplete())
           && (keepsPartitions || Routing.of(graph, channel) != Routing.FORWARD)) {
         names.add(graph.getStableChannelName(id));
       }

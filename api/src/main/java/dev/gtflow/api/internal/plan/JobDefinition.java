@@ -186,7 +186,7 @@ public record JobDefinition(
             .upgrade()
             .orElse(
                 new Reconfiguration.Upgrade(
-                    parameters, retentionMillis, artifact, false, Optional.empty()));
+                    parameters, retentionMillis, artifact, false, Optional.empty(), false, false));
     List<ExecutionPlan> retired = new ArrayList<>(retiredPlans);
     if (isReplacingTasks()) {
       retired.add(plan);

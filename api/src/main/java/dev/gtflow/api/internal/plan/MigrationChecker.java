@@ -49,15 +49,6 @@ public final class MigrationChecker {
     return List.copyOf(resolver.getLosses());
   }
 
-  /** Throws if tasks of {@code graph} hold marks and broadcast rows, which are not converted. */
-  public static void checkMigratable(JobGraph graph) throws JobRejectedException {
-    if (graph.stages().stream().anyMatch(stage -> stage.kind() == StageKind.PROGRESS)) {
-      throw new JobRejectedException(
-          List.of(
-              "a job with event time cannot change or remove schemas, stages or channels; restore them, or deploy the jar as a new job"));
-    }
-  }
-
   private void checkStage(Stage oldStage) {
     boolean isEndpoint = oldStage.kind() == StageKind.SOURCE || oldStage.kind() == StageKind.SINK;
     String subject =
@@ -107,6 +98,11 @@ public final class MigrationChecker {
     } else if (oldStage.kind() == StageKind.SINK && newStage.kind() == StageKind.SINK) {
       resolver.resolveSinkRecords(
           subject, oldStage.getExternalSchema(), newStage.getExternalSchema());
+    } else if (oldStage.kind() == StageKind.BROADCAST_JOIN && newStage.kind() == oldStage.kind()) {
+      resolver.resolveRecordForm(
+          "the table of " + subject,
+          oldStage.inputs().get(1).requiredType().element(),
+          newStage.inputs().get(1).requiredType().element());
     }
     oldStage.states().forEach(state -> checkState(oldStage, state, newStage));
   }

@@ -28,13 +28,18 @@ public record Reconfiguration(
    * The parts of the {@link JobDefinition} that an upgrade replaces besides the plan.
    *
    * @param allowsMixedVersions whether the new code may get channel records that cannot drain
+   * @param checksGrouping whether tasks refuse code that gives records other keys or windows
+   * @param carriesEvents whether new tasks take the waiting records of complete channels too. Like
+   *     {@code checksGrouping}, it is read as false until every node supports it
    */
   public record Upgrade(
       Map<String, String> parameters,
       Map<String, Long> retentionMillis,
       JobDefinition.Artifact artifact,
       boolean allowsMixedVersions,
-      Optional<Migration> migration) {}
+      Optional<Migration> migration,
+      @Since(3) boolean checksGrouping,
+      @Since(3) boolean carriesEvents) {}
 
   public Optional<Migration> findMigration() {
     return upgrade.flatMap(Upgrade::migration);

@@ -1,0 +1,188 @@
+package dev.gtflow.runtime.chain;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.plan.StageCode;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.SharedColumn;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A few checkpointed input records of keys that have state. A key selector is code, so only its
+ * results can show that an upgrade has changed it.
+ */
+final class KeySamples {
+  static final String COLUMN_NAME = "#key-samples";
+
+  private static final int BUCKET_COUNT = 64;
+  private static final int MAX_BYTES_PER_INPUT = 16 << 10;
+
+  /** An epoch examines this many records, and then one in {@link #BATCHES_PER_CANDIDATE}. */
+  private static final int INITIAL_CANDIDATE_COUNT = 256;
+
+  private static final int BATCHES_PER_CANDIDATE = 16;
+
+  /** The name of an entry, whose value is the {@link #hashSchema hash} of the record's schema. */
+  record Sample(String stageName, int inputIndex, byte[] key, byte[] record) {
+    private static final Codec<Sample> CODEC = Codecs.ofRecord(Sample.class);
+
+    static Sample decodeName(Text name) {
+      return CODEC.decode(name.getArray(), name.getOffset(), name.getLength());
+    }
+
+    Text encodeName() {
+      byte[] bytes = CODEC.encode(this);
+      return Text.wrap(bytes, 0, bytes.length);
+    }
+  }
+
+  /** The samples of one input of a stage, at most one for each bucket of keys. */
+  final class Input {
+    private final String stageName;
+    private final int inputIndex;
+    private final StageCode code;
+    private final long schemaHash;
+    private final Map<Integer, Sample> samplesByBucket = new HashMap<>();
+    private int candidateCount;
+    private int batchCount;
+    private int byteCount;
+
+    private Input(String stageName, int inputIndex, StageCode code) {
+      this.stageName = stageName;
+      this.inputIndex = inputIndex;
+      this.code = code;
+      schemaHash = hashSchema(code.inputCodecs().get(inputIndex).getSchema());
+    }
+
+    /** Follows the processing of one record for each of {@code keys}, and selects another key. */
+    void sampleBatch(Object[] records, Object[] keys) {
+      if (candidateCount < INITIAL_CANDIDATE_COUNT) {
+        if (store.getInternalColumns().isWritable()) {
+          candidateCount += keys.length;
+          for (int index = 0; index < keys.length; index++) {
+            offerRecord(records[index], keys[index]);
+          }
+        }
+      } else if (++batchCount % BATCHES_PER_CANDIDATE == 0) {
+        int index = Math.floorMod(batchCount / BATCHES_PER_CANDIDATE, keys.length);
+        offerRecord(records[index], keys[index]);
+      }
+    }
+
+    private void offerRecord(Object record, Object key) {
+      byte[] encodedKey = getKeyCodec().encode(key);
+      Sample previous = samplesByBucket.get(computeBucket(encodedKey));
+      if (previous != null) {
+        if (store.hasState(previous.key)) {
+          return;
+        }
+        samplesByBucket.remove(computeBucket(encodedKey));
+        byteCount -= previous.key.length + previous.record.length;
+        entries.setEntry(previous.encodeName(), null);
+      }
+      Sample sample = store.hasState(encodedKey) ? createSample(record, encodedKey) : null;
+      if (sample != null && tryAddSample(sample)) {
+        entries.setEntry(sample.encodeName(), schemaHash);
+      }
+    }
+
+    /** Returns null if the record cannot be encoded, or the operator has modified its key. */
+    private @Nullable Sample createSample(Object record, byte[] key) {
+      byte[] encoded;
+      try {
+        encoded = code.inputCodecs().get(inputIndex).encode(record);
+      } catch (RuntimeException e) {
+        return null;
+      }
+      return Arrays.equals(selectKey(encoded), key)
+          ? new Sample(stageName, inputIndex, key, encoded)
+          : null;
+    }
+
+    private boolean tryAddSample(Sample sample) {
+      int newByteCount = byteCount + sample.key.length + sample.record.length;
+      if (newByteCount > MAX_BYTES_PER_INPUT
+          || samplesByBucket.putIfAbsent(computeBucket(sample.key), sample) != null) {
+        return false;
+      }
+      byteCount = newByteCount;
+      return true;
+    }
+
+    /** Returns null if the job's code rejects the record, which gives it no other key. */
+    private byte @Nullable [] selectKey(byte[] record) {
+      try {
+        Object decoded = code.inputCodecs().get(inputIndex).decode(record, 0, record.length);
+        return getKeyCodec().encode(code.keySelectors().get(inputIndex).apply(decoded));
+      } catch (Exception | AssertionError e) {
+        return null;
+      }
+    }
+
+    private Codec<Object> getKeyCodec() {
+      return requireNonNull(code.keyCodec());
+    }
+
+    private String describeChange(byte[] oldKey, byte[] newKey) {
+      return "stage \"%s\" has state for key \"%s\", whose records now get the key \"%s\""
+          .formatted(
+              stageName,
+              getKeyCodec().decode(oldKey, 0, oldKey.length),
+              getKeyCodec().decode(newKey, 0, newKey.length));
+    }
+  }
+
+  private record InputId(String stageName, int inputIndex) {}
+
+  private final KeyedStore store;
+  private final SharedColumn entries;
+  private final Map<InputId, Input> inputs = new HashMap<>();
+
+  KeySamples(KeyedStore store) {
+    this.store = store;
+    entries = store.getInternalColumns().createSharedEntries(COLUMN_NAME);
+  }
+
+  static long hashSchema(Schema schema) {
+    return schema.describeStructure().hashCode();
+  }
+
+  Input getInput(String stageName, int inputIndex, StageCode code) {
+    return inputs.computeIfAbsent(
+        new InputId(stageName, inputIndex), id -> new Input(stageName, inputIndex, code));
+  }
+
+  /** Keeps the restored samples that still apply, and describes one whose key has changed. */
+  Optional<String> loadSamples() {
+    String change = null;
+    for (Map.Entry<Text, Long> entry : entries.copyEntries().entrySet()) {
+      Sample sample = Sample.decodeName(entry.getKey());
+      Input input = inputs.get(new InputId(sample.stageName, sample.inputIndex));
+      if (input != null && entry.getValue() == input.schemaHash && store.hasState(sample.key)) {
+        byte[] key = input.selectKey(sample.record);
+        if (key != null && !Arrays.equals(key, sample.key)) {
+          change = input.describeChange(sample.key, key);
+          // Logged, so that the next upgrade does not find it again.
+          entries.setEntry(entry.getKey(), null);
+        } else if (key != null && input.tryAddSample(sample)) {
+          continue;
+        }
+      }
+      entries.discardEntry(entry.getKey());
+    }
+    return Optional.ofNullable(change);
+  }
+
+  /** The routing hash would give the keys of one partition few buckets. */
+  private static int computeBucket(byte[] key) {
+    return Math.floorMod(Arrays.hashCode(key), BUCKET_COUNT);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.gtflow.runtime.chain;
+
+import dev.gtflow.api.codec.Schema;
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.evolution.SchemaResolver;
+import dev.gtflow.api.internal.evolution.ValueConverter;
+import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.SharedColumn;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The part of a {@link StateMigration} that converts what belongs to a task and not to a key. */
+final class SharedEntryMigration {
+  /** A stage of the old task that the new one continues. */
+  private record StagePair(Stage from, Stage to, List<ValueConverter> inputConverters) {}
+
+  private final SharedColumn eventTimeEntries;
+  private final SharedColumn samples;
+  private final KeyedStore target;
+  private final MigrationRules rules;
+  private final Map<String, StagePair> pairsByOldName = new HashMap<>();
+
+  SharedEntryMigration(KeyedStore source, KeyedStore target, MigrationRules rules) {
+    eventTimeEntries = source.createSharedEntries(MarkTracker.COLUMN_NAME);
+    samples = source.getInternalColumns().createSharedEntries(KeySamples.COLUMN_NAME);
+    this.target = target;
+    this.rules = rules;
+  }
+
+  void addStage(Stage from, Stage to) {
+    List<ValueConverter> converters =
+        IntStream.range(0, Math.min(from.inputs().size(), to.inputs().size()))
+            .mapToObj(
+                index ->
+                    new SchemaResolver(rules)
+                        .resolveRecordForm(
+                            to.name(), getInputSchema(from, index), getInputSchema(to, index)))
+            .toList();
+    pairsByOldName.put(from.name(), new StagePair(from, to, converters));
+  }
+
+  void convertEntries(Runnable afterEntry) {
+    for (Map.Entry<Text, Long> stored : eventTimeEntries.copyEntries().entrySet()) {
+      EventTimeEntry entry = EventTimeEntry.decodeName(stored.getKey());
+      for (StagePair pair : pairsByOldName.values()) {
+        convertEventTimeEntry(entry, pair)
+            .ifPresent(
+                converted ->
+                    target
+                        .getSharedEntries(MarkTracker.COLUMN_NAME)
+                        .setEntry(converted.encodeName(), stored.getValue()));
+      }
+      afterEntry.run();
+    }
+    samples
+        .copyEntries()
+        .forEach(
+            (name, schemaHash) -> convertSample(KeySamples.Sample.decodeName(name), schemaHash));
+  }
+
+  /** Drops the marks of channels, which the new senders state again. */
+  private Optional<EventTimeEntry> convertEventTimeEntry(EventTimeEntry entry, StagePair pair) {
+    Optional<String> subject =
+        entry.kind() == EventTimeEntry.Kind.MARK
+            ? UpstreamProducers.mapSubject(entry.subject(), pair.from.name(), rules)
+            : Optional.of(entry.subject())
+                .filter(pair.from.name()::equals)
+                .map(rules::mapStageName);
+    return subject.map(
+        newSubject ->
+            new EventTimeEntry(
+                entry.kind(),
+                newSubject,
+                entry.groupId(),
+                entry.partition(),
+                entry.sender(),
+                entry.kind() == EventTimeEntry.Kind.ROW
+                    ? pair.inputConverters.get(1).convertRecord(entry.row(), 0, entry.row().length)
+                    : entry.row()));
+  }
+
+  private void convertSample(KeySamples.Sample sample, long schemaHash) {
+    StagePair pair = pairsByOldName.get(sample.stageName());
+    int index = sample.inputIndex();
+    if (pair == null
+        || index >= pair.inputConverters.size()
+        || schemaHash != KeySamples.hashSchema(getInputSchema(pair.from, index))) {
+      return;
+    }
+    byte[] record;
+    try {
+      record =
+          pair.inputConverters.get(index).convertRecord(sample.record(), 0, sample.record().length);
+    } catch (RuntimeException e) {
+      // A channel's type may change in ways that no rule converts.
+      return;
+    }
+    target
+        .getInternalColumns()
+        .getSharedEntries(KeySamples.COLUMN_NAME)
+        .setEntry(
+            new KeySamples.Sample(pair.to.name(), index, sample.key(), record).encodeName(),
+            KeySamples.hashSchema(getInputSchema(pair.to, index)));
+  }
+
+  private static Schema getInputSchema(Stage stage, int inputIndex) {
+    return stage.inputs().get(inputIndex).requiredType().element();
+  }
+}

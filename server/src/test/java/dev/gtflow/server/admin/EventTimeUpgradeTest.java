@@ -1,0 +1,238 @@
+package dev.gtflow.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.spec.TaskSettings;
+import dev.gtflow.server.admin.InvoiceJob.Invoice;
+import dev.gtflow.testsupport.KnownIssue;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Upgrades of an {@link InvoiceJob} with open windows and waiting records. */
+class EventTimeUpgradeTest {
+  private static final int CUSTOMER_COUNT = 20;
+
+  private final AdminCluster cluster =
+      new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> new InvoiceJob());
+
+  @ParameterizedTest
+  @CsvSource({"'',false", "sort,false", "sort,true"})
+  void refusesAChangedKeySelector(String sortName, String isReordered) {
+    cluster.awaitResult(cluster.deployJob(Map.of("sortName", sortName)));
+    sendCharges("c%d ", 100);
+
+    assertRefusal(
+        createOptions(Map.of("stripsKeys", "true", "isReordered", isReordered)),
+        "whose records now get the key");
+
+    sendCharges("c%d ", 400);
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(listInvoices("c%d ", 500));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAllowedRegroupingReleasesTheWaitingRecords(boolean isFused) {
+    cluster.awaitResult(
+        cluster.admin.deployJob(
+            AdminCluster.JOB,
+            AdminCluster.JAR,
+            new DeployOptions(
+                Map.of("sortName", "sort"), Optional.of(3), Map.of(), isFused, Map.of())));
+    sendCharges("c%d ", 100);
+
+    upgradeJob(createOptions(Map.of("stripsKeys", "true")).withRegrouping());
+    upgradeJob(createOptions(Map.of("zone", "Z")));
+    sendCharges("c%d ", 400);
+
+    assertRefusal(createOptions(Map.of("stripsKeys", "false")), "--allow-regrouping");
+    assertThat(closeAndReadInvoices().stream().mapToLong(Invoice::cents).sum())
+        .isEqualTo(500L * CUSTOMER_COUNT);
+  }
+
+  @Test
+  @KnownIssue(
+      title = "A key selector that changes only a few keys can pass unnoticed",
+      failurePattern = "Expecting code to raise a throwable")
+  void refusesAKeySelectorThatChangesOneKeyAmongMany() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    sendLines(IntStream.range(0, 3000).mapToObj(index -> formatCharge("c" + index, 0, 1)));
+    sendLines(Stream.of(formatCharge("last ", 0, 1)));
+
+    assertRefusal(createOptions(Map.of("stripsKeys", "true")), "whose records now get the key");
+  }
+
+  @Test
+  void mixedVersionsRouteWaitingEventsByTheNewSelector() {
+    cluster.awaitResult(cluster.deployJob(Map.of("rejectsBlanks", "true")));
+    sendCharges("c%d", 1);
+    sendCharges("c%d ", 100);
+    sendMark("2027-02-01T00:00:00Z");
+
+    upgradeJob(
+        createOptions(Map.of("stripsKeys", "true", "rejectsBlanks", "false")).withMixedVersions());
+
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(listInvoices("c%d", 101));
+  }
+
+  @Test
+  void mixedVersionsRouteNoEventToAFinalWindow() {
+    cluster.awaitResult(cluster.deployJob(Map.of("rejectsBlanks", "true")));
+    sendCharges("c%d", 1);
+    cluster.awaitResult(cluster.admin.flushJob(AdminCluster.JOB, AdminCluster.TIMEOUT));
+    String customer =
+        IntStream.range(0, CUSTOMER_COUNT)
+            .mapToObj("c%d "::formatted)
+            .filter(name -> computePartition(name) != computePartition(name.strip()))
+            .findFirst()
+            .orElseThrow();
+    sendLines(Stream.of(formatCharge(customer, 0, 100)));
+    sendMark("2027-02-01T00:00:00Z");
+
+    assertRefusal(
+        createOptions(Map.of("stripsKeys", "true", "rejectsBlanks", "false")).withMixedVersions(),
+        "whose results for that time are final");
+
+    upgradeJob(createOptions(Map.of("rejectsBlanks", "false")).withMixedVersions());
+    assertThat(closeAndReadInvoices())
+        .hasSize(CUSTOMER_COUNT + 1)
+        .contains(new Invoice(customer, 100));
+  }
+
+  @Test
+  void refusesAnotherTimeZoneForOpenWindows() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    sendCharges("c%d", 100);
+
+    assertRefusal(
+        createOptions(Map.of("zone", "America/New_York")),
+        "has an open window from 2027-01-01T00:00:00Z to 2027-02-01T00:00:00Z");
+    upgradeJob(createOptions(Map.of("zone", "Europe/London")));
+
+    sendCharges("c%d", 400);
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(listInvoices("c%d", 500));
+  }
+
+  @Test
+  void removesAnAddedSink() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    sendCharges("c%d", 100);
+    upgradeJob(createOptions(Map.of("hasAudit", "true")));
+
+    upgradeJob(createOptions(Map.of("hasAudit", "false")).withDataLoss());
+
+    sendCharges("c%d", 400);
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(listInvoices("c%d", 500));
+  }
+
+  @Test
+  void aMigrationConvertsABroadcastTable() {
+    cluster.awaitResult(cluster.deployJob(Map.of("joinsRates", "true")));
+    sendLines(Stream.of(formatCharge("rate", -1, 7)));
+    sendCharges("c%d", 100);
+
+    upgradeJob(createOptions(Map.of("isReordered", "true")));
+
+    sendCharges("c%d", 400);
+    assertThat(closeAndReadInvoices())
+        .hasSize(CUSTOMER_COUNT + 1)
+        .containsAll(listInvoices("c%d", 3500));
+  }
+
+  @Test
+  void aMigrationConvertsTheRunsOfALargeSort() {
+    int chargeCount = 40_000;
+    cluster.awaitResult(cluster.deployJob(Map.of("sortName", "sort")));
+    sendLines(
+        IntStream.range(0, chargeCount)
+            .mapToObj(index -> formatCharge("c", chargeCount - index, 3)));
+    sendMark("2027-01-10T00:00:10Z");
+
+    upgradeJob(
+        createOptions(Map.of("isReordered", "true", "sortName", "renamed"))
+            .withRules(Map.of("sort", "renamed"), Map.of()));
+
+    assertThat(closeAndReadInvoices()).containsExactly(new Invoice("c", 3L * chargeCount));
+  }
+
+  @Test
+  void aMigrationKeepsFinalTimes() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    sendMark("2027-02-01T00:00:00Z");
+
+    assertThatThrownBy(
+            () ->
+                upgradeJob(createOptions(Map.of("isReordered", "true", "gateways", "north,west"))))
+        .hasMessageContaining("the results before 2027-02-01T00:00:00Z are final");
+  }
+
+  private static int computePartition(String key) {
+    byte[] bytes = Codecs.STRING.encode(key);
+    return Partitioner.computePartition(bytes, 0, bytes.length, 3);
+  }
+
+  private static UpgradeOptions createOptions(Map<String, String> parameters) {
+    return new UpgradeOptions(parameters, Map.of(), false);
+  }
+
+  private void upgradeJob(UpgradeOptions options) {
+    cluster.awaitResult(cluster.admin.upgradeJob(AdminCluster.JOB, options));
+  }
+
+  private void assertRefusal(UpgradeOptions options, String message) {
+    assertThatThrownBy(() -> upgradeJob(options))
+        .hasMessageContaining(message)
+        .extracting(failure -> RequestException.from(failure).getCode())
+        .isEqualTo(AdminErrors.JOB_REJECTED);
+  }
+
+  private static List<Invoice> listInvoices(String customerFormat, long cents) {
+    return IntStream.range(0, CUSTOMER_COUNT)
+        .mapToObj(index -> new Invoice(customerFormat.formatted(index), cents))
+        .toList();
+  }
+
+  private void sendCharges(String customerFormat, long cents) {
+    sendLines(
+        IntStream.range(0, CUSTOMER_COUNT)
+            .mapToObj(index -> formatCharge(customerFormat.formatted(index), 0, cents)));
+  }
+
+  private static String formatCharge(String customer, long offsetSeconds, long cents) {
+    return "{\"gateway\":\"north\",\"customer\":\"%s\",\"time\":\"%s\",\"cents\":%d}"
+        .formatted(
+            customer, Instant.parse("2027-01-10T00:00:00Z").plusSeconds(offsetSeconds), cents);
+  }
+
+  private void sendMark(String time) {
+    sendLines(Stream.of("{\"gateway\":\"north\",\"completeBefore\":\"%s\"}".formatted(time)));
+  }
+
+  private void sendLines(Stream<String> lines) {
+    cluster.awaitResult(cluster.sendLines(lines.toArray(String[]::new)));
+  }
+
+  private List<Invoice> closeAndReadInvoices() {
+    sendMark("infinity");
+    cluster.awaitResult(cluster.admin.flushJob(AdminCluster.JOB, AdminCluster.TIMEOUT));
+    return cluster.readSink("invoices", Invoice.class);
+  }
+}
