@@ -75,7 +75,7 @@ public final class Producer implements AutoCloseable {
     this.loop = loop;
     this.producer = producer;
     source = producer.getSource();
-    typeChecker = new SourceTypeChecker(source);
+    typeChecker = new SourceTypeChecker(source, producer.listSchemaChanges());
     keyExtractor = source.keyRule().createKeyExtractor();
     SourceKeyRule rule = source.keyRule();
     lineEncoders =

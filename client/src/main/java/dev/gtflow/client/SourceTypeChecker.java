@@ -9,11 +9,19 @@ import dev.gtflow.api.format.CsvColumns;
 import dev.gtflow.api.format.SourceFormat;
 import dev.gtflow.api.internal.graph.SourceKeyRule;
 import dev.gtflow.api.internal.plan.JobEndpoints;
+import java.util.List;
 
-/** Refuses records and keys that a source would misread. Failures are illegal arguments. */
-record SourceTypeChecker(JobEndpoints.Endpoint source) {
+/**
+ * Refuses records and keys that a source would misread. Failures are illegal arguments.
+ *
+ * @param changes the upgrades that have renamed the source's classes, and kept their encoding
+ */
+record SourceTypeChecker(JobEndpoints.Endpoint source, List<JobEndpoints.SchemaChange> changes) {
   void checkCodec(Codec<?> codec) {
-    requireSchema("", source.schema(), codec);
+    if (changes.isEmpty()
+        || changes.stream().noneMatch(change -> change.from().equals(codec.getSchema()))) {
+      requireSchema("", source.schema(), codec);
+    }
   }
 
   /** Another encoding of a key would select another partition, and so reorder its records. */

@@ -83,6 +83,10 @@ public abstract class PartitioningProducer {
     return requireNonNull(source, "the producer is not open");
   }
 
+  public List<JobEndpoints.SchemaChange> listSchemaChanges() {
+    return routes.listSchemaChanges(getSource().name());
+  }
+
   /** Returns whether records may be appended: the producer is open and its buffer is not full. */
   public boolean hasCapacity() {
     return senders != null && sequence.getBufferedBytes() < settings.bufferBytes();

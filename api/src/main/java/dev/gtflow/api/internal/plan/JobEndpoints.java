@@ -19,7 +19,7 @@ public record JobEndpoints(
     List<Endpoint> sinks,
     List<JobOrigin> origins,
     List<SchemaChange> schemaChanges) {
-  /** What one migration did to a sink. */
+  /** What one migration did to a sink, or to the class names of a source. */
   public record SchemaChange(String sinkName, Migration migration, Schema from, Schema to) {}
 
   /** The task group that hosted a source or sink between two repartitionings. */
@@ -62,11 +62,11 @@ public record JobEndpoints(
     List<ExecutionPlan> history = new ArrayList<>(definition.retiredPlans());
     history.add(plan);
     List<SchemaChange> schemaChanges = new ArrayList<>();
-    for (Stage sink : plan.graph().stages()) {
-      List<ChainPlan> chains =
-          sink.kind() == StageKind.SINK ? listChains(definition, sink, history) : List.of();
+    for (Stage stage : plan.retainEndpoints().graph().stages()) {
+      List<ChainPlan> chains = listChains(definition, stage, history);
       for (int index = 1; index < chains.size(); index++) {
-        findSchemaChange(definition, sink.name(), chains.get(index - 1), chains.get(index))
+        findSchemaChange(definition, stage.name(), chains.get(index - 1), chains.get(index))
+            .filter(change -> stage.kind() == StageKind.SINK || !change.from().equals(change.to()))
             .ifPresent(schemaChanges::add);
       }
     }
