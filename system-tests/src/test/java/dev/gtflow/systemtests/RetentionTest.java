@@ -36,7 +36,7 @@ class RetentionTest {
   /** With keys of 100 bytes, this many rounds fill several blocks in each partition. */
   private static final int LARGE_ROUND_COUNT = 2000;
 
-  private static final int MAX_REPARTITION_COUNT = 32;
+  private static final int REPARTITION_COUNT = 34;
 
   @RegisterExtension final Scenario scenario = new Scenario();
   private final Map<String, Long> countsByKey = new HashMap<>();
@@ -85,14 +85,12 @@ class RetentionTest {
   }
 
   @Test
-  void keepsStateProducerAndCursorUpToTheLimitOfRepartitionings() throws Exception {
-    for (int step = 0; step < MAX_REPARTITION_COUNT; step++) {
+  void keepsStateProducerAndCursorThroughManyRepartitionings() throws Exception {
+    for (int step = 0; step < REPARTITION_COUNT; step++) {
       sendRounds(10);
       repartitionJob(1 + step % 5);
       readNewRecords();
     }
-    assertThatThrownBy(() -> repartitionJob(6))
-        .hasMessageContaining("limit of " + MAX_REPARTITION_COUNT);
 
     scenario.cluster.killNodes(scenario.cluster.getNodes());
     scenario.cluster.start();

@@ -73,7 +73,7 @@ final class ReconfigurationSteps {
     Reconfiguration change = definition.reconfiguration().orElseThrow();
     if (!definition.isReplacingTasks()
         && hasKeyedChannel(definition.plan())
-        && RepartitionPlanner.canRetirePlan(definition)) {
+        && canRetirePlan(definition, change.plan())) {
       Reconfiguration replacing =
           change
               .withPlan(
@@ -179,6 +179,15 @@ final class ReconfigurationSteps {
     Set<TaskGroup> groups = new LinkedHashSet<>(JobDefinitions.listChainGroups(plan));
     groups.addAll(job.groups());
     return job.withContent(JobState.IMPORTING, List.copyOf(groups), job.definition());
+  }
+
+  private boolean canRetirePlan(JobDefinition definition, ExecutionPlan newPlan) {
+    try {
+      TaskLimit.checkRetiredTasks(context.getCluster(), definition, newPlan);
+      return true;
+    } catch (RequestException e) {
+      return false;
+    }
   }
 
   private static boolean hasKeyedChannel(ExecutionPlan plan) {

@@ -14,9 +14,6 @@ import java.util.TreeMap;
 
 /** Plans a job's graph with new partition counts, in task groups that it has never used. */
 final class RepartitionPlanner {
-  /** Each retired plan keeps read-only tasks, and lengthens cursors and producer handshakes. */
-  private static final int MAX_RETIRED_PLAN_COUNT = 32;
-
   private RepartitionPlanner() {}
 
   /** Returns the new plan, or empty if no count changes. */
@@ -32,15 +29,7 @@ final class RepartitionPlanner {
     if (listPartitionCounts(plan).equals(listPartitionCounts(oldPlan))) {
       return Optional.empty();
     }
-    if (!canRetirePlan(definition)) {
-      throw createRefusal(
-          "the job has reached the limit of " + MAX_RETIRED_PLAN_COUNT + " repartitionings");
-    }
     return Optional.of(plan);
-  }
-
-  static boolean canRetirePlan(JobDefinition definition) {
-    return definition.retiredPlans().size() < MAX_RETIRED_PLAN_COUNT;
   }
 
   private static PlanOptions createOptions(JobDefinition definition, RepartitionJob request) {

@@ -53,6 +53,7 @@ final class RepartitionRequest {
       return CompletableFuture.completedFuture(job);
     }
     TaskLimit.checkPlanChange(context.getCluster(), definition.plan(), plan.get());
+    TaskLimit.checkRetiredTasks(context.getCluster(), definition, plan.get());
     TaskLimit.checkDefinitionSize(
         plan.get(),
         Stream.concat(definition.retiredPlans().stream(), Stream.of(definition.plan())).toList(),

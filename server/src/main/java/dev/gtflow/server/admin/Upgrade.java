@@ -150,7 +150,10 @@ final class Upgrade {
             plan -> {
               TaskLimit.checkPlanChange(context.getCluster(), oldDefinition.plan(), plan.plan());
               checkReaddedSources(plan.plan());
-              plan.migration().ifPresent(migration -> checkNodeReleases());
+              if (plan.migration().isPresent()) {
+                checkNodeReleases();
+                TaskLimit.checkRetiredTasks(context.getCluster(), oldDefinition, plan.plan());
+              }
               return checkLosses(plan.losses()).thenApply(checked -> plan);
             });
   }

@@ -37,10 +37,6 @@ final class UpgradePlanner {
     if (inPlace.isPresent()) {
       return new Result(inPlace.get(), Optional.empty(), losses);
     }
-    if (!RepartitionPlanner.canRetirePlan(definition)) {
-      throw new JobRejectedException(
-          List.of("the job has reached its limit of repartitionings and migrations"));
-    }
     List<String> removedEndpoints =
         oldPlan.retainEndpoints().graph().stages().stream()
             .map(Stage::name)

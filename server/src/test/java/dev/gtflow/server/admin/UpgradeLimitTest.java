@@ -16,7 +16,6 @@ import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.Simulator;
-import dev.gtflow.testsupport.KnownIssue;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
@@ -46,16 +45,16 @@ class UpgradeLimitTest {
   }
 
   @Test
-  @KnownIssue(title = "At most 32 repartitionings and migrations", failurePattern = "limit of 32")
   void repartitionsAnyNumberOfTimes() {
     deployJob(Map.of());
 
     for (int index = 0; index < 33; index++) {
+      cluster.awaitResult(cluster.sendLines("a,b"));
       repartitionJob(1 + index % 2);
     }
 
     cluster.awaitResult(cluster.sendLines("a,b"));
-    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("a", 1L));
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("a", 34L));
   }
 
   private static Job createJob(Simulator simulator) {
