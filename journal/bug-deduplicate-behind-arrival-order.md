@@ -8,6 +8,6 @@
 
 **Fix.** Such a stage preserves the source order only with an equal key schema. If its order reaches a `deduplicate`, each record's origin is checked too. Other unfused jobs are not checked, because their results are right.
 
-**Cost.** A reviewing model tester found that the check also suspends a deployed job that changes each key one to one, and whose results were right. A sender cannot tell this from a key with two spellings. Exempting deployed jobs was rejected, because those with two spellings would continue to drop records. `FusionTest.aKeyThatChangesOneToOnePassesAnUnfusedArrivalOrder` shows this known issue.
+**Cost.** The first form of the check [suspended correct jobs](bug-respelled-key-suspends-job.md).
 
 **Test.** `FusionTest.deduplicateBehindAnArrivalOrderOfAnotherKeySchemaIsRejected` and `aChangedKeyFailsInAnArrivalOrderBeforeDeduplicate`.

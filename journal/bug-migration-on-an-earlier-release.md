@@ -8,4 +8,4 @@
 
 **Fix.** A migration is refused while a node runs an earlier release.
 
-**Test.** None in the suite; it needs nodes of two releases.
+**Test.** `UnfinalizedJobTest.refusesAMigrationUntilEveryNodeIsUpgraded`.

@@ -6,6 +6,6 @@
 
 **Cause.** The state of every stage offers the default timer, also if its operator has no `onTimer`.
 
-**Fix.** The task refuses the replacement. It cannot see the operator inside a wrapper such as `StateExpiry`.
+**Fix.** The task refuses the replacement. `StateExpiry` does the same for the operator inside it, unless the timer is an earlier release's expiry.
 
 **Test.** `StateToolsTest.refusesADefaultTimerWithoutACallback`.

@@ -92,6 +92,11 @@ final class DeclarationContext implements KeyedContext<Object>, InternalStates {
   public void checkStoredRecord(int inputIndex, Object record) {}
 
   @Override
+  public <T> ValueState<T> getInternalValueWithFallback(String name, Codec<T> codec) {
+    return getInternalValue(name, codec);
+  }
+
+  @Override
   public boolean mayWriteInternalState() {
     return false;
   }

@@ -19,6 +19,7 @@ import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.server.relay.NumberedRecords;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Any job on a simulated cluster of its own, with its clients. */
@@ -55,9 +57,15 @@ final class DeployedJob {
   }
 
   DeployedJob(Simulator simulator, ClusterShape shape, Job job, DeployOptions options) {
+    this(
+        simulator,
+        new SimulatedCluster(simulator, shape, (jar, parameters) -> Jobs.build(job, parameters)),
+        options);
+  }
+
+  DeployedJob(Simulator simulator, SimulatedCluster cluster, DeployOptions options) {
     this.simulator = simulator;
-    cluster =
-        new SimulatedCluster(simulator, shape, (jar, parameters) -> Jobs.build(job, parameters));
+    this.cluster = cluster;
     admin = cluster.startAdminClient();
     simulator.await(cluster.waitUntilServersConnected(), TIMEOUT);
     simulator.await(admin.deployJob(NAME, JAR, options), TIMEOUT);
@@ -84,6 +92,46 @@ final class DeployedJob {
 
   CompletableFuture<Void> startUpgrade(Map<String, String> parameters) {
     return admin.upgradeJob(NAME, JAR, new UpgradeOptions(parameters, Map.of(), false));
+  }
+
+  CompletableFuture<Void> startUpgrade(UpgradeOptions options) {
+    return admin.upgradeJob(NAME, options);
+  }
+
+  /**
+   * Accepts the refusal of a {@code change} behind a suspended task, if the job {@code isFailing}.
+   */
+  static CompletableFuture<Void> tolerateFailedDrain(
+      CompletableFuture<Void> change, boolean isFailing, List<String> commandLog) {
+    return change.exceptionally(
+        cause -> {
+          RequestException failure = RequestException.from(cause);
+          String message = String.valueOf(failure.getMessage());
+          if (!isFailing
+              || !(message.contains("cannot drain") || message.contains("is set to fail"))) {
+            throw failure;
+          }
+          commandLog.add("failed: " + message);
+          return null;
+        });
+  }
+
+  /** Often cuts the power of one node or of all during or after {@code command}. */
+  void awaitWithPowerLoss(
+      CompletableFuture<Void> command, RandomGenerator random, List<String> commandLog) {
+    if (random.nextBoolean()) {
+      simulator.runFor(Duration.ofMillis(random.nextInt(600)));
+      List<SimulatedNode> nodes =
+          random.nextInt(4) == 0
+              ? cluster.getNodes()
+              : List.of(cluster.getNodes().get(random.nextInt(cluster.getNodes().size())));
+      commandLog.add("power loss of " + nodes);
+      nodes.forEach(node -> node.getProcess().losePower());
+      simulator.runFor(Duration.ofMillis(random.nextInt(3000)));
+      nodes.forEach(SimulatedNode::ensureRunning);
+    }
+    simulator.await(command, TIMEOUT);
+    simulator.await(cluster.waitUntilServersConnected(), TIMEOUT);
   }
 
   CompletableFuture<Void> startUpgradeWithDataLoss(Map<String, String> parameters) {

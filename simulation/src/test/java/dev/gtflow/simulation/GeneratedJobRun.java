@@ -12,6 +12,7 @@ import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulation.GeneratedOperators.Item;
@@ -74,11 +75,16 @@ final class GeneratedJobRun {
     deployment = new DeployedJob(simulator, shape, job, options);
   }
 
-  void runAndVerify() {
+  /** With {@code combinesFeatures}, changes also migrate state and meet suspended tasks. */
+  void runAndVerify(boolean combinesFeatures) {
     try {
       for (int index = 0; index < COMMAND_COUNT; index++) {
         sendInput(/* mayRestartProducer= */ true);
-        runRandomCommand();
+        if (combinesFeatures && random.nextInt(3) > 0) {
+          runCombinedChange();
+        } else {
+          runRandomCommand();
+        }
       }
       sendInput(/* mayRestartProducer= */ true);
       producersBySource.values().forEach(producer -> simulator.await(producer.flush(), TIMEOUT));
@@ -161,6 +167,39 @@ final class GeneratedJobRun {
     }
   }
 
+  private void runCombinedChange() {
+    boolean isFailing = random.nextBoolean();
+    job.setFailing(isFailing);
+    sendInput(/* mayRestartProducer= */ false);
+    awaitCommand(
+        isFailing ? "while the job fails" : "while the job runs",
+        DeployedJob.tolerateFailedDrain(startChange(), isFailing, commandLog));
+    job.setFailing(false);
+    if (isFailing) {
+      awaitCommand("resume after failures", deployment.startChange(ChangeJob.Action.RESUME));
+    }
+  }
+
+  private CompletableFuture<Void> startChange() {
+    JobGraph graph = deployment.getPlan().graph();
+    if (random.nextInt(3) == 0) {
+      Optional<Integer> count = Optional.of(random.nextInt(1, 4));
+      Map<String, Integer> stageCounts = drawPartitionCounts(graph);
+      commandLog.add("repartition " + count + stageCounts);
+      return deployment.startRepartition(count, stageCounts);
+    }
+    // Any rename makes an upgrade a migration.
+    String stageName =
+        choose(graph.stages().stream().filter(stage -> stage.kind() == StageKind.SINK).toList())
+            .name();
+    UpgradeOptions options =
+        new UpgradeOptions(drawVariants(), Map.of(), false)
+            .withMixedVersions()
+            .withRules(random.nextBoolean() ? Map.of(stageName, stageName) : Map.of(), Map.of());
+    commandLog.add(options.toString());
+    return tolerateIncompatibility(deployment.startUpgrade(options));
+  }
+
   private void upgradeJob(JobGraph graph) {
     Map<String, String> parameters = drawVariants();
     Stage stage = choose(graph.stages());
@@ -206,22 +245,9 @@ final class GeneratedJobRun {
         });
   }
 
-  /** Often cuts the power of one node or of all during or after {@code command}. */
   private void awaitCommand(String description, CompletableFuture<Void> command) {
     commandLog.add(description);
-    if (random.nextBoolean()) {
-      simulator.runFor(Duration.ofMillis(random.nextInt(600)));
-      List<SimulatedNode> nodes =
-          random.nextInt(4) == 0
-              ? deployment.getCluster().getNodes()
-              : List.of(choose(deployment.getCluster().getNodes()));
-      commandLog.add("power loss of " + nodes);
-      nodes.forEach(node -> node.getProcess().losePower());
-      simulator.runFor(Duration.ofMillis(random.nextInt(3000)));
-      nodes.forEach(SimulatedNode::ensureRunning);
-    }
-    simulator.await(command, TIMEOUT);
-    simulator.await(deployment.getCluster().waitUntilServersConnected(), TIMEOUT);
+    deployment.awaitWithPowerLoss(command, random, commandLog);
   }
 
   private List<String> listSinks() {

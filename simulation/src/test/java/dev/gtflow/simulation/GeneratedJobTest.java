@@ -12,6 +12,12 @@ class GeneratedJobTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void everySinkMatchesTheModel(long seed) {
-    new GeneratedJobRun(seed).runAndVerify();
+    new GeneratedJobRun(seed).runAndVerify(/* combinesFeatures= */ false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everySinkMatchesTheModelAfterMigrationsAndSuspendedTasks(long seed) {
+    new GeneratedJobRun(seed).runAndVerify(/* combinesFeatures= */ true);
   }
 }

@@ -19,6 +19,7 @@ import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ class LongTimerTest {
 
   private final Simulator simulator = new Simulator(1);
   private boolean isFailing;
+  private boolean readsClock;
   private Optional<Long> fixedDeadlineMillis = Optional.empty();
 
   @ParameterizedTest
@@ -89,6 +91,15 @@ class LongTimerTest {
     assertThat(job.readSink("out", Codecs.STRING)).containsExactly("timer");
   }
 
+  @Test
+  @KnownIssue(
+      title = "A time-of-day timer can be late after a clock step",
+      failurePattern = "(?s)could not find.*timer")
+  void theCorrectionOfOneSlowClockKeepsATimeOfDayInCodeThatReadsTheClock() {
+    readsClock = true;
+    theCorrectionOfOneSlowClockKeepsATimeOfDay();
+  }
+
   /** Takes 40 s, in which the cluster follows a clock that is 30 minutes slow. */
   private void setTimersBeforeClockStep(DeployedJob job) {
     List<SimulatedNode> nodes = job.getCluster().getNodes();
@@ -129,6 +140,9 @@ class LongTimerTest {
     KeyedTimer timer = context.getTimer("reminder", deadline -> events.emit("timer"));
     IdleTimer idleTimer = context.getIdleTimer("idle", TIMEOUT, () -> events.emit("idle"));
     return line -> {
+      if (readsClock) {
+        assertThat(context.getCurrentTimeMillis()).isPositive();
+      }
       timer.set(
           fixedDeadlineMillis.orElseGet(() -> context.getCurrentTimeMillis() + TIMEOUT.toMillis()));
       idleTimer.restart();

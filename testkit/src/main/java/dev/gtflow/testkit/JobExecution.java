@@ -217,7 +217,14 @@ final class JobExecution {
             : requestedPartition;
     Consumer<byte[]> receiver =
         bytes ->
-            tasks.get(partition).processRecord(chain -> chain.getChannelInput(channel.id()), bytes);
+            tasks
+                .get(partition)
+                .processRecord(
+                    chain -> {
+                      chain.findKeySenders(channel).ifPresent(senders -> senders.setSender(sender));
+                      return chain.getChannelInput(channel.id());
+                    },
+                    bytes);
     enqueueRecord(
         new ChannelRoute(channel.id(), sender, partition),
         route ->

@@ -18,7 +18,6 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.internal.plan.PlanOptions;
 import dev.gtflow.api.operator.DeadLetter;
 import dev.gtflow.testkit.TestJobs.Item;
-import dev.gtflow.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -102,9 +101,6 @@ class FusionTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "A respelled key before deduplicate suspends an unfused job",
-      failurePattern = "does not belong to partition")
   void aKeyThatChangesOneToOnePassesAnUnfusedArrivalOrder() {
     Job job =
         (pipeline, parameters) ->

@@ -46,6 +46,11 @@ final class ExpiringContext<K> implements KeyedContext<K> {
     expiryTimer.restart();
   }
 
+  /** Returns whether the default timer is set, and not as an earlier release's expiry timer. */
+  boolean hasOperatorTimer() {
+    return delegate.getDefaultTimer().isSet() && legacyRow.get(Field.EXPIRY_MILLIS) == 0;
+  }
+
   void handleDefaultTimer(Operator operator, long timeMillis) {
     if (!migrateKey()) {
       runCallback(() -> operator.onTimer(timeMillis));

@@ -1,5 +1,7 @@
 package dev.gtflow.api.library;
 
+import dev.gtflow.api.internal.operator.OperatorCallbacks;
+import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;
@@ -45,7 +47,7 @@ public final class StateExpiry {
       Operator operator,
       Consumer<A> firstInput,
       Consumer<B> secondInput)
-      implements OneInputOperator<A>, TwoInputOperator<A, B> {
+      implements OneInputOperator<A>, TwoInputOperator<A, B>, StateEditHandler {
     @Override
     public void process(A record) {
       processFirst(record);
@@ -66,6 +68,15 @@ public final class StateExpiry {
     @Override
     public void onTimer(long timeMillis) {
       context.handleDefaultTimer(operator, timeMillis);
+    }
+
+    @Override
+    public void editState(byte[] key, Runnable edit) {
+      edit.run();
+      if (context.hasOperatorTimer() && !OperatorCallbacks.hasTimerCallback(operator)) {
+        throw new IllegalArgumentException(
+            "the operator inside StateExpiry has no onTimer, so its default timer must be null");
+      }
     }
 
     @Override

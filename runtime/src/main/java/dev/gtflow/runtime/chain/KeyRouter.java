@@ -54,11 +54,9 @@ final class KeyRouter implements ToIntFunction<Object> {
     keyCodec = Objects.requireNonNull(code.keyCodec());
     keySelector = code.keySelectors().get(channel.inputIndex());
     receiverCount = plan.getChainOf(receiver.name()).partitionCount();
-    boolean isOriginKnown =
-        plan.options().checksRecords() || !OrderOrigins.isMergedBefore(plan, channel);
     Stage origin = plan.graph().listOrderPath(channel).get(0);
     originCount =
-        plan.graph().needsKeyOrder(channel) && isOriginKnown && origin.key().equals(receiver.key())
+        OrderOrigins.isCheckedBySender(plan, channel)
             ? OrderOrigins.countOrigins(plan, channel)
             : 0;
     hasOtherOriginForm =

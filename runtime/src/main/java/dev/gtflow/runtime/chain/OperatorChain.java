@@ -12,6 +12,9 @@ import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
+import dev.gtflow.api.internal.graph.TypeChecker;
+import dev.gtflow.api.internal.operator.DeduplicateOperator;
+import dev.gtflow.api.internal.operator.OperatorCallbacks;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
@@ -78,6 +81,7 @@ public final class OperatorChain {
 
   private final Set<String> pausedStageNames = new HashSet<>();
   private final Map<Integer, ChainOutput> outputsByChannelId = new HashMap<>();
+  private final Map<Channel, KeySenders> keySendersByChannel = new HashMap<>();
 
   /** Null in a job without event time. */
   private final @Nullable MarkTracker marks;
@@ -114,7 +118,14 @@ public final class OperatorChain {
                 runnersByStage,
                 outputsByChannelId)
             : null;
-    chain.inboundChannels().forEach(inbound -> getChannelInput(inbound.id()));
+    for (ChannelPlan inbound : chain.inboundChannels()) {
+      Channel channel = inbound.channel();
+      if (OrderOrigins.isCheckedByReceiver(plan, channel)) {
+        keySendersByChannel.put(
+            channel, new KeySenders(plan, inbound, job.getCode(channel.toStage()), invocation));
+      }
+      getChannelInput(inbound.id());
+    }
     store.open();
     skipStatesOfOtherChains(store);
   }
@@ -126,6 +137,11 @@ public final class OperatorChain {
   /** Also serves a fused channel, for the records that waited in it before a repartitioning. */
   public ChainInput getChannelInput(int channelId) {
     return channelInputs.computeIfAbsent(channelId, this::createChannelInput);
+  }
+
+  /** Returns the check that must know the sender of a channel's records, if there is one. */
+  public Optional<KeySenders> findKeySenders(ChannelPlan inbound) {
+    return Optional.ofNullable(keySendersByChannel.get(inbound.channel()));
   }
 
   private ChainInput createChannelInput(int channelId) {
@@ -175,11 +191,8 @@ public final class OperatorChain {
 
   /** Returns whether the operator of a stage overrides {@link Operator#onTimer}. */
   public boolean hasTimerCallback(String stageName) {
-    return Stream.of(
-            Objects.requireNonNull(operatorsByStage.get(stageName)).getClass().getMethods())
-        .noneMatch(
-            method ->
-                method.getName().equals("onTimer") && method.getDeclaringClass() == Operator.class);
+    return OperatorCallbacks.hasTimerCallback(
+        Objects.requireNonNull(operatorsByStage.get(stageName)));
   }
 
   public long getProcessedRecordCount() {
@@ -425,6 +438,10 @@ public final class OperatorChain {
       getReachableOutputs(name).add(sinkOutputs.computeIfAbsent(name, environment::getSinkOutput));
     } else {
       StageRunner runner = new StageRunner(stage, code, invocation, environment, outputs);
+      if (runner.getOperator() instanceof DeduplicateOperator<?> operator
+          && TypeChecker.hasArrivalOrder(plan.graph(), name)) {
+        operator.trackGaps(runner);
+      }
       runnersByStage.put(name, runner);
       operatorsByStage.put(name, runner.getOperator());
     }
@@ -499,7 +516,7 @@ public final class OperatorChain {
     ChainOutput sink = sinkOutputs.get(channel.toStage());
     return sink == null
         ? Objects.requireNonNull(runnersByStage.get(channel.toStage()))
-            .createInput(channel.inputIndex())
+            .createInput(channel.inputIndex(), keySendersByChannel.get(channel))
         : new RecordWriter(
             Codecs.normalize(job.getCode(channel.toStage()).inputCodecs().get(0)),
             sink,

@@ -29,6 +29,7 @@ import dev.gtflow.runtime.state.TimerColumn;
 import java.lang.invoke.MethodHandles;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   private final Map<String, LongSupplier> recordCountsByName = new LinkedHashMap<>();
   private final @Nullable TimerColumn resumptions;
   private final Operator operator;
+  private final List<KeySenders> keySenders = new ArrayList<>();
 
   /** The default timer of an event-time stage, which marks fire instead of the clock. */
   private final @Nullable TimerColumn eventTimers;
@@ -113,11 +115,15 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   }
 
   @SuppressWarnings("unchecked") // The type checker has matched the element types.
-  Emitter<Object> createInput(int inputIndex) {
+  Emitter<Object> createInput(int inputIndex, @Nullable KeySenders senders) {
     OneInputOperator<Object> input =
         stage.inputs().size() == 1
             ? (OneInputOperator<Object>) operator
             : ADAPTERS.createInstance(operator, inputIndex, operator, inputIndex);
+    if (senders != null) {
+      keySenders.add(senders);
+      input = senders.wrapOperator(input);
+    }
     BufferedEmitter emitter =
         INPUTS.createInstance(
             operator,
@@ -310,6 +316,14 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   }
 
   @Override
+  public <T> ValueState<T> getInternalValueWithFallback(String name, Codec<T> codec) {
+    return invocation
+        .store
+        .getInternalColumns()
+        .createValueWithFallback(StateNames.ofState(stage, name), codec);
+  }
+
+  @Override
   public <T> ListState<T> getInternalList(String name, Codec<T> elementCodec) {
     return invocation
         .store
@@ -406,6 +420,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     } catch (Exception | Error e) {
       throw invocation.recordFailure(stage.name(), "(none, in a callback for key " + key + ")", e);
     }
+    keySenders.forEach(KeySenders::clearIfUnused);
     invocation.deactivateKeys();
     invocation.throwIfFailed();
   }

@@ -225,7 +225,9 @@ final class LinkReceiver {
       queuedBytes += newBytes;
       shared.budget().addQueuedBytes(newBytes);
       lastProgressNanos = shared.context().getLoop().nowNanos();
-      shared.consumer().submit(records.slice(duplicateBytes, newBytes), this::onBytesProcessed);
+      shared
+          .consumer()
+          .submit(partition, records.slice(duplicateBytes, newBytes), this::onBytesProcessed);
     }
   }
 

@@ -7,5 +7,5 @@ import java.util.function.IntConsumer;
 @FunctionalInterface
 public interface RecordConsumer {
   /** Reports the size of each processed slice of {@code records} before the next checkpoint. */
-  void submit(Bytes records, IntConsumer onBytesProcessed);
+  void submit(int senderPartition, Bytes records, IntConsumer onBytesProcessed);
 }

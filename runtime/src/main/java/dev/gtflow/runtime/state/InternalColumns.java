@@ -10,6 +10,7 @@ import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,18 @@ public final class InternalColumns {
     ValueState<T> state = declareColumn(name + VALUE_SUFFIX, new ValueColumn<>(store, codec));
     accessorsByName.put(name + VALUE_SUFFIX, StateAccessor.ofValue(state, codec));
     return state;
+  }
+
+  /** Creates a value that may always be set. It is transient until {@link #isWritable}. */
+  public <T> ValueState<T> createValueWithFallback(String name, Codec<T> codec) {
+    return new TransientFallbackValue<>(store, createValue(name, codec), codec);
+  }
+
+  /** Returns whether the selected key has state outside these columns. */
+  public boolean hasDeclaredState() {
+    return Stream.<Column>concat(columns.rowColumns.stream(), columns.cellColumns.stream())
+        .anyMatch(
+            column -> !column.isEmpty(store.currentSlot) && !columnsByName.containsValue(column));
   }
 
   public <T> ListState<T> createList(String name, Codec<T> codec) {

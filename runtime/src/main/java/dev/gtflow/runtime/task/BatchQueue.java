@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
+import dev.gtflow.runtime.chain.KeySenders;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The batches of one source or inbound channel that the operator chain has not consumed. */
 final class BatchQueue implements InputQueue {
@@ -18,7 +21,7 @@ final class BatchQueue implements InputQueue {
   /** Joining fewer batches would not repay the copy. */
   private static final int MIN_JOINED_COUNT = 12;
 
-  private record Batch(Bytes records, ProgressListener listener) {}
+  private record Batch(int senderPartition, Bytes records, ProgressListener listener) {}
 
   private final Deque<Batch> batches = new ArrayDeque<>();
 
@@ -30,13 +33,18 @@ final class BatchQueue implements InputQueue {
 
   private int consumedBytes;
   private long queuedBytes;
+  private @Nullable IntConsumer senderListener;
 
   @Override
   public void submit(Bytes batch, ProgressListener listener) {
+    submitFromPartition(KeySenders.UNKNOWN_SENDER, batch, listener);
+  }
+
+  void submitFromPartition(int senderPartition, Bytes batch, ProgressListener listener) {
     if (batch.isEmpty()) {
       throw new IllegalArgumentException("batch must hold at least one record");
     }
-    batches.add(new Batch(batch, listener));
+    batches.add(new Batch(senderPartition, batch, listener));
     queuedBytes += batch.length();
   }
 
@@ -55,6 +63,11 @@ final class BatchQueue implements InputQueue {
     return queuedBytes;
   }
 
+  /** Stops joining batches, and reports the sender of the records of each {@link #peekRecords}. */
+  void setSenderListener(IntConsumer listener) {
+    senderListener = listener;
+  }
+
   boolean isEmpty() {
     return batches.isEmpty();
   }
@@ -65,7 +78,10 @@ final class BatchQueue implements InputQueue {
    */
   Bytes peekRecords() {
     if (headRecords.isEmpty()) {
-      headRecords = joinFirstBatches();
+      headRecords = senderListener == null ? joinFirstBatches() : batches.getFirst().records();
+    }
+    if (senderListener != null) {
+      senderListener.accept(batches.getFirst().senderPartition());
     }
     return headRecords;
   }

@@ -12,6 +12,7 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.runtime.chain.ChainInput;
+import dev.gtflow.runtime.chain.KeySenders;
 import dev.gtflow.runtime.chain.OperatorChain;
 import dev.gtflow.runtime.channel.InputBacklog;
 import dev.gtflow.runtime.spec.TaskPhase;
@@ -19,6 +20,7 @@ import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,6 +44,7 @@ final class InputSelector {
   /** The records of the backlog, for the channels that have any. */
   private final Map<Integer, BatchQueue> backlogsByChannelId = new TreeMap<>();
 
+  private final Map<Integer, KeySenders> keySendersByChannelId = new HashMap<>();
   private final List<Input> openInputs = new ArrayList<>();
   private TaskPhase phase;
   private boolean isSelectionCurrent;
@@ -56,6 +59,12 @@ final class InputSelector {
     this.memory = memory;
     graph = spec.plan().graph();
     plan = spec.plan().getChain(spec.group().id());
+    for (ChannelPlan channel : plan.inboundChannels()) {
+      chain
+          .findKeySenders(channel)
+          .ifPresent(senders -> keySendersByChannelId.put(channel.id(), senders));
+      reportSenders(channel.id(), ports.getChannelQueue(channel));
+    }
   }
 
   InputBacklog getBacklog() {
@@ -180,7 +189,7 @@ final class InputSelector {
         backlog.appendRecords(graph.getStableChannelName(channel.id()), records);
         enqueueBacklog(channel.id(), records);
         queue.consume(records.length(), RecordCursor.countRecords(records));
-      } else if (!tryProcessFirstRecord(channel, queue)) {
+      } else if (!phase.processesCarriedInput() || !tryProcessFirstRecord(channel, queue)) {
         return;
       }
     }
@@ -188,20 +197,31 @@ final class InputSelector {
 
   /**
    * Stops at the first record whose key is not this partition's. A sender marks a dead letter by
-   * that route, which a new task could not recognize. It changes no state, so it need not wait.
+   * that route, which a new task could not recognize. It changes no state, so it need not wait. The
+   * same holds for a record from a key's second sender, since the backlog has no senders.
    */
   private int countCarriableBytes(ChannelPlan channel, Bytes batch) {
-    if (channel.routing() != Routing.HASH
-        || !phase.processesCarriedInput()
-        || graph.getStage(channel.channel().toStage()).findDeadLetterIndex() < 0) {
+    KeySenders senders = keySendersByChannelId.get(channel.id());
+    ToIntFunction<Bytes> hasher =
+        channel.routing() == Routing.HASH
+                && phase.processesCarriedInput()
+                && graph.getStage(channel.channel().toStage()).findDeadLetterIndex() >= 0
+            ? chain.createRoutingHasher(channel.id())
+            : null;
+    if (senders == null && hasher == null) {
       return batch.length();
     }
-    ToIntFunction<Bytes> hasher = chain.createRoutingHasher(channel.id());
     WireReader reader = new WireReader(batch);
     int byteCount = 0;
-    while (reader.hasRemaining()
-        && Partitioner.selectPartition(hasher.applyAsInt(reader.readBytes()), plan.partitionCount())
-            == spec.id().partition()) {
+    while (reader.hasRemaining()) {
+      Bytes record = reader.readBytes();
+      boolean isForeign =
+          hasher != null
+              && Partitioner.selectPartition(hasher.applyAsInt(record), plan.partitionCount())
+                  != spec.id().partition();
+      if (isForeign || (senders != null && !senders.tryAcceptRecord(record))) {
+        break;
+      }
       byteCount = batch.length() - reader.getRemaining();
     }
     return byteCount;
@@ -225,6 +245,7 @@ final class InputSelector {
     String name = graph.getStableChannelName(channelId);
     isSelectionCurrent &= backlogsByChannelId.containsKey(channelId);
     BatchQueue queue = backlogsByChannelId.computeIfAbsent(channelId, id -> new BatchQueue());
+    reportSenders(channelId, queue);
     addBacklogBytes(records.length());
     queue.submit(
         records,
@@ -233,6 +254,13 @@ final class InputSelector {
           addBacklogBytes(-processed.length());
           isSelectionCurrent &= !queue.isEmpty();
         });
+  }
+
+  private void reportSenders(int channelId, BatchQueue queue) {
+    KeySenders senders = keySendersByChannelId.get(channelId);
+    if (senders != null) {
+      queue.setSenderListener(senders::setSender);
+    }
   }
 
   private void addBacklogBytes(long byteCount) {

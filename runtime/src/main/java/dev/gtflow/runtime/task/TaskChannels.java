@@ -34,19 +34,20 @@ public final class TaskChannels {
       TaskSpec spec,
       NodeServices services,
       ChannelContext context,
-      Function<ChannelPlan, InputQueue> queueByChannel) {
+      Function<ChannelPlan, BatchQueue> queueByChannel) {
     TaskSettings settings = spec.settings();
     Metrics metrics = services.metrics();
     ChannelMemory.JobShares shares = services.channelMemory().getShares(spec.id().jobId());
     for (ChannelPlan channel : spec.getInboundChannels()) {
-      InputQueue queue = queueByChannel.apply(channel);
+      BatchQueue queue = queueByChannel.apply(channel);
       inboundChannels.add(
           new InboundChannel(
               describeChannel(channel, spec.plan(), settings),
               context,
               new ChannelMetrics(metrics, spec.job().name(), channel.channel().name()),
-              (batch, onBytesProcessed) ->
-                  queue.submit(
+              (sender, batch, onBytesProcessed) ->
+                  queue.submitFromPartition(
+                      sender,
                       batch,
                       (records, count, isComplete) -> onBytesProcessed.accept(records.length())),
               createLimit(

@@ -12,6 +12,7 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.library.StateExpiry;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
@@ -28,7 +29,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The state tools on a stage that stores one fixed value under one fixed key. */
 class StateToolsTest {
@@ -39,6 +43,7 @@ class StateToolsTest {
   private static final Output<Rates> OUTPUT = Output.of("rates", Rates.class);
 
   private final AtomicInteger buildCount = new AtomicInteger();
+  private boolean expiresState;
 
   @Test
   void settingThePrintedStateChangesNoNumber() {
@@ -80,8 +85,10 @@ class StateToolsTest {
     assertThat(getState(deployJob(codec, "a"), "a")).contains("1.50");
   }
 
-  @Test
-  void refusesADefaultTimerWithoutACallback() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesADefaultTimerWithoutACallback(boolean expiresState) {
+    this.expiresState = expiresState;
     AdminCluster cluster = deployJob(Codecs.STRING, "a");
 
     assertThatThrownBy(() -> setState(cluster, "a", "{\"timers\":{\"(default)\":1}}"))
@@ -141,6 +148,8 @@ class StateToolsTest {
         (pipeline, parameters) -> {
           // The first build gives the stored graph, as an earlier release would have.
           boolean hasTimer = buildCount.getAndIncrement() > 0;
+          Function<KeyedContext<K>, OneInputOperator<Text>> factory =
+              context -> createOperator(context, hasTimer);
           pipeline
               .readLines("lines")
               .keyBy(key, line -> keyValue)
@@ -148,7 +157,9 @@ class StateToolsTest {
               .process(
                   parameters.getString("stage", "store"),
                   type,
-                  context -> createOperator(context, hasTimer),
+                  expiresState
+                      ? new StateExpiry(Duration.ofDays(1)).wrapOneInput(factory)
+                      : factory,
                   OUTPUT)
               .get(OUTPUT)
               .writeTo("out", type);

@@ -50,6 +50,10 @@ final class LineageChecker {
     return violations;
   }
 
+  boolean hasArrivalOrder(String stageName) {
+    return lineageByStage.getOrDefault(stageName, Lineage.EMPTY).arrivalOrderStage().isPresent();
+  }
+
   /** Must be called in topological order, with the type that each input receives. */
   void checkStage(Stage stage, List<ChannelType> inputTypes) {
     List<Lineage> inputs =

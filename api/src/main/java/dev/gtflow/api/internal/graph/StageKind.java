@@ -38,6 +38,11 @@ public enum StageKind {
     return this == PROCESS || this == COMMUTATIVE_PROCESS;
   }
 
+  /** Returns whether such a stage accepts any order, and emits in the order of arrival. */
+  public boolean commitsArrivalOrder() {
+    return this == COMMIT_ORDER || this == COMMUTATIVE_AGGREGATE || this == IDEMPOTENT_AGGREGATE;
+  }
+
   /** Returns whether such a stage makes at-least-once input exactly-once. */
   public boolean removesRepeats() {
     return this == DEDUPLICATE || this == REORDER || this == IDEMPOTENT_AGGREGATE;

@@ -55,6 +55,11 @@ public final class TypeChecker {
     return violations;
   }
 
+  /** Returns whether the order of a stage's records depends on timing. */
+  public static boolean hasArrivalOrder(JobGraph graph, String stageName) {
+    return new TypeChecker(graph).lineageChecker.hasArrivalOrder(stageName);
+  }
+
   private void checkStage(Stage stage) {
     List<ChannelType> inputTypes =
         IntStream.range(0, stage.inputs().size())

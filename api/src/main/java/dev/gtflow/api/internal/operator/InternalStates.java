@@ -15,6 +15,9 @@ public interface InternalStates {
 
   <T> ValueState<T> getInternalValue(String name, Codec<T> codec);
 
+  /** Returns a value that may always be set. It is transient until the cluster is finalized. */
+  <T> ValueState<T> getInternalValueWithFallback(String name, Codec<T> codec);
+
   <T> ListState<T> getInternalList(String name, Codec<T> elementCodec);
 
   /**

@@ -3,6 +3,7 @@ package dev.gtflow.api.internal.plan;
 import dev.gtflow.api.graph.JobRejectedException;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.graph.Stage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +23,28 @@ public final class OrderOrigins {
         && plan.findSink(channel.toStage()).isEmpty()
         && (isMergedBefore(plan, channel)
             || plan.getChainOf(channel.toStage()).partitionCount() < countOrigins(plan, channel));
+  }
+
+  /** Returns whether the sender of an unfused channel checks that each key selects its origin. */
+  public static boolean isCheckedBySender(ExecutionPlan plan, Channel channel) {
+    JobGraph graph = plan.graph();
+    Stage receiver = graph.getStage(channel.toStage());
+    return graph.needsKeyOrder(channel)
+        && graph.listOrderPath(channel).get(0).key().equals(receiver.key())
+        && (isMergedBefore(plan, channel)
+            ? plan.options().checksRecords()
+            : !receiver.kind().commitsArrivalOrder());
+  }
+
+  /**
+   * Returns whether the receiver checks instead that each key has one sender. That costs state, but
+   * accepts a key that changes one to one, as earlier releases did on these channels.
+   */
+  public static boolean isCheckedByReceiver(ExecutionPlan plan, Channel channel) {
+    return plan.graph().needsKeyOrder(channel)
+        && Routing.of(plan.graph(), channel) == Routing.HASH
+        && plan.getChainOf(channel.fromStage()).partitionCount() > 1
+        && !isCheckedBySender(plan, channel);
   }
 
   /** Returns whether one sender of an ordered channel has records of several origins. */

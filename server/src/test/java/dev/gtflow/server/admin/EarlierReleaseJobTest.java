@@ -1,0 +1,290 @@
+package dev.gtflow.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.api.ExactlyOnce;
+import dev.gtflow.api.Flow;
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.JobParameters;
+import dev.gtflow.api.Jobs;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.KeyOrdered;
+import dev.gtflow.api.KeyedFlow;
+import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Partitioner;
+import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.PlanOptions;
+import dev.gtflow.api.internal.plan.Planner;
+import dev.gtflow.api.operator.DeadLetter;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.Output;
+import dev.gtflow.api.operator.TwoInputOperator;
+import dev.gtflow.api.state.ValueState;
+import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.TaskGroup;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.runtime.spec.JobDefinitions;
+import dev.gtflow.runtime.spec.TaskSettings;
+import dev.gtflow.server.Node;
+import dev.gtflow.server.admin.SumJob.Sum;
+import dev.gtflow.testsupport.KnownIssue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Jobs that an earlier release accepted, and that count the lines "KEY,ID" of each key. */
+class EarlierReleaseJobTest {
+  private record Line(String key, long id) {}
+
+  private interface Wiring
+      extends Function<Flow<Line, KeyOrdered, ExactlyOnce>, Flow<Line, KeyOrdered, ExactlyOnce>> {}
+
+  private static final Codec<Line> LINES = Codecs.ofRecord(Line.class);
+  private static final Key<String> KEY = Key.ofString("key");
+  private static final Key<Long> NUMERIC_KEY = new Key<>(KEY.name(), Codecs.LONG);
+  private static final Output<Line> FORWARDED = new Output<>("forwarded", LINES);
+  private static final Output<Sum> COUNTS = Output.of("counts", Sum.class);
+  private static final Guarantee<KeyOrdered, ExactlyOnce> BY_KEY =
+      Guarantee.orderedBy(KEY).exactlyOnce();
+
+  /** Spellings of one key in different partitions of three. */
+  private static final List<String> SPELLINGS = List.of("7", findOtherSpelling("7"));
+
+  private final List<Wiring> versions = new ArrayList<>(List.of(lines -> lines));
+  private final AdminCluster cluster =
+      new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> this::defineJob);
+
+  @Test
+  void deduplicateBehindAnOrderOfArrivalDropsOnlyRepeats() {
+    deployUnchecked(lines -> commitArrivalOrder(lines.unordered()).deduplicate("unique", Line::id));
+
+    sendLines("7,5", "7,9", "7,2", "7,5");
+    cluster.awaitResult(cluster.admin.repartitionJob(AdminCluster.JOB, Optional.of(2), Map.of()));
+    sendLines("7,7", "7,2", "7,6", "7,7", "7,9");
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("7", 5L));
+
+    upgradeJob(lines -> commitArrivalOrder(lines.unordered()));
+    sendLines("7,1");
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("7", 6L));
+  }
+
+  @Test
+  void anIdentifierBehindTooManyGapsIsAnException() {
+    deployUnchecked(lines -> commitArrivalOrder(lines.unordered()).deduplicate("unique", Line::id));
+
+    sendLines(IntStream.range(0, 300).mapToObj(index -> "7," + 2 * index).toArray(String[]::new));
+    sendLines("7,1");
+
+    assertThat(cluster.getJob().toString()).contains("may be new or a repeat");
+  }
+
+  @Test
+  void aKeyOfAnotherSchemaMustKeepItsSender() {
+    deployUnchecked(
+        lines ->
+            commitArrivalOrder(
+                lines
+                    .keyBy(NUMERIC_KEY, line -> Long.parseLong(line.key))
+                    .deduplicate("unique", Line::id)
+                    .unordered()));
+    sendLines(SPELLINGS.get(1) + ",2");
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("7", 1L));
+    List.of("a", "b", "c").forEach(cluster::restartNode);
+
+    sendLines(SPELLINGS.get(0) + ",1");
+    assertThat(cluster.getJob().toString()).contains("key 7 does not belong to partition");
+
+    cluster.awaitResult(cluster.upgradeJob(Map.of(DeadLetter.PARAMETER_PREFIX + "unique", "true")));
+    upgradeJob(lines -> commitArrivalOrder(lines.unordered()));
+    sendLines(SPELLINGS.get(0) + ",1");
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("7", 2L));
+  }
+
+  @Test
+  void mixedVersionsCarryNoRecordPastTheCheckOfItsSender() {
+    deployUnchecked(lines -> commitArrivalOrder(lines).deduplicate("unique", Line::id));
+    sendLines(SPELLINGS.get(1) + ",2");
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("7", 1L));
+    sendLines(SPELLINGS.get(0) + ",1");
+    versions.add(versions.get(1));
+
+    cluster.awaitResult(
+        cluster.admin.upgradeJob(
+            AdminCluster.JOB,
+            new UpgradeOptions(
+                    Map.of("version", "2", DeadLetter.PARAMETER_PREFIX + "arrival", "true"),
+                    Map.of(),
+                    false)
+                .withMixedVersions()));
+
+    cluster.flushAndReadTotals();
+    assertThat(cluster.readSink("arrival-dead-letters", DeadLetter.class)).hasSize(1);
+  }
+
+  @Test
+  void anUpgradeJoinsASplitFlowAndKeepsTheState() {
+    deployUnchecked(EarlierReleaseJobTest::splitAndJoin);
+    sendLines("7,1");
+
+    upgradeJob(
+        lines ->
+            lines
+                .keyBy(KEY, Line::key)
+                .process("join", BY_KEY, context -> context.getEmitter(FORWARDED)::emit, FORWARDED)
+                .get(FORWARDED));
+
+    sendLines("7,2", "7,3", "7,4");
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("7", 4L));
+    assertThat(cluster.readSink("copies", Line.class))
+        .extracting(Line::id)
+        .containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  @KnownIssue(
+      title = "Jobs of 0.1.0 keep some wiring mistakes",
+      failurePattern = "differences at these indexes")
+  void aSplitFlowKeepsItsOrder() {
+    deployUnchecked(EarlierReleaseJobTest::splitAndJoin);
+
+    sendLines("7,1", "7,2", "7,3", "7,4");
+
+    cluster.flushAndReadTotals();
+    assertThat(cluster.readSink("copies", Line.class))
+        .extracting(Line::id)
+        .containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  private static Flow<Line, KeyOrdered, ExactlyOnce> splitAndJoin(
+      Flow<Line, KeyOrdered, ExactlyOnce> lines) {
+    record Forwarder(Emitter<Line> emitter) implements TwoInputOperator<Line, Line> {
+      @Override
+      public void processFirst(Line line) {
+        emitter.emit(line);
+      }
+
+      @Override
+      public void processSecond(Line line) {
+        emitter.emit(line);
+      }
+    }
+    return lines
+        .filter("even", line -> line.id % 2 == 0)
+        .keyBy(KEY, Line::key)
+        .coProcess(
+            "join",
+            lines.filter("odd", line -> line.id % 2 != 0).keyBy(KEY, Line::key),
+            BY_KEY,
+            context -> new Forwarder(context.getEmitter(FORWARDED)),
+            FORWARDED)
+        .get(FORWARDED);
+  }
+
+  private static KeyedFlow<String, Line, KeyOrdered, ExactlyOnce> commitArrivalOrder(
+      Flow<Line, ?, ExactlyOnce> lines) {
+    return lines.keyBy(KEY, Line::key).commitArrivalOrder("arrival");
+  }
+
+  private static String findOtherSpelling(String key) {
+    Function<String, Integer> computePartition =
+        text -> Partitioner.computePartition(Codecs.STRING.encode(text), 0, text.length(), 3);
+    return Stream.iterate(key, "0"::concat)
+        .filter(other -> !computePartition.apply(other).equals(computePartition.apply(key)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void defineJob(Pipeline pipeline, JobParameters parameters) {
+    var parsed =
+        pipeline
+            .readLines("lines", KEY, ',', 0)
+            .map(
+                "parse",
+                LINES,
+                text -> {
+                  String[] fields = text.toString().split(",", -1);
+                  return new Line(fields[0].replaceFirst("^0+", ""), Long.parseLong(fields[1]));
+                });
+    var lines = versions.get((int) parameters.getLong("version", 0)).apply(parsed);
+    lines.writeTo("copies", BY_KEY);
+    lines
+        .keyBy(KEY, Line::key)
+        .process(
+            "count",
+            BY_KEY,
+            context -> {
+              ValueState<Long> count = context.getValueState("count", Codecs.LONG);
+              Emitter<Sum> emitter = context.getEmitter(COUNTS);
+              return line -> {
+                count.set(count.getOrDefault(0L) + 1);
+                emitter.emit(new Sum(line.key, count.getOrDefault(0L)));
+              };
+            },
+            COUNTS)
+        .get(COUNTS)
+        .writeTo("sums", BY_KEY);
+  }
+
+  /** Replaces a job's definition by the unfused one that version 0.1.0 would have stored. */
+  private void deployUnchecked(Wiring wiring) {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    versions.add(wiring);
+    Map<String, String> parameters = Map.of("version", "1");
+    JobGraph graph = Jobs.build(this::defineJob, parameters).graph();
+    Node node = cluster.getNode("a");
+    JobInfo job = node.getControl().getClusterView().findJob(AdminCluster.JOB).orElseThrow();
+    JobDefinition deployed = JobDefinitions.decodeDefinition(job);
+    PlanOptions options =
+        new PlanOptions(
+            3, Map.of(), false, deployed.computeNextGroupId(), /* checksRecords= */ false);
+    JobDefinition definition =
+        new JobDefinition(
+            deployed.formatVersion(),
+            deployed.deploymentId() + 1,
+            Planner.createPlan(graph, options, graph),
+            parameters,
+            Map.of(),
+            deployed.artifact(),
+            List.of(),
+            Optional.empty(),
+            List.of(),
+            List.of(),
+            deployed.sinkClock());
+    List<TaskGroup> groups = new ArrayList<>(JobDefinitions.listChainGroups(definition.plan()));
+    groups.addAll(ReconfigurationSteps.listUsedGroups(job, definition));
+    JobInfo replacement =
+        job.withContent(
+            job.state(), groups, JobDefinitions.encodeDefinition(definition, FormatLevel.CURRENT));
+    cluster.awaitResult(
+        CompletableFuture.supplyAsync(
+                () -> node.getControl().getJobCatalog().updateJob(replacement, true),
+                cluster.getProcess("a").getMainLoop())
+            .thenCompose(update -> update));
+  }
+
+  /** Upgrades to a job without violations. */
+  private void upgradeJob(Wiring wiring) {
+    versions.add(wiring);
+    cluster.awaitResult(
+        cluster.admin.upgradeJob(
+            AdminCluster.JOB,
+            new UpgradeOptions(Map.of("version", "2"), Map.of(), true).withDataLoss()));
+    assertThat(cluster.getJob().toString()).doesNotContain("would reject the job");
+  }
+
+  private void sendLines(String... lines) {
+    cluster.awaitResult(cluster.sendLines(lines));
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+  }
+}

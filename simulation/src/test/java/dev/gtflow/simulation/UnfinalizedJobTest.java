@@ -1,0 +1,101 @@
+package dev.gtflow.simulation;
+
+import static dev.gtflow.simulation.DeployedJob.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.JobParameters;
+import dev.gtflow.api.Jobs;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.Pipeline;
+import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.control.ControlSettings;
+import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An unfused job that changes its keys to lower case, on a cluster of the previous release. */
+class UnfinalizedJobTest {
+  private static final Key<String> KEY = Key.ofString("key");
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulator,
+          ClusterShape.createDefault(3, ControlSettings.DEFAULT_FAILURE_TIMEOUT),
+          (jar, parameters) -> Jobs.build(UnfinalizedJobTest::defineJob, parameters));
+  private DeployedJob job;
+
+  @BeforeEach
+  void deployJob() {
+    cluster.getServers().forEach(server -> restartServer(server, FormatLevel.V2));
+    job =
+        new DeployedJob(
+            simulator,
+            cluster,
+            new DeployOptions(Map.of(), Optional.of(3), Map.of(), false, Map.of()));
+  }
+
+  @Test
+  void refusesAMigrationUntilEveryNodeIsUpgraded() {
+    UpgradeOptions migration =
+        new UpgradeOptions(Map.of("stage", "renamed"), Map.of(), false)
+            .withRules(Map.of("unique", "renamed"), Map.of());
+    cluster.getServers().stream()
+        .limit(2)
+        .forEach(server -> restartServer(server, FormatLevel.CURRENT));
+    simulator.runFor(Duration.ofSeconds(20));
+
+    assertThatThrownBy(() -> simulator.await(job.startUpgrade(migration), TIMEOUT))
+        .hasMessageContaining("first upgrade gtflow on the nodes [server-2]");
+
+    restartServer(cluster.getServers().get(2), FormatLevel.CURRENT);
+    simulator.runFor(Duration.ofSeconds(20));
+    simulator.await(job.startUpgrade(migration), TIMEOUT);
+    assertThat(job.getPlan().graph().findStage("renamed")).isPresent();
+  }
+
+  @Test
+  void onlyASecondSpellingOfAKeySuspendsTheJob() {
+    AsyncProducer producer = job.openProducer("in");
+    sendLines(producer, "T%d,2");
+    assertThat(job.readSink("out", Codecs.STRING)).hasSize(20);
+
+    sendLines(producer, "t%d,1");
+
+    assertThat(job.getSummary().toString()).contains("its earlier records came from another");
+  }
+
+  private void sendLines(AsyncProducer producer, String format) {
+    producer.append(
+        IntStream.range(0, 20).mapToObj(format::formatted).map(Bytes::encodeUtf8).toList());
+    simulator.runFor(Duration.ofSeconds(10));
+  }
+
+  private static void restartServer(SimulatedNode server, int formatLevel) {
+    server.setFormatLevel(formatLevel);
+    server.restartProcess();
+  }
+
+  private static void defineJob(Pipeline pipeline, JobParameters parameters) {
+    pipeline
+        .readLines("in", KEY, ',', 0)
+        .map("lower-case", Codecs.STRING, line -> line.toString().toLowerCase(Locale.ROOT))
+        .keyBy(KEY, line -> line.split(",", -1)[0])
+        .commitArrivalOrder("arrival")
+        .deduplicate(
+            parameters.getString("stage", "unique"), line -> Long.parseLong(line.split(",", -1)[1]))
+        .writeTo("out", Guarantee.orderedBy(KEY).exactlyOnce());
+  }
+}
