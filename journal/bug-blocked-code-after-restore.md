@@ -8,6 +8,4 @@
 
 **Fix.** It publishes its state when the restore ends, and a blocked task with a source is replaced too.
 
-**What remains.** An operator's factory that blocks keeps the sink unreadable until building the job has timed out on two nodes, about 2 minutes.
-
 **Test.** `BlockedTimerTest`.

@@ -18,7 +18,6 @@ a second owner in this way within 10 minutes.
 Two designs were rejected. Counting owners' exits in the controller cannot tell a fatal task from a series of kills. Suspending the busiest job at the first full heap would stop an
 innocent job whenever another has a slow leak.
 
-**What remains.** An unmeasurable leak, as in a `ThreadLocal`, or one spread over many tasks, still costs two exits, or one on every node that it fills at the same time. Nothing is reported if the main loop itself runs out of memory,
-or after a native crash or a reflective `Runtime.halt`.
+Later fixes cover [leaks that cannot be measured](bug-leak-over-many-tasks.md) and [crashes](bug-native-crash-ends-nodes.md).
 
 **Test.** `FatalJobCodeTest`, `LeakDetectorTest`, `JobClassLoaderTest.harmfulCodeThrows`.

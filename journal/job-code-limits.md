@@ -44,8 +44,4 @@ So when a collection leaves little free, each task walks its operators' fields f
 With heaps of 512 MiB, 1 GiB and 5 GiB, and arrays of 200 bytes to 1 MB, every leaking task was then suspended and no node exited.
 A second job's p99 was 1.2, 4.2 and 1.1 s, on a machine whose load average passed 120.
 
-## What remains
-
-Job code can still end a node by reflection, through native code, or by a leak that many tasks of one node divide
-among them or that lies in JDK objects other than collections and strings. An exit by reflection is
-turned into status 1, so that systemd restarts the node.
+[Other leaks](bug-leak-over-many-tasks.md), and [reflection and native code](bug-native-crash-ends-nodes.md), needed further mechanisms.

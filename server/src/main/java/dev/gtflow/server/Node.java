@@ -16,6 +16,7 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.FormatVersions;
+import dev.gtflow.runtime.guard.HeapRecovery;
 import dev.gtflow.runtime.host.TaskHost;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
@@ -215,6 +216,10 @@ public final class Node {
 
   public StateService createStateService() {
     return new StateService(services, codeCache, adminService::refreshView);
+  }
+
+  HeapRecovery.Evictor getEvictor() {
+    return taskHost.getEvictor();
   }
 
   public Storage getStorage() {

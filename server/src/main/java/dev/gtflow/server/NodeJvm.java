@@ -3,6 +3,7 @@ package dev.gtflow.server;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.Compression;
 import dev.gtflow.runtime.guard.ExitSuspects;
+import dev.gtflow.runtime.guard.HeapReserve;
 import dev.gtflow.runtime.guard.HeapWatchdog;
 import dev.gtflow.runtime.guard.JobThread;
 import java.io.IOException;
@@ -10,11 +11,11 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -28,11 +29,6 @@ final class NodeJvm {
   private static final NonBlockingOutput ERRORS = new NonBlockingOutput(System.err);
 
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
-  private static final long RESERVE_BYTES =
-      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
-
-  /** Released when the heap is full, so that the suspects can still be reported. */
-  private static final AtomicReference<byte[]> RESERVE = new AtomicReference<>();
 
   private static volatile BiFunction<ExitSuspects, String, CompletableFuture<Void>>
       suspectReporter = (suspects, cause) -> CompletableFuture.completedFuture(null);
@@ -50,14 +46,14 @@ final class NodeJvm {
     Runtime.getRuntime().addShutdownHook(new Thread(NodeJvm::flushLogs, "gtflow-flush"));
     loadCompression();
     HeapPretoucher.touchHeap();
-    RESERVE.set(new byte[(int) RESERVE_BYTES]);
     HeapWatchdog.startWatching(NodeJvm::haltJvm);
   }
 
   /** Logs {@code cause}, and exits with status 1 without running shutdown hooks. */
   static void haltJvm(Throwable cause) {
     try {
-      RESERVE.set(null);
+      JobThread.blockAllTasks();
+      HeapReserve.releaseReserve();
       LOG.error("stopping the node: {}", cause.getMessage(), cause);
       if (cause instanceof OutOfMemoryError || cause.getCause() instanceof OutOfMemoryError) {
         reportSuspects(ExitSuspects.ofFullHeap(), "the heap was full");
@@ -70,7 +66,7 @@ final class NodeJvm {
 
   /**
    * In a shutdown hook, turns an exit that no signal caused into a failure, so that a supervisor
-   * restarts the node. Job code can still reach {@link System#exit} by reflection.
+   * restarts the node. Job code can still reach {@link System#exit} through the JDK.
    */
   static void haltUnlessSignaled() {
     for (Map.Entry<Thread, StackTraceElement[]> thread : Thread.getAllStackTraces().entrySet()) {
@@ -82,10 +78,23 @@ final class NodeJvm {
                       && frame.getMethodName().equals("exit"))) {
         Throwable cause = new IllegalStateException("job code called System.exit");
         cause.setStackTrace(stack);
-        reportSuspects(ExitSuspects.ofThread(thread.getKey()), "it called System.exit");
+        reportSuspects(ExitSuspects.ofThread(thread.getKey().getName()), "it called System.exit");
         haltJvm(cause);
       }
     }
+  }
+
+  /** In a shutdown hook, returns whether the JVM is crashing, and blames that thread's task. */
+  static boolean tryReportCrash() {
+    Optional<String> threadName = CrashReport.findCrashedThreadName();
+    threadName.ifPresent(
+        name ->
+            reportSuspects(
+                ExitSuspects.ofThread(name),
+                "it crashed the JVM; see the file hs_err_pid"
+                    + ProcessHandle.current().pid()
+                    + ".log"));
+    return threadName.isPresent();
   }
 
   static void flushLogs() {

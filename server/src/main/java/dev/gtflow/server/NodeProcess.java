@@ -13,6 +13,7 @@ import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.TlsSettings;
 import dev.gtflow.runtime.guard.ExitSuspects;
+import dev.gtflow.runtime.guard.HeapRecovery;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.server.artifact.JobClassLoader;
 import dev.gtflow.server.http.DashboardFiles;
@@ -94,6 +95,7 @@ public final class NodeProcess {
     LOG.info("{} is starting, and waits for a majority of the servers", config);
     CompletableFuture<Void> started = callOnMainLoop(node::start);
     NodeJvm.setSuspectReporter(this::reportSuspects);
+    HeapRecovery.setEvictor(node.getEvictor());
     registerProcessMetrics();
     try (HttpServer http = createHttpServer()) {
       http.bind(new Peer(config.listenHost(), config.httpPort()), environment.getSocketLoop());
@@ -212,6 +214,10 @@ public final class NodeProcess {
   }
 
   private void drainNode() {
+    if (NodeJvm.tryReportCrash()) {
+      environment.close();
+      return;
+    }
     NodeJvm.haltUnlessSignaled();
     try {
       callOnMainLoop(node::drain).orTimeout(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();

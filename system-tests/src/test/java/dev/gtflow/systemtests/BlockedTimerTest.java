@@ -15,7 +15,6 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
-import dev.gtflow.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +27,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A checkpointed timer blocks a source task that has no sink, in each of its epochs. */
 class BlockedTimerTest {
@@ -38,12 +39,15 @@ class BlockedTimerTest {
 
   /**
    * Its timer never returns if the file of parameter {@code trigger} exists, nor its factory if
-   * that is a directory.
+   * that is a directory, nor {@code define} if that is its name.
    */
   public static final class TimerJob implements Job {
     @Override
     public void define(Pipeline pipeline, JobParameters parameters) {
       Path trigger = Path.of(parameters.getString("trigger", ""));
+      if (trigger.endsWith("define") && Files.exists(trigger)) {
+        new Semaphore(0).acquireUninterruptibly();
+      }
       Key<String> key = Key.ofString("key");
       var type = Guarantee.orderedBy(key).exactlyOnce();
       Output<Long> output = new Output<>("output", Codecs.LONG);
@@ -97,13 +101,11 @@ class BlockedTimerTest {
     assertThat(sent).succeedsWithin(Scenario.PROGRESS_LIMIT);
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"factory", "define"})
   @SlowTest
-  @KnownIssue(
-      title = "A blocked operator factory delays reads",
-      failurePattern = "TimeoutException")
-  void sinkStaysReadableWhileAFactoryBlocks() throws Exception {
-    Path trigger = directory.resolve("trigger");
+  void sinkStaysReadableWhileCodeBlocksARestore(String triggerName) throws Exception {
+    Path trigger = directory.resolve(triggerName);
     scenario.startCluster(1);
     deployJob(trigger);
     Files.createDirectory(trigger);

@@ -6,23 +6,36 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Job;
 import dev.gtflow.api.JobParameters;
+import dev.gtflow.api.Key;
 import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.operator.Emitter;
+import dev.gtflow.api.operator.Output;
 import dev.gtflow.cli.local.ClusterLayout;
 import dev.gtflow.cli.local.LocalCluster;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.testsupport.KnownIssue;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.zip.DataFormatException;
+import java.util.zip.Inflater;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,11 +44,13 @@ class FatalJobCodeTest {
   private static final String JOB = "fatal";
 
   @RegisterExtension final Scenario scenario = new Scenario();
+  @TempDir Path directory;
 
   /** Runs the action that each line names. */
   public static final class FatalJob implements Job {
     private static final ThreadLocal<List<byte[]>> RETAINED =
         ThreadLocal.withInitial(ArrayList::new);
+    private static final CompletableFuture<Byte> CALLBACKS = new CompletableFuture<>();
 
     @Override
     public void define(Pipeline pipeline, JobParameters parameters) {
@@ -44,35 +59,67 @@ class FatalJobCodeTest {
         table.add(new byte[64 << 10]);
         LockSupport.parkNanos(1_000_000);
       }
+      Output<Text> output = new Output<>("output", Codecs.TEXT);
       pipeline
-          .readLines("lines")
-          .map("run", Codecs.TEXT, FatalJob::runAction)
+          .readLines("lines", Key.ofString("key"), ',', 1)
+          .process(
+              "run",
+              context -> {
+                List<byte[]> cache = new ArrayList<>();
+                Emitter<Text> emitter = context.getEmitter(output);
+                return line -> {
+                  runAction(line.toString().split(",", -1)[0], cache);
+                  emitter.emit(line);
+                };
+              },
+              output)
+          .get(output)
           .writeTo("output", Guarantee.unordered().exactlyOnce());
     }
 
-    private static Text runAction(Text line) {
-      if (line.toString().equals("exit")) {
-        try {
-          System.class.getMethod("exit", int.class).invoke(null, 0);
-        } catch (ReflectiveOperationException e) {
-          throw new IllegalStateException(e);
+    private static void runAction(String action, List<byte[]> cache) {
+      try {
+        switch (action) {
+          case "exit" ->
+              Method.class
+                  .getMethod("invoke", Object.class, Object[].class)
+                  .invoke(System.class.getMethod("exit", int.class), null, new Object[] {0});
+          case "halt" ->
+              Method.class
+                  .getMethod("invoke", Object.class, Object[].class)
+                  .invoke(
+                      Runtime.class.getMethod("halt", int.class),
+                      Runtime.getRuntime(),
+                      new Object[] {1});
+          case "crash" -> crashInNativeCode();
+          case "field" -> cache.add(new byte[2000]);
+          case "thread-local" -> RETAINED.get().add(new byte[64 << 10]);
+          case "static" -> CALLBACKS.thenAccept(ByteBuffer.allocate(8000)::put);
+          default -> {}
         }
+      } catch (ReflectiveOperationException | IOException | DataFormatException e) {
+        throw new IllegalStateException(e);
       }
-      RETAINED.get().add(new byte[64 << 10]);
-      LockSupport.parkNanos(1_000_000);
-      return line;
+    }
+
+    private static void crashInNativeCode() throws IOException, DataFormatException {
+      try (FileChannel file =
+          FileChannel.open(
+              Files.createTempFile("gtflow-crash", ""),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE)) {
+        Inflater inflater = new Inflater();
+        inflater.setInput(file.map(FileChannel.MapMode.READ_WRITE, 0, 4096));
+        file.truncate(0);
+        inflater.inflate(new byte[1]);
+      }
     }
   }
 
-  @BeforeEach
-  void startServer() throws Exception {
-    scenario.startCluster(
-        ClusterLayout.withFreePorts(1, 1),
-        Map.of(LocalCluster.JVM_OPTIONS, "-Xms160m -Xmn40m -Xmx160m"));
-  }
-
   @Test
-  void allocationLoopInDefineFailsOnlyTheDeploy() {
+  void allocationLoopInDefineFailsOnlyTheDeploy() throws Exception {
+    startServers(1);
     DeployOptions options =
         new DeployOptions(Map.of("table", "true"), Optional.empty(), Map.of(), true, Map.of());
 
@@ -85,38 +132,96 @@ class FatalJobCodeTest {
                     .join())
         .hasMessageContaining("job code has filled");
 
-    assertThat(isServerRunning()).isTrue();
+    assertThat(countRunningServers()).isOne();
+  }
+
+  @Test
+  void taskThatExitsIsSuspended() throws Exception {
+    startServers(1);
+    deployJob(JOB, 1).sendLine("exit,0");
+    scenario.waitUntil("the exit", Scenario.REPAIR_TIMEOUT, () -> countRunningServers() == 0);
+    scenario.cluster.start();
+
+    waitForStallCause("it called System.exit");
+    assertThat(countRunningServers()).isOne();
+  }
+
+  @Test
+  void nativeCrashEndsOnlyOneServer() throws Exception {
+    startServers(3);
+    deployJob(JOB, 1).sendLine("crash,0");
+
+    scenario.waitUntil("the exit", Scenario.REPAIR_TIMEOUT, () -> countRunningServers() < 3);
+    waitForStallCause("it crashed the JVM");
+    assertOtherJobRuns(deployJob("other", 1));
+    assertThat(countRunningServers()).isEqualTo(2);
+  }
+
+  /** Two levels of reflection have the effect of {@code _exit} in native code. */
+  @Test
+  @KnownIssue(title = "Some job code can still end nodes", failurePattern = "running servers")
+  void untracedExitEndsOnlyOneServer() throws Exception {
+    startServers(3);
+    deployJob(JOB, 1).sendLine("halt,0");
+
+    scenario.waitUntil("the exit", Scenario.REPAIR_TIMEOUT, () -> countRunningServers() < 3);
+    long deadlineNanos = System.nanoTime() + Scenario.PROGRESS_LIMIT.toNanos();
+    scenario.waitUntil(
+        "a second exit or the timeout",
+        Scenario.REPAIR_TIMEOUT,
+        () -> countRunningServers() < 2 || System.nanoTime() > deadlineNanos);
+    assertThat(countRunningServers()).as("running servers").isEqualTo(2);
   }
 
   @ParameterizedTest
-  @CsvSource({"exit, 1, it called System.exit", "leak, 2, the heap was full"})
-  void taskThatKeepsEndingItsOwnersIsSuspended(String action, int exitCount, String expectedCause)
-      throws Exception {
-    scenario.job.getAdmin().finalizeUpgrade().join();
-    scenario
-        .job
-        .getAdmin()
-        .deployJob(JOB, JobJars.buildJar(FatalJob.class), DeployOptions.DEFAULT)
-        .join();
-    Producer producer =
-        scenario.job.getClient().openProducer(JOB, "lines", ProducerOptions.DEFAULT);
+  @CsvSource({"field, 200000", "thread-local, 10000", "static, 60000"})
+  void leakOverManyTasksSuspendsOnlyItsJob(String action, int recordCount) throws Exception {
+    startServers(1);
+    Producer otherProducer = deployJob("other", 1);
+    Producer producer = deployJob(JOB, 12);
 
-    for (int exitIndex = 0; exitIndex < exitCount; exitIndex++) {
-      Collections.nCopies(5000, action).forEach(producer::sendLine);
-      scenario.waitUntil("the server's exit", Scenario.REPAIR_TIMEOUT, () -> !isServerRunning());
-      scenario.cluster.start();
+    for (int index = 0; index < recordCount; index++) {
+      producer.sendLine(action + "," + index);
     }
 
+    waitForStallCause("the heap was full twice");
+    assertOtherJobRuns(otherProducer);
+    assertThat(countRunningServers()).isOne();
+  }
+
+  private void startServers(int serverCount) throws Exception {
+    scenario.startCluster(
+        ClusterLayout.withFreePorts(serverCount, 1),
+        Map.of(
+            LocalCluster.JVM_OPTIONS,
+            "-Xms160m -Xmn40m -Xmx160m -XX:-CreateCoredumpOnCrash -XX:ErrorFile="
+                + directory.resolve("crash-%p.log")));
+  }
+
+  private Producer deployJob(String name, int partitionCount) throws IOException {
+    DeployOptions options =
+        new DeployOptions(Map.of(), Optional.of(partitionCount), Map.of(), true, Map.of());
+    scenario.job.getAdmin().deployJob(name, JobJars.buildJar(FatalJob.class), options).join();
+    return scenario.job.getClient().openProducer(name, "lines", ProducerOptions.DEFAULT);
+  }
+
+  private void assertOtherJobRuns(Producer producer) {
+    producer.sendLine("copy,0");
+    assertThat(CompletableFuture.runAsync(producer::flush)).succeedsWithin(Scenario.PROGRESS_LIMIT);
+  }
+
+  private void waitForStallCause(String expectedCause) throws Exception {
     scenario.waitUntil(
         "the suspension",
         Scenario.PROGRESS_LIMIT,
         () ->
             String.valueOf(scenario.job.fetchStatus().findJob(JOB).orElseThrow().stallCause())
                 .contains(expectedCause));
-    assertThat(isServerRunning()).isTrue();
   }
 
-  private boolean isServerRunning() {
-    return scenario.cluster.findProcess(scenario.cluster.getNodes().get(0)).isPresent();
+  private long countRunningServers() {
+    return scenario.cluster.getNodes().stream()
+        .filter(node -> scenario.cluster.findProcess(node).isPresent())
+        .count();
   }
 }

@@ -31,6 +31,8 @@ final class JvmOptions {
   private static final List<String> COMMON =
       List.of(
           "-XX:-UsePerfData",
+          // Lets a crashing node report the task whose code crashed it.
+          "-XX:OnError=kill %p;sleep 2",
           "--enable-native-access=ALL-UNNAMED",
           "-Dsun.misc.unsafe.memory.access=allow");
   private static final List<String> FULL_SIZE = List.of("-Xms320m", "-Xmn224m", "-Xmx3g");

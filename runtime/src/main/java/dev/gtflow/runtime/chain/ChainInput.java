@@ -7,6 +7,7 @@ import dev.gtflow.api.codec.TextBatch;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.RecordCursor;
+import dev.gtflow.runtime.guard.JobThread;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.HexFormat;
@@ -154,6 +155,7 @@ public final class ChainInput {
   private boolean finishStep(int recordCount) {
     invocation.flushInputs();
     invocation.throwIfFailed();
+    JobThread.awaitFreeHeap();
     invocation.processedRecordCount += recordCount;
     long nowNanos = environment.nowNanos();
     stepSizer.recordStep(recordCount, nowNanos - stepStartNanos);

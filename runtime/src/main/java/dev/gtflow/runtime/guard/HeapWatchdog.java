@@ -42,11 +42,10 @@ public final class HeapWatchdog {
   /**
    * Watches this JVM.
    *
-   * @param haltHandler runs if a full collection frees too little. Any thread may then have lost an
-   *     {@link OutOfMemoryError} in a future
+   * @param haltHandler runs if {@link HeapRecovery} cannot free a full heap
    */
   public static void startWatching(Consumer<Throwable> haltHandler) {
-
+    HeapRecovery recovery = HeapRecovery.startThread(haltHandler);
     HeapWatchdog watchdog =
         new HeapWatchdog(Runtime.getRuntime().maxMemory(), HeapWatchdog::getAllocatedBytes);
     List<String> heapPools =
@@ -58,7 +57,7 @@ public final class HeapWatchdog {
       ((NotificationEmitter) collector)
           .addNotificationListener(
               (notification, unused) ->
-                  watchdog.handleCollection(notification, heapPools, haltHandler),
+                  watchdog.handleCollection(notification, heapPools, recovery),
               null,
               null);
     }
@@ -106,17 +105,18 @@ public final class HeapWatchdog {
   }
 
   /**
-   * An operator may hold as much as is free. After a young collection, garbage hides some of it.
+   * An operator may hold as much as is free, and always a quarter of the heap, which another job
+   * may have filled. After a young collection, garbage hides some of the free part.
    */
   void publishLimit(long usedBytes, boolean isFullCollection) {
     long freeBytes = maxHeapBytes - usedBytes;
-    long limitBytes = isFullCollection ? freeBytes : Math.max(3 * freeBytes, maxHeapBytes / 8);
+    long limitBytes = Math.max(isFullCollection ? freeBytes : 3 * freeBytes, maxHeapBytes / 4);
     LeakDetector.currentLimit =
         limitBytes < usedBytes ? new LeakDetector.Limit(collectionCount++, limitBytes) : null;
   }
 
   private void handleCollection(
-      Notification notification, List<String> heapPools, Consumer<Throwable> haltHandler) {
+      Notification notification, List<String> heapPools, HeapRecovery recovery) {
     GarbageCollectionNotificationInfo collection =
         GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
     long usedBytes =
@@ -125,14 +125,15 @@ public final class HeapWatchdog {
             .mapToLong(pool -> pool.getValue().getUsed())
             .sum();
     boolean isFullCollection = collection.getGcAction().contains("major");
-    if (isFullCollection && usedBytes > EXHAUSTED_FRACTION * (double) maxHeapBytes) {
-      checkThreads(usedBytes);
-      haltHandler.accept(
-          new OutOfMemoryError("the heap of " + (maxHeapBytes >> 20) + " MiB is full"));
-    } else if (usedBytes > 0) {
+    if (isFullCollection
+        && usedBytes - HeapReserve.RESERVE_BYTES / 2 > EXHAUSTED_FRACTION * (double) maxHeapBytes) {
+      HeapReserve.releaseReserve();
+    }
+    if (usedBytes > 0) {
       // The pauses of a concurrent collector report no usage.
       checkThreads(usedBytes);
       publishLimit(usedBytes, isFullCollection);
     }
+    recovery.requestIfNeeded();
   }
 }

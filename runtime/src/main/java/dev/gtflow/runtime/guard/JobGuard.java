@@ -1,10 +1,14 @@
 package dev.gtflow.runtime.guard;
 
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Method;
 import java.util.Optional;
 
 /** The checks that a node inserts into a job's classes. They catch mistakes, and are no sandbox. */
 public final class JobGuard {
   private static final int ARRAY_HEADER_BYTES = 16;
+  private static final int LARGE_ARRAY_BYTES = 4096;
   private static final long MAX_ARRAY_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   private JobGuard() {}
@@ -18,8 +22,8 @@ public final class JobGuard {
 
   /** Runs before an array is created, and returns {@code length}. */
   public static int checkArrayLength(int length, int elementBytes) {
-    if ((long) length * elementBytes > MAX_ARRAY_BYTES) {
-      throw createArrayError((long) length * elementBytes);
+    if ((long) length * elementBytes >= LARGE_ARRAY_BYTES) {
+      checkArrayBytes((long) length * elementBytes);
     }
     return length;
   }
@@ -37,9 +41,7 @@ public final class JobGuard {
                   + length * (index == lengths.length - 1 ? elementBytes : Integer.BYTES));
       arrayCount *= length;
     }
-    if (byteCount > (double) MAX_ARRAY_BYTES) {
-      throw createArrayError((long) byteCount);
-    }
+    checkArrayBytes((long) byteCount);
     return lengths;
   }
 
@@ -55,6 +57,33 @@ public final class JobGuard {
     refuseExit(status);
   }
 
+  /** Runs before {@link Method#invoke}. */
+  public static void checkInvocation(Method method) {
+    Class<?> owner = method.getDeclaringClass();
+    if ((owner == Runtime.class || owner == System.class)
+        && (method.getName().equals("exit") || method.getName().equals("halt"))) {
+      throw new JobLimitError("job code must not end the process, but invoked " + method);
+    }
+  }
+
+  /** Filters each method handle that job code looks up. */
+  public static MethodHandle replaceExitHandle(MethodHandle handle)
+      throws ReflectiveOperationException {
+    if (handle.type().returnType() != void.class
+        || handle.type().lastParameterType() != int.class) {
+      return handle;
+    }
+    try {
+      checkInvocation(MethodHandles.reflectAs(Method.class, handle));
+      return handle;
+    } catch (IllegalArgumentException | ClassCastException e) {
+      // It is not the direct handle of a method.
+      return handle;
+    } catch (JobLimitError e) {
+      return MethodHandles.lookup().findStatic(JobGuard.class, "refuseExit", handle.type());
+    }
+  }
+
   private static void throwIfAborted() {
     Optional<String> reason = JobThread.findCurrent().flatMap(JobThread::findAbortReason);
     if (reason.isPresent()) {
@@ -62,9 +91,12 @@ public final class JobGuard {
     }
   }
 
-  private static JobLimitError createArrayError(long byteCount) {
-    return new JobLimitError(
-        "an array of %d bytes exceeds the limit of %d, a quarter of the heap"
-            .formatted(byteCount, MAX_ARRAY_BYTES));
+  private static void checkArrayBytes(long byteCount) {
+    if (byteCount > MAX_ARRAY_BYTES) {
+      throw new JobLimitError(
+          "an array of %d bytes exceeds the limit of %d, a quarter of the heap"
+              .formatted(byteCount, MAX_ARRAY_BYTES));
+    }
+    JobThread.awaitFreeHeap();
   }
 }

@@ -1,11 +1,16 @@
 package dev.gtflow.runtime.guard;
 
 import dev.gtflow.protocol.cluster.TaskId;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link HeapWatchdog} knows of one thread that runs job code. */
@@ -34,6 +39,7 @@ public final class JobThread {
   private long transitionCount;
 
   private @Nullable String abortReason;
+  private volatile BooleanSupplier isTaskStopped = () -> false;
 
   private JobThread(Thread thread) {
     this.thread = thread;
@@ -54,12 +60,53 @@ public final class JobThread {
   }
 
   /** Like {@link #enterJobCode}, on the thread of {@code task}. */
-  public static void enterTaskCode(TaskId task) {
+  public static void enterTaskCode(TaskId task, BooleanSupplier isTaskStopped) {
     while (isProcessEnding) {
       LockSupport.park();
     }
     enterJobCode();
-    findCurrent().orElseThrow().task = task;
+    JobThread current = findCurrent().orElseThrow();
+    current.task = task;
+    current.isTaskStopped = isTaskStopped;
+  }
+
+  /** Blocks a task while the heap is full, and throws if its call must end meanwhile. */
+  public static void awaitFreeHeap() {
+    if (HeapReserve.isReleased()) {
+      findCurrent().filter(current -> current.task != null).ifPresent(JobThread::awaitRecovery);
+    }
+  }
+
+  static boolean isProcessEnding() {
+    return isProcessEnding;
+  }
+
+  /** Returns the job ids, first the one that has allocated most since half of the heap was free. */
+  static List<Long> listJobsByAllocation() {
+    Map<Long, Long> bytesByJobId = new HashMap<>();
+    for (JobThread each : listThreads()) {
+      TaskId task = each.task;
+      if (task != null && each.thread.isAlive()) {
+        bytesByJobId.merge(
+            task.jobId(),
+            HeapWatchdog.getAllocatedBytes(each.thread) - each.settledAllocatedBytes,
+            Long::sum);
+      }
+    }
+    return bytesByJobId.entrySet().stream()
+        .sorted(Map.Entry.<Long, Long>comparingByValue().reversed())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Waits for the threads of stopped tasks, whose thread-local values are freed when they end. */
+  static void joinStoppedThreads(Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (JobThread each : listThreads()) {
+      if (each.isTaskStopped.getAsBoolean()) {
+        TimeUnit.NANOSECONDS.timedJoin(each.thread, deadlineNanos - System.nanoTime());
+      }
+    }
   }
 
   /** Blocks every task at its next call, so that the rest of the heap remains for the main loop. */
@@ -98,6 +145,13 @@ public final class JobThread {
       abortReason = reason;
       wasAborted = true;
       addAbortCount(1);
+    }
+  }
+
+  private void awaitRecovery() {
+    HeapReserve.awaitRecovery(() -> isTaskStopped.getAsBoolean() || findAbortReason().isPresent());
+    if (isTaskStopped.getAsBoolean() || findAbortReason().isPresent()) {
+      throw new JobLimitError(findAbortReason().orElse("the task was stopped on a full heap"));
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.gtflow.runtime.guard;
 
 import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class LeakDetector {
   /** Keeps the measurements of a large, legitimate table to a fifth of a task's time. */
   private static final int DELAY_FACTOR = 4;
+
+  /** A measurement takes memory when little is free, so only one task runs one at a time. */
+  private static final Lock MEASUREMENT_LOCK = new ReentrantLock();
 
   /** The heap that one operator may refer to, as of one collection. */
   record Limit(long collectionIndex, long byteCount) {}
@@ -37,9 +42,23 @@ public final class LeakDetector {
       Map<String, ?> operatorsByStage,
       BiFunction<String, JobLimitError, RuntimeException> failureFactory) {
     Limit limit = currentLimit;
-    if (limit == null || limit.equals(checkedLimit) || nanoClock.getAsLong() < nextCheckNanos) {
+    if (limit == null
+        || limit.equals(checkedLimit)
+        || nanoClock.getAsLong() < nextCheckNanos
+        || !MEASUREMENT_LOCK.tryLock()) {
       return;
     }
+    try {
+      measureOperators(limit, operatorsByStage, failureFactory);
+    } finally {
+      MEASUREMENT_LOCK.unlock();
+    }
+  }
+
+  private void measureOperators(
+      Limit limit,
+      Map<String, ?> operatorsByStage,
+      BiFunction<String, JobLimitError, RuntimeException> failureFactory) {
     checkedLimit = limit;
     long startNanos = nanoClock.getAsLong();
     operatorsByStage.forEach(

@@ -1,5 +1,6 @@
 package dev.gtflow.runtime.host;
 
+import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.runtime.monitor.TaskMonitor;
@@ -7,6 +8,7 @@ import dev.gtflow.runtime.monitor.TaskState;
 import dev.gtflow.runtime.spec.TaskSpec;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -31,7 +33,7 @@ final class BlockedTasks {
         && spec.findActiveChain()
             .filter(chain -> !chain.getSinks().isEmpty() || spec.hasSource())
             .isPresent()
-        && task.getStatus().state() == TaskState.RUNNING
+        && isReplaceable(task)
         && !spec.equals(blockedSpecs.put(spec.id(), spec))) {
       task.getServices().failureReporter().requestNewEpoch(spec.id(), spec.epoch());
       restartAfterReturn(
@@ -39,15 +41,18 @@ final class BlockedTasks {
     }
   }
 
-  /** Called before {@code task} starts. */
-  void suspendIfReplacement(TaskHandle task) {
-    TaskSpec spec = task.getSpec();
-    TaskSpec blocked = blockedSpecs.get(spec.id());
-    if (blocked != null
-        && spec.epoch() == blocked.epoch() + 1
-        && spec.job().version() == blocked.job().version()) {
-      task.suspend(TaskMonitor.describeBlockedCode(blocked, "since epoch " + blocked.epoch()));
-    }
+  /** Returns a cause if {@code spec} replaces a blocked epoch. */
+  Optional<String> findSuspensionCause(TaskSpec spec) {
+    return Optional.ofNullable(blockedSpecs.get(spec.id()))
+        .filter(spec::isNextEpochOf)
+        .map(blocked -> TaskMonitor.describeBlockedCode(blocked, "since epoch " + blocked.epoch()));
+  }
+
+  /** A suspension during a reconfiguration would abandon it, also if a factory is only slow. */
+  private static boolean isReplaceable(TaskHandle task) {
+    TaskState state = task.getStatus().state();
+    return state == TaskState.RUNNING
+        || (state == TaskState.RESTORING && task.getSpec().job().state() == JobState.RUNNING);
   }
 
   private void restartAfterReturn(TaskHandle task, long startNanos) {

@@ -3,6 +3,7 @@ package dev.gtflow.runtime.host;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.cluster.JobInfo;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Supplies the user code of deployed jobs. */
 @FunctionalInterface
@@ -12,4 +13,12 @@ public interface JobCodeLoader {
    * suspends the task, so an implementation retries failures that are transient.
    */
   CompletableFuture<LoadedJob> loadJob(JobInfo job);
+
+  /** Follows {@link #loadJob}. Supplies for how long that call has been in job code, or 0. */
+  default LongSupplier watchBuildNanos(long jobId) {
+    return () -> 0;
+  }
+
+  /** Forgets the job's classes, so that their static fields are freed once its tasks stop. */
+  default void unloadJob(long jobId) {}
 }

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -39,12 +40,16 @@ final class LocalTasks implements TaskRouter {
     handles.put(handle.getSpec().id(), handle);
     backlogsByJob.computeIfAbsent(
         handle.getSpec().id().jobId(), jobId -> new ProducerBacklog(mainLoop::nowNanos));
-    handle
+    findSuspensionCause(handle).ifPresent(handle::suspend);
+  }
+
+  /** Returns why this epoch is suspended from its start. */
+  Optional<String> findSuspensionCause(TaskHandle handle) {
+    return handle
         .getServices()
         .cluster()
         .findSuspensionCause(handle.getSpec().id())
-        .ifPresent(handle::suspend);
-    blockedTasks.suspendIfReplacement(handle);
+        .or(() -> blockedTasks.findSuspensionCause(handle.getSpec()));
   }
 
   void remove(TaskHandle handle) {

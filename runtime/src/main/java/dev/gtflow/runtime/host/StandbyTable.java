@@ -103,6 +103,12 @@ final class StandbyTable {
     hotEpochs.forEach(this::startStandby);
   }
 
+  void discardJobStandbys(long jobId, String reason) {
+    List.copyOf(standbys.values()).stream()
+        .filter(standby -> standby.getSpec().id().jobId() == jobId)
+        .forEach(standby -> discardStandby(standby, reason));
+  }
+
   void close() {
     standbys.values().forEach(standby -> standby.discard("the node is stopping"));
   }

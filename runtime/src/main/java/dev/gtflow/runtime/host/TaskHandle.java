@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,12 +46,16 @@ final class TaskHandle {
 
   private final TaskSpec spec;
   private final NodeServices services;
+  private final StateMemory stateMemory;
   private final Task task;
   private final TaskMailbox mailbox;
   private final TaskResources resources;
   private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
   private final Map<Integer, List<Owner>> receiversByGroup = new TreeMap<>();
   private State state = State.UNASSIGNED;
+  private CompletableFuture<Void> closed = new CompletableFuture<>();
+  private LongSupplier buildNanos = () -> 0;
+  private boolean hasCode;
   private long nextCallId;
   private TaskPhase phase;
   private @Nullable String stopReason;
@@ -66,6 +71,7 @@ final class TaskHandle {
 
     this.spec = spec;
     this.services = services;
+    this.stateMemory = stateMemory;
     phase = TaskPhase.of(services.cluster().findJob(spec.id().jobId()).orElseThrow());
     mailbox = new TaskMailbox(services.getMainLoop(), ticks, spec.settings().wakeUpBytes());
     resources = new TaskResources(spec, services, mailbox, replayLimiter, follower, this::stop);
@@ -91,7 +97,8 @@ final class TaskHandle {
 
   /** Returns for how long the task has been in job code, or 0. */
   long getBlockedNanos() {
-    return getMonitor().getUserCodeNanos(services.getMainLoop().nowNanos());
+    return Math.max(
+        buildNanos.getAsLong(), getMonitor().getUserCodeNanos(services.getMainLoop().nowNanos()));
   }
 
   void suspend(String cause) {
@@ -114,13 +121,34 @@ final class TaskHandle {
     return state == State.STOPPED;
   }
 
-  void start(JobCodeLoader codeLoader, List<TaskPlugin> plugins) {
+  boolean hasCode() {
+    return hasCode;
+  }
 
+  /** Returns the keyed state of all local tasks of the job, up to the node's limit. */
+  long getJobStateBytes() {
+    return Math.min(stateMemory.getLimitBytes(), stateMemory.getJobBytes(spec.job().name()));
+  }
+
+  /** After {@link #stop}, completes on the task's loop when its memory is released. */
+  CompletableFuture<Void> whenClosed() {
+    return closed;
+  }
+
+  /** With a {@code suspensionCause}, no job code runs, not even an operator's factory. */
+  void start(JobCodeLoader codeLoader, List<TaskPlugin> plugins, Optional<String> suspensionCause) {
+    hasCode = spec.findActiveChain().isPresent() && suspensionCause.isEmpty();
     Optional<CompletableFuture<LoadedJob>> code =
-        spec.findActiveChain().map(chain -> codeLoader.loadJob(spec.getJobWithCode()));
+        hasCode ? Optional.of(codeLoader.loadJob(spec.getJobWithCode())) : Optional.empty();
+    if (hasCode) {
+      buildNanos = codeLoader.watchBuildNanos(spec.id().jobId());
+    }
     task.getLoop()
         .execute(
-            () -> task.start(context -> plugins.forEach(plugin -> plugin.install(context)), code));
+            () -> {
+              suspensionCause.ifPresent(task::suspend);
+              task.start(context -> plugins.forEach(plugin -> plugin.install(context)), code);
+            });
   }
 
   /** Called when the task is assigned to this node, which for a standby follows {@link #start}. */
@@ -141,7 +169,7 @@ final class TaskHandle {
     LOG.info("stopping task {} in epoch {}: {}", spec.id(), spec.epoch(), reason);
     state = State.STOPPED;
     stopReason = reason;
-    task.stop();
+    closed = task.stop();
     resources.close();
     RequestException failure = TaskErrors.createUnavailableError(spec.id(), "stopped: " + reason);
     pendingCalls.values().forEach(call -> call.completeExceptionally(failure));

@@ -11,6 +11,7 @@ import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.guard.HeapRecovery;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.node.TaskErrors;
@@ -47,6 +48,7 @@ public final class TaskHost {
   private final long wallClockOffsetNanos;
   private final List<Cancellable> listeners = new ArrayList<>();
   private final StandbyTable standbys;
+  private final JobEvictor evictor;
   private final boolean hasHotStandbys;
   private long startedTaskCount;
 
@@ -67,6 +69,7 @@ public final class TaskHost {
         new ReplayLimiter(
             services.getMainLoop(), services.environment().getMemoryBudget().getLimitBytes());
     standbys = new StandbyTable(services, stateMemory, this::createSpec, this::createStandby);
+    evictor = new JobEvictor(services, codeLoader, tasks, standbys);
     frameDispatcher = new FrameDispatcher(services, tasks);
     flusher = new JobFlusher(services, tasks);
     wallClockOffsetNanos =
@@ -99,6 +102,10 @@ public final class TaskHost {
     listeners.forEach(Cancellable::cancel);
     tasks.getAll().forEach(task -> task.stop("the node is stopping"));
     standbys.close();
+  }
+
+  public HeapRecovery.Evictor getEvictor() {
+    return evictor;
   }
 
   /** Returns the load of each running task since the previous call. */
@@ -158,6 +165,7 @@ public final class TaskHost {
             createSpec(task, epoch).ifPresent(this::takeOverTask);
           }
         });
+    evictor.resumeIfTasksLeft();
     standbys.discardOutdatedStandbys();
     if (hasHotStandbys) {
       standbys.updateHotStandbys();
@@ -208,7 +216,12 @@ public final class TaskHost {
     TaskHandle handle =
         new TaskHandle(
             spec, services, stateMemory, replayLimiter, ticks, startedTaskCount++, follower);
-    handle.start(codeLoader, plugins);
+    handle.start(
+        codeLoader,
+        plugins,
+        follower == null
+            ? tasks.findSuspensionCause(handle).or(() -> evictor.findSuspensionCause(spec))
+            : Optional.empty());
     return handle;
   }
 }

@@ -11,6 +11,7 @@ import dev.gtflow.runtime.state.SpillFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,20 +85,18 @@ public final class TaskMonitor {
     return producerLags;
   }
 
-  public void setHotKeys(Supplier<List<String>> threadSafeSource) {
-    hotKeys = threadSafeSource;
+  /** The sources must be thread-safe. */
+  public void setSources(
+      Supplier<List<RecordCount>> recordCounts,
+      Supplier<List<EventTimeProgress>> eventTimeProgress,
+      Supplier<List<String>> hotKeys) {
+    this.recordCounts = recordCounts;
+    this.eventTimeProgress = eventTimeProgress;
+    this.hotKeys = hotKeys;
   }
 
-  public void setRecordCounts(Supplier<List<RecordCount>> threadSafeSource) {
-    recordCounts = threadSafeSource;
-  }
-
-  public void setEventTimeProgress(Supplier<List<EventTimeProgress>> threadSafeSource) {
-    eventTimeProgress = threadSafeSource;
-  }
-
-  public void enterUserCode(long nowNanos) {
-    JobThread.enterTaskCode(spec.id());
+  public void enterUserCode(long nowNanos, BooleanSupplier isStopped) {
+    JobThread.enterTaskCode(spec.id(), isStopped);
     userCodeStartNanos = nowNanos;
   }
 

@@ -70,6 +70,13 @@ public record TaskSpec(
     return SPILL_DIRECTORY + "/" + id.toString().replace('/', '-') + "-" + serialNumber;
   }
 
+  /** Returns whether this replaces {@code previous} directly, and runs the same job version. */
+  public boolean isNextEpochOf(TaskSpec previous) {
+    return id.equals(previous.id)
+        && epoch == previous.epoch + 1
+        && job.version() == previous.job.version();
+  }
+
   public String getLoopName() {
     return "task-" + id;
   }

@@ -50,6 +50,10 @@ public final class StateMemory {
     return usedBytes.get();
   }
 
+  public long getJobBytes(String name) {
+    return bytesByJob.getOrDefault(name, 0L);
+  }
+
   public boolean isExhausted() {
     return usedBytes.get() > limitBytes;
   }
@@ -74,7 +78,7 @@ public final class StateMemory {
 
   private boolean exceedsShare(long maxBytes) {
     return usedBytes.get() > maxBytes
-        && (bytesByJob.getOrDefault(jobName, 0L) > maxBytes / Math.max(1, bytesByJob.size())
+        && (getJobBytes(jobName) > maxBytes / Math.max(1, bytesByJob.size())
             || usedBytes.get() - maxBytes > maxBytes / OVERDRAFT_DIVISOR);
   }
 

@@ -9,6 +9,8 @@ import dev.gtflow.protocol.metrics.Counter;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.OperatorChain;
+import dev.gtflow.runtime.guard.JobThread;
+import dev.gtflow.runtime.monitor.TaskMonitor;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.runtime.spec.TaskPhase;
 import dev.gtflow.runtime.spec.TaskSpec;
@@ -145,6 +147,10 @@ final class ChainDriver implements TaskComponent {
     return chain.getRecordCounts();
   }
 
+  void publishTo(TaskMonitor monitor) {
+    monitor.setSources(chain::getRecordCounts, chain::getEventTimeProgress, chain::describeHotKeys);
+  }
+
   boolean hasDeferredWork() {
     return chain.hasResumptions() || selector.getBacklogBytes() > 0;
   }
@@ -172,6 +178,7 @@ final class ChainDriver implements TaskComponent {
     long deadlineNanos = loop.nowNanos() + TIME_SLICE_NANOS;
     // The completion of the checkpoint is an action on the loop, so it resumes the work.
     for (int round = 1; !store.isCheckpointNeeded(); round++) {
+      JobThread.awaitFreeHeap();
       if (!runRound()) {
         scheduleWakeUp();
         return;

@@ -78,7 +78,7 @@ public final class InputWatermark implements TaskComponent {
     clockOffsetMillis = clock.getOffsetMillis();
   }
 
-  void setHistory(InterruptionHistory history) {
+  void setHistory(@Nullable InterruptionHistory history) {
     this.history = history;
   }
 

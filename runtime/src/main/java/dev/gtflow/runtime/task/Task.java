@@ -1,5 +1,7 @@
 package dev.gtflow.runtime.task;
 
+import static dev.gtflow.runtime.task.TaskLoop.awaitAll;
+
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogId;
@@ -9,7 +11,6 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.Peer;
-import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.StageFailure;
@@ -35,7 +36,6 @@ import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -119,7 +118,7 @@ public final class Task implements TaskContext, ChannelContext {
             loading.whenComplete(
                 (job, failure) -> loop.execute(() -> createChain(loading, chainCreated))),
         () -> chainCreated.complete(null));
-    restoreCommitter(chainCreated)
+    restoreCommitter(chainCreated.thenRun(this::addMissingBacklog))
         .thenCompose(committer -> finishRestore().thenRun(() -> startCommitting(committer)))
         .whenComplete(
             (ignored, failure) -> {
@@ -132,9 +131,9 @@ public final class Task implements TaskContext, ChannelContext {
             });
   }
 
-  /** Called on the main loop. */
-  public void stop() {
-    loop.closeAfter(this::closeComponents);
+  /** Called on the main loop. Completes on the task's loop, when its memory is released. */
+  public CompletableFuture<Void> stop() {
+    return loop.closeAfter(this::releaseMemory);
   }
 
   /** Called on the main loop. */
@@ -204,7 +203,7 @@ public final class Task implements TaskContext, ChannelContext {
   public CompletableFuture<Void> flush() {
     loop.checkCurrentThread();
     if (commits == null || !isProcessing()) {
-      return CompletableFuture.failedFuture(createNotProcessingError());
+      return CompletableFuture.failedFuture(lifecycle.createNotProcessingError(spec.id()));
     }
     CommitScheduler scheduler = commits;
     CompletableFuture<Void> flushed =
@@ -378,7 +377,8 @@ public final class Task implements TaskContext, ChannelContext {
   private void reportSuspension(String cause) {
     LOG.error("task {} of job {} is suspended: {}", spec.id(), spec.job().name(), cause);
     List.copyOf(pendingFlushes)
-        .forEach(flush -> flush.completeExceptionally(createNotProcessingError()));
+        .forEach(
+            flush -> flush.completeExceptionally(lifecycle.createNotProcessingError(spec.id())));
   }
 
   private TaskState getState() {
@@ -402,14 +402,17 @@ public final class Task implements TaskContext, ChannelContext {
           addParticipant(SectionNames.KEYED_STATE, driver.getStore());
           addParticipant(InputBacklog.SECTION_NAME, driver.getInputs().getBacklog());
           chain = driver;
-          monitor.setRecordCounts(driver::getRecordCounts);
-          monitor.setEventTimeProgress(driver.getOperators()::getEventTimeProgress);
-          monitor.setHotKeys(driver.getOperators()::describeHotKeys);
+          driver.publishTo(monitor);
           executeOnMainLoop(() -> host.addChainGauges(driver.getStore(), driver::getRecordCounts));
         });
-    // A drain must count the backlog also if the job's code could not start.
-    participants.putIfAbsent(InputBacklog.SECTION_NAME, new InputBacklog());
     created.complete(null);
+  }
+
+  /** A drain must count the backlog also if the job's code has not started. */
+  private void addMissingBacklog() {
+    if (spec.findActiveChain().isPresent()) {
+      participants.putIfAbsent(InputBacklog.SECTION_NAME, new InputBacklog());
+    }
   }
 
   private CompletableFuture<Committer> restoreCommitter(CompletableFuture<Void> chainCreated) {
@@ -458,7 +461,7 @@ public final class Task implements TaskContext, ChannelContext {
   /** Completes when a durable checkpoint covers the state that it returns. */
   public CompletableFuture<KeyImage.Response> accessState(KeyImage.Request request) {
     if (commits == null || chain == null || !isProcessing()) {
-      throw createNotProcessingError();
+      throw lifecycle.createNotProcessingError(spec.id());
     }
     if (!phase.isOpen()) {
       throw TaskErrors.createUnavailableError(spec.id(), "is being reconfigured");
@@ -549,7 +552,7 @@ public final class Task implements TaskContext, ChannelContext {
 
   /** After a failure the state in memory is undefined, so it is never committed. */
   private void runUserCode(Runnable action) {
-    monitor.enterUserCode(loop.nowNanos());
+    monitor.enterUserCode(loop.nowNanos(), loop::isClosed);
     try {
       action.run();
     } catch (OutOfMemoryError e) {
@@ -574,13 +577,16 @@ public final class Task implements TaskContext, ChannelContext {
     return cause;
   }
 
-  private RequestException createNotProcessingError() {
-    if (lifecycle.getState() == TaskLifecycle.State.MOVING) {
-      return TaskErrors.createUnavailableError(spec.id(), "is moving");
-    }
-    String reason =
-        lifecycle.getFailureCause().map(cause -> "is suspended: " + cause).orElse("is read-only");
-    return new RequestException(TaskErrors.TASK_NOT_PROCESSING, "task " + spec.id() + " " + reason);
+  /** The host refers to a stopped task until its assignment changes. */
+  private void releaseMemory() {
+    closeComponents();
+    participants.clear();
+    chain = null;
+    migrationStore = null;
+    commits = null;
+    checkpointer = null;
+    monitor.setSources(List::of, List::of, List::of);
+    ports.getWatermark().setHistory(null);
   }
 
   private void closeComponents() {
@@ -590,11 +596,5 @@ public final class Task implements TaskContext, ChannelContext {
       migrationStore.close();
     }
     components.clear();
-  }
-
-  private static <T> CompletableFuture<Void> awaitAll(
-      Collection<T> targets, Function<T, CompletableFuture<Void>> operation) {
-    return CompletableFuture.allOf(
-        targets.stream().map(operation).toArray(CompletableFuture<?>[]::new));
   }
 }

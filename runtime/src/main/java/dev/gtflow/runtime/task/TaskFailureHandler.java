@@ -32,6 +32,9 @@ final class TaskFailureHandler {
   }
 
   void handleFailure(String summary, Throwable failure) {
+    if (loop.isClosed()) {
+      return;
+    }
     LOG.error("task {}: {}", task, summary, StageFailure.escapeMessages(failure));
     String cause =
         summary

@@ -1,5 +1,8 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.node.TaskErrors;
 import java.util.Optional;
 
 /**
@@ -55,6 +58,14 @@ final class TaskLifecycle {
     }
     state = State.SUSPENDED;
     failureCause = Optional.of(cause);
+  }
+
+  RequestException createNotProcessingError(TaskId task) {
+    if (state == State.MOVING) {
+      return TaskErrors.createUnavailableError(task, "is moving");
+    }
+    String reason = failureCause.map(cause -> "is suspended: " + cause).orElse("is read-only");
+    return new RequestException(TaskErrors.TASK_NOT_PROCESSING, "task " + task + " " + reason);
   }
 
   private boolean tryFail(State failedState, String cause) {

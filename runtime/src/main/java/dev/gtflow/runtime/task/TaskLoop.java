@@ -2,9 +2,12 @@ package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.runtime.guard.HeapReserve;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -46,16 +49,25 @@ public final class TaskLoop implements EventLoop {
 
   @Override
   public void close() {
-    closeAfter(() -> {});
+    isClosed = true;
+    loop.close();
   }
 
   /**
    * Drops the waiting actions and ends the loop with {@code lastAction}. Any thread may call it.
    */
-  void closeAfter(Runnable lastAction) {
+  CompletableFuture<Void> closeAfter(Runnable lastAction) {
     isClosed = true;
-    loop.execute(lastAction);
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          lastAction.run();
+          // A thread that has ended still refers to this loader, and so to the job's static fields.
+          Thread.currentThread().setContextClassLoader(TaskLoop.class.getClassLoader());
+          closed.complete(null);
+        });
     loop.close();
+    return closed;
   }
 
   void executeOnMainLoop(Runnable action) {
@@ -78,7 +90,18 @@ public final class TaskLoop implements EventLoop {
     return result;
   }
 
+  static <T> CompletableFuture<Void> awaitAll(
+      Collection<T> targets, Function<T, CompletableFuture<Void>> operation) {
+    return CompletableFuture.allOf(
+        targets.stream().map(operation).toArray(CompletableFuture<?>[]::new));
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
   private void runAction(Runnable action) {
+    HeapReserve.awaitRecovery(this::isClosed);
     if (!isClosed) {
       action.run();
       // Acknowledgments and released output must not wait for the user code that runs next.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
-import dev.gtflow.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -83,27 +82,10 @@ class LeakDetectorTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "A leak spread over many tasks ends nodes",
-      failurePattern = "Expecting code to raise a throwable")
-  void detectsALeakSpreadOverManyTasks() {
-    Map<LeakDetector, List<byte[]>> caches = new HashMap<>();
-    IntStream.range(0, 24)
-        .forEach(index -> caches.put(new LeakDetector(() -> 0), new ArrayList<>()));
+  void acceptsASmallTableInAHeapThatAnotherJobHasFilled() {
+    watchdog.publishLimit(9900 << 10, /* isFullCollection= */ true);
 
-    assertThatThrownBy(
-            () -> {
-              for (long entryCount = 1; entryCount <= 10; entryCount++) {
-                caches.values().forEach(cache -> cache.add(new byte[40 << 10]));
-                watchdog.publishLimit(
-                    entryCount * caches.size() * (40 << 10), /* isFullCollection= */ true);
-                caches.forEach(
-                    (taskDetector, cache) ->
-                        taskDetector.checkOperators(
-                            Map.of("apply", cache), IllegalStateException::new));
-              }
-            })
-        .hasCauseInstanceOf(JobLimitError.class);
+    assertThatCode(() -> checkOperator(new byte[1 << 20])).doesNotThrowAnyException();
   }
 
   @Test

@@ -45,6 +45,7 @@ class BlockedTasksTest {
   private final JobInfo job;
   private final MemoryClusterView view;
   private final NodeServices services;
+  private TaskState state = TaskState.RUNNING;
 
   BlockedTasksTest() throws JobRejectedException {
     LoadedJob code = Jobs.build(TestJobs.createTwoStageJob(line -> line), Map.of());
@@ -70,6 +71,13 @@ class BlockedTasksTest {
   @Test
   void replacesABlockedEpochOnceAndItsSuccessorWhenTheCodeReturns() {
     assertThat(blockTask(0, 1, ofSeconds(19))).isEmpty();
+    assertThat(blockTask(0, 1, ofSeconds(21))).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void replacesAnEpochWhoseFactoryBlocksItsRestore() {
+    state = TaskState.RESTORING;
+
     assertThat(blockTask(0, 1, ofSeconds(21))).containsExactly(1L, 2L);
   }
 
@@ -109,11 +117,10 @@ class BlockedTasksTest {
             null);
     TaskMonitor monitor = handle.getMonitor();
     monitor.publish(
-        new TaskMonitor.Progress(
-            TaskState.RUNNING, Optional.empty(), 0, 0, 0, 0, TaskMonitor.NO_CHANGE));
+        new TaskMonitor.Progress(state, Optional.empty(), 0, 0, 0, 0, TaskMonitor.NO_CHANGE));
     replacedEpochs.clear();
 
-    monitor.enterUserCode(services.getMainLoop().nowNanos());
+    monitor.enterUserCode(services.getMainLoop().nowNanos(), () -> false);
     simulator.runFor(duration);
     blockedTasks.replaceIfBlocked(handle);
     blockedTasks.replaceIfBlocked(handle);

@@ -44,7 +44,7 @@ class TaskMonitorTest {
     store.open();
     store.selectKey(new byte[1], 0, 1);
 
-    monitor.enterUserCode(0);
+    monitor.enterUserCode(0, () -> false);
     Stream.generate(() -> "x".repeat(1000)).limit(1000).forEach(list::add);
 
     assertThat(verdictsDuringAccess).containsExactly(List.of(false, true));

@@ -12,12 +12,24 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.guard.JobThread;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Runs a job's graph-building code on a loop of its own, where it cannot harm the node. */
 public final class JobBuilder {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Runs while a build is in job code, also beyond the build's timeout. */
+  final class Stopwatch {
+    private volatile OptionalLong startNanos = OptionalLong.empty();
+
+    /** Returns 0 unless it is running. */
+    long getElapsedNanos() {
+      long nowNanos = environment.getMainLoop().nowNanos();
+      return nowNanos - startNanos.orElse(nowNanos);
+    }
+  }
 
   private final Environment environment;
   private final ArtifactLoader loader;
@@ -30,6 +42,14 @@ public final class JobBuilder {
   /** Loads a job and applies {@code analysis} off the main loop. Completes on the main loop. */
   public <T> CompletableFuture<T> buildJob(
       Bytes jar, Map<String, String> parameters, Function<LoadedJob, T> analysis) {
+    return buildJob(jar, parameters, createStopwatch(), analysis);
+  }
+
+  <T> CompletableFuture<T> buildJob(
+      Bytes jar,
+      Map<String, String> parameters,
+      Stopwatch stopwatch,
+      Function<LoadedJob, T> analysis) {
     EventLoop mainLoop = environment.getMainLoop();
     CompletableFuture<T> result = new CompletableFuture<>();
     String timeoutMessage = "the job did not define its graph within " + TIMEOUT.toSeconds() + " s";
@@ -40,6 +60,7 @@ public final class JobBuilder {
                 result.completeExceptionally(
                     new RequestException(AdminErrors.INVALID_JOB, timeoutMessage)));
     Futures.onCompletion(result, (value, cause) -> timer.cancel());
+    stopwatch.startNanos = OptionalLong.of(mainLoop.nowNanos());
     EventLoop loop = environment.createLoop("job-builder");
     loop.execute(
         () -> {
@@ -52,10 +73,15 @@ public final class JobBuilder {
             mainLoop.execute(() -> result.completeExceptionally(failure));
           } finally {
             JobThread.leaveJobCode();
+            stopwatch.startNanos = OptionalLong.empty();
           }
         });
     loop.close();
     return result;
+  }
+
+  Stopwatch createStopwatch() {
+    return new Stopwatch();
   }
 
   /** Classifies what loading, building or checking a job threw. */

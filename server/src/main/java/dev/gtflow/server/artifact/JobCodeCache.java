@@ -10,8 +10,10 @@ import dev.gtflow.runtime.host.JobCodeLoader;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Fetches and loads each job's jar once per node, and forgets it when the job is deleted. */
 public final class JobCodeCache implements JobCodeLoader {
@@ -19,7 +21,8 @@ public final class JobCodeCache implements JobCodeLoader {
   /** A jar that is damaged in this many copies is damaged in its log. */
   private static final int MAX_FETCH_COUNT = 3;
 
-  private record Entry(long deploymentId, CompletableFuture<LoadedJob> code) {}
+  private record Entry(
+      long deploymentId, CompletableFuture<LoadedJob> code, JobBuilder.Stopwatch stopwatch) {}
 
   private final ArtifactClient artifacts;
   private final JobBuilder builder;
@@ -40,24 +43,38 @@ public final class JobCodeCache implements JobCodeLoader {
     if (cached.isPresent()) {
       return cached.get().code();
     }
-    CompletableFuture<LoadedJob> code = fetchCode(job, definition, MAX_FETCH_COUNT);
-    entriesByJobId.put(job.id(), new Entry(definition.deploymentId(), code));
+    JobBuilder.Stopwatch stopwatch = builder.createStopwatch();
+    CompletableFuture<LoadedJob> code = fetchCode(job, definition, stopwatch, MAX_FETCH_COUNT);
+    entriesByJobId.put(job.id(), new Entry(definition.deploymentId(), code, stopwatch));
     return code;
   }
 
+  @Override
+  public LongSupplier watchBuildNanos(long jobId) {
+    return Objects.requireNonNull(entriesByJobId.get(jobId)).stopwatch()::getElapsedNanos;
+  }
+
+  @Override
+  public void unloadJob(long jobId) {
+    entriesByJobId.computeIfPresent(jobId, (id, entry) -> entry.code().isDone() ? null : entry);
+  }
+
   private CompletableFuture<LoadedJob> fetchCode(
-      JobInfo job, JobDefinition definition, int remainingCount) {
+      JobInfo job, JobDefinition definition, JobBuilder.Stopwatch stopwatch, int remainingCount) {
     return artifacts
         .fetchJar(job.id(), definition.artifact(), () -> findEntry(job, definition).isPresent())
         .thenCompose(
             jar ->
                 builder.buildJob(
-                    jar, definition.parameters(), loaded -> requireSameGraph(loaded, definition)))
+                    jar,
+                    definition.parameters(),
+                    stopwatch,
+                    loaded -> requireSameGraph(loaded, definition)))
         .exceptionallyCompose(
             cause ->
                 remainingCount > 1
                         && RequestException.from(cause).getCode().equals(AdminErrors.DAMAGED_JAR)
-                    ? fetchCode(job, definition, remainingCount - 1)
+                    ? fetchCode(job, definition, stopwatch, remainingCount - 1)
                     : CompletableFuture.failedFuture(cause));
   }
 

@@ -18,6 +18,7 @@ import org.objectweb.asm.Type;
  */
 final class JobCodeInstrumenter extends MethodVisitor {
   private static final String GUARD = Type.getInternalName(JobGuard.class);
+  private static final String METHOD_HANDLE = "Ljava/lang/invoke/MethodHandle;";
 
   /** The descriptor of the replacement for each method that ends the process. */
   private static final Map<String, String> EXIT_REPLACEMENTS =
@@ -87,11 +88,23 @@ final class JobCodeInstrumenter extends MethodVisitor {
   public void visitMethodInsn(
       int opcode, String owner, String name, String descriptor, boolean isInterface) {
     allocationCount++;
-    String replacement = EXIT_REPLACEMENTS.get(owner + "." + name);
+    String method = owner + "." + name;
+    if (method.equals("java/lang/reflect/Method.invoke")) {
+      // Copies the receiver from below the two arguments to the top of the stack.
+      super.visitInsn(Opcodes.DUP2_X1);
+      super.visitInsn(Opcodes.POP2);
+      super.visitInsn(Opcodes.DUP_X2);
+      callGuard("checkInvocation", "(Ljava/lang/reflect/Method;)V");
+    }
+    String replacement = EXIT_REPLACEMENTS.get(method);
     if (replacement == null) {
       super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
     } else {
       callGuard("refuseExit", replacement);
+    }
+    if (owner.equals("java/lang/invoke/MethodHandles$Lookup")
+        && descriptor.endsWith(")" + METHOD_HANDLE)) {
+      callGuard("replaceExitHandle", "(" + METHOD_HANDLE + ")" + METHOD_HANDLE);
     }
   }
 

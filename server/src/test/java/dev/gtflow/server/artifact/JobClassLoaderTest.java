@@ -14,6 +14,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
@@ -55,7 +57,22 @@ class JobClassLoaderTest {
         case "reference" -> IntStream.of(7).forEach(System::exit);
         case "bound-reference" -> IntStream.of(7).forEach(Runtime.getRuntime()::exit);
         case "matrix" -> Arrays.fill(new double[2][Integer.MAX_VALUE], null);
+        case "method", "handle" -> haltByReflection(parameters.getString("action", ""));
         default -> Arrays.fill(new long[Integer.MAX_VALUE], 1);
+      }
+    }
+
+    private static void haltByReflection(String action) {
+      try {
+        Method halt = Runtime.class.getMethod("halt", int.class);
+        if (action.equals("method")) {
+          halt.invoke(Runtime.getRuntime(), 7);
+        }
+        MethodHandles.lookup().unreflect(halt).invoke(Runtime.getRuntime(), 7);
+      } catch (Error e) {
+        throw e;
+      } catch (Throwable e) {
+        throw new IllegalStateException(e);
       }
     }
   }
@@ -64,6 +81,8 @@ class JobClassLoaderTest {
   @CsvSource({
     "exit, status 7",
     "halt, status 7",
+    "method, Runtime.halt",
+    "handle, status 7",
     "reference, status 7",
     "bound-reference, status 7",
     "matrix, an array of 34359738408 bytes",
