@@ -137,6 +137,8 @@ public final class StateMigration {
             discardChanges(memoryCheck);
           }
         });
+    // Replayed after an earlier epoch's snapshot, a pending append would cut off its list's head.
+    discardChanges(() -> {});
   }
 
   /** A section holds all changes in one array, so it must not wait for the end of a large key. */

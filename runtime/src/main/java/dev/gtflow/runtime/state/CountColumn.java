@@ -58,7 +58,8 @@ public final class CountColumn extends UpdatedColumn implements MetricCounter {
     return countsBySlot.getOrDefault(slot, 0L);
   }
 
-  private void setCount(int slot, long count) {
+  /** Does not mark a change, so only a snapshot stores it. */
+  void setCount(int slot, long count) {
     total.setOpaque(total.getPlain() + count - getCount(slot));
     if (count == 0) {
       countsBySlot.remove(slot);

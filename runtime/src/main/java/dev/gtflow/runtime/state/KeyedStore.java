@@ -166,7 +166,7 @@ public final class KeyedStore implements CheckpointParticipant {
         StateAccessor.ofNumber(
             () -> !column.isEmpty(currentSlot),
             () -> column.getCount(currentSlot),
-            column::add,
+            count -> column.setCount(currentSlot, count),
             () -> {}));
     return column;
   }
