@@ -16,7 +16,4 @@ told from a restore, so a plain old copy from before one is rebuilt whole, and t
 
 **Test.** `FormerVolumeTest`, in five variants.
 
-**Still open.** An independent model tester of the fix found that it needs the server to have run on its copy. If it was down since the restore, its former volume
-ends the other two servers; if it was rebuilt from an empty disk and all restart, all wait (4 of 4 runs). Without `journal/positions`, the volume also replaced 659 and 1,304 of
-2,000 records, in 2 of 5 runs. `StartupCheck.confirmDecision` then leaves `isReplacedCopy` false, so `JournalHistoryCheck` never runs. Removing only the refusals would
-probably expose that loss. `FormerVolumeTest` has the first case as a known issue.
+This fix needed the server to have run on its copy; [a second one](bug-former-volume-of-an-absent-server.md) covers the other cases.

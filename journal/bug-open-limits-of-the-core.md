@@ -2,13 +2,6 @@
 
 A review of the manual found these. Each has a `@KnownIssue` test, and each simulated one passes without its trigger. No fix was implemented.
 
-## A reverted disk is trusted while its witnesses are down
-
-`VolumeLimitTest`: C is down, and A and B acknowledge a record. A stops, B returns to an earlier snapshot, and B and C start.
-The record is silently lost, also after A returns. B and C have the same disks and messages as in a history without that record in which
-A was destroyed, and there they must progress within 30 s. Only state outside the disks, or waiting for A, separates the two.
-A returning witness could at least report entries beyond a segment's sealed end, and keep them for `salvage`.
-
 ## status counts unread bad sectors as intact
 
 `VolumeLimitTest`: a record's sectors fail on two servers, `status` still tolerates one failure 30 s later, and after that failure

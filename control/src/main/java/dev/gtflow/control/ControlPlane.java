@@ -18,6 +18,7 @@ import dev.gtflow.control.follower.MetadataFollower;
 import dev.gtflow.control.leader.Controller;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.Failover;
+import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.metadata.Timeouts;
 import dev.gtflow.control.metadata.VoterSummary;
@@ -174,6 +175,11 @@ public final class ControlPlane {
   /** Names servers to ask for metadata, besides the configured ones and those of the replica. */
   public void setKnownServers(List<Peer> servers) {
     follower.setKnownServers(servers);
+  }
+
+  /** See {@link Replica#getMetadata}. */
+  public Metadata getMetadata() {
+    return replica.getMetadata();
   }
 
   /** Returns the Raft index of the view. */

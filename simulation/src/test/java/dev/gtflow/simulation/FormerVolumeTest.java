@@ -1,17 +1,22 @@
 package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.gtflow.protocol.identity.SupersededException;
 import dev.gtflow.simulator.SimulatedDisk;
+import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
-import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** All servers are restored from older copies, and later one gets the volume that it had before. */
 class FormerVolumeTest {
@@ -62,27 +67,101 @@ class FormerVolumeTest {
     assertThat(formerVolume.listAllFiles()).anyMatch(path -> path.startsWith("journal.old-"));
   }
 
+  /** How a server that never ran on its copy meets the restored servers. */
+  private enum Arrival {
+    STARTS_LATE,
+    STARTS_WITH_ALL_SERVERS,
+    STARTS_WITH_ALL_SERVERS_AFTER_REBUILD,
+    OUTLIVES_RESTORE
+  }
+
+  static Stream<Arguments> listArrivals() {
+    return Stream.of(Arrival.values())
+        .flatMap(
+            arrival ->
+                Stream.of(
+                    arguments(arrival, 0, true),
+                    arguments(arrival, 1, true),
+                    arguments(arrival, 1, false),
+                    arguments(arrival, 4, true),
+                    arguments(arrival, 4, false)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listArrivals")
+  void theVolumeOfAServerThatNeverRanOnItsCopyStopsNoServer(
+      Arrival arrival, int abandonedRestartCount, boolean hasPositions) {
+    job.deployJob(Map.of());
+    List<String> expected = new ArrayList<>(sendBlocks("before-copy"));
+    SimulatedNode server = job.findOwner();
+    List<SimulatedNode> others = job.listOtherServers(server);
+    List<SimulatedDisk> copies = others.stream().map(node -> node.getDisk().copy()).toList();
+    for (int count = 0; count < abandonedRestartCount; count++) {
+      job.restartServers();
+    }
+    sendBlocks("abandoned");
+    SimulatedDisk formerVolume = server.getDisk();
+    if (arrival == Arrival.OUTLIVES_RESTORE) {
+      simulator.getNetwork().isolate(server.getAddress());
+      server.getProcess().pause();
+    } else {
+      server.getProcess().kill();
+    }
+    restartWithDisks(others, copies);
+    if (arrival == Arrival.STARTS_WITH_ALL_SERVERS_AFTER_REBUILD) {
+      mountDisk(server, simulator.createDisk());
+    }
+    expected.addAll(sendBlocks("after-restore"));
+
+    if (arrival == Arrival.OUTLIVES_RESTORE) {
+      SimulatedProcess outdatedProcess = server.getProcess();
+      server.expectExits(SupersededException.class::isInstance);
+      server.setHeld(true);
+      simulator.getNetwork().heal();
+      outdatedProcess.resume();
+      simulator.runFor(Duration.ofSeconds(10));
+      assertThat(outdatedProcess.isAlive()).isFalse();
+      server.setHeld(false);
+    } else if (arrival != Arrival.STARTS_LATE) {
+      servers.forEach(node -> node.getProcess().kill());
+    }
+    if (!hasPositions) {
+      formerVolume.loseFile("journal/positions");
+    }
+    mountDisk(server, formerVolume);
+
+    expected.addAll(sendBlocks("last"));
+    assertThat(readIds()).isEqualTo(expected);
+    others.forEach(other -> mountDisk(other, simulator.createDisk()));
+    assertThat(readIds()).isEqualTo(expected);
+    assertThat(formerVolume.listAllFiles())
+        .anyMatch(path -> path.matches("(journal.old-|abandoned/).*"));
+  }
+
   @Test
-  @KnownIssue(
-      title = "A former volume can end the other servers",
-      failurePattern = "halted: .*refuses this process")
-  void theVolumeOfAServerThatNeverRanOnItsCopyStopsNoServer() {
+  void aMajorityOnFormerVolumesWaitsInsteadOfReplacingTheLaterHistory() {
     job.deployJob(Map.of());
     List<String> expected = new ArrayList<>(sendBlocks("before-copy"));
     List<SimulatedDisk> copies = servers.stream().map(node -> node.getDisk().copy()).toList();
     job.restartServers();
     sendBlocks("abandoned");
-    servers.forEach(node -> node.getProcess().kill());
-    for (int index = 1; index < servers.size(); index++) {
-      servers.get(index).replaceDisk(copies.get(index));
-      servers.get(index).ensureRunning();
-    }
+    List<SimulatedDisk> formerVolumes = servers.stream().map(SimulatedNode::getDisk).toList();
+    restartWithDisks(servers, copies);
     expected.addAll(sendBlocks("after-restore"));
 
-    mountDisk(servers.get(0), servers.get(0).getDisk());
+    restartWithDisks(servers.subList(0, 2), formerVolumes);
+    simulator.runFor(Duration.ofSeconds(30));
+    assertThat(servers).noneMatch(SimulatedNode::isConnected);
 
-    expected.addAll(sendBlocks("last"));
+    restartWithDisks(servers.subList(0, 2), copies);
     assertThat(readIds()).isEqualTo(expected);
+  }
+
+  private static void restartWithDisks(List<SimulatedNode> nodes, List<SimulatedDisk> disks) {
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).replaceDisk(disks.get(index));
+    }
+    nodes.forEach(SimulatedNode::ensureRunning);
   }
 
   /** Returns the ids of the lines. */

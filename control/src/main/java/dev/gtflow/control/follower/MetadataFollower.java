@@ -100,6 +100,11 @@ public final class MetadataFollower {
       return;
     }
     if (hasDiverged(fetch, result)) {
+      // Of two servers without a leader, either may be the one whose history was abandoned.
+      if (localNode.role() == NodeRole.SERVER && !result.hasLeader()) {
+        switchSource();
+        return;
+      }
       context
           .environment()
           .halt(

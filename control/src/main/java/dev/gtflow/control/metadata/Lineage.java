@@ -31,6 +31,20 @@ public record Lineage(long historyId, List<Term> terms) {
     return UNKNOWN_TERM_ID;
   }
 
+  /**
+   * Returns whether the two replicas are known to have applied different batches up to {@code
+   * index}.
+   */
+  public boolean differsAt(long index, Lineage other) {
+    long termId = getTermId(index);
+    long otherTermId = other.getTermId(index);
+    return historyId != 0
+        && other.historyId != 0
+        && termId != UNKNOWN_TERM_ID
+        && otherTermId != UNKNOWN_TERM_ID
+        && termId != otherTermId;
+  }
+
   Lineage withTerm(Term term) {
     return new Lineage(
         historyId,

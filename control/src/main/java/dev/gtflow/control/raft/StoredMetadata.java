@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -31,15 +33,34 @@ public final class StoredMetadata {
    * corrupt store, at the end of its readable prefix. The last entries may be uncommitted.
    */
   public static List<Metadata> readVersions(Disk disk) throws IOException {
-    return readVersions(disk, suffix -> true);
+    return readVersions(disk, suffix -> true, RaftLog::getLastIndex);
   }
 
   /** Like {@link #readVersions(Disk)}, without the archived stores. */
   public static Optional<Metadata> readCurrentVersion(Disk disk) throws IOException {
-    return readVersions(disk, String::isEmpty).stream().findFirst();
+    return readVersions(disk, String::isEmpty, RaftLog::getLastIndex).stream().findFirst();
   }
 
-  private static List<Metadata> readVersions(Disk disk, Predicate<String> isSuffixSelected)
+  /** Like {@link #readCurrentVersion}, without the entries that may be uncommitted. */
+  public static Optional<Metadata> readCommittedVersion(Disk disk) throws IOException {
+    return readVersions(disk, String::isEmpty, StoredMetadata::findCommittedIndex).stream()
+        .findFirst();
+  }
+
+  /** A leader appends a batch other than its term's first only after all earlier ones commit. */
+  private static long findCommittedIndex(RaftLog log) {
+    List<RaftEntry> entries = List.copyOf(log.getEntriesFrom(0));
+    for (int position = entries.size() - 1; position > 0; position--) {
+      RaftEntry entry = entries.get(position);
+      if (!entry.batch().isEmpty() && entry.term() == entries.get(position - 1).term()) {
+        return entry.index() - 1;
+      }
+    }
+    return 0;
+  }
+
+  private static List<Metadata> readVersions(
+      Disk disk, Predicate<String> isSuffixSelected, ToLongFunction<RaftLog> lastIndexFinder)
       throws IOException {
     Map<String, List<RaftFile.Content>> contentsBySuffix = new TreeMap<>();
     for (String name : disk.list(DIRECTORY)) {
@@ -57,20 +78,22 @@ public final class StoredMetadata {
     return contentsBySuffix.values().stream()
         .map(MirroredRaftFile::recoverPrefix)
         .filter(frames -> !frames.isEmpty())
-        .map(StoredMetadata::replayFrames)
+        .map(frames -> replayFrames(frames, lastIndexFinder))
         .toList();
   }
 
-  private static Metadata replayFrames(List<RaftFile.Frame> frames) {
+  private static Metadata replayFrames(
+      List<RaftFile.Frame> frames, ToLongFunction<RaftLog> lastIndexFinder) {
     RaftSnapshot snapshot = frames.get(0).record().base().orElseThrow().snapshot();
     RaftLog log = new RaftLog(snapshot);
     frames.forEach(
         frame -> log.replaceEntries(frame.record().firstIndex(), frame.record().entries()));
-    Map<Long, Bytes> batches = new TreeMap<>();
+    NavigableMap<Long, Bytes> batches = new TreeMap<>();
     log.getEntriesFrom(0).forEach(entry -> batches.put(entry.index(), entry.batch()));
     batches.values().removeIf(Bytes::isEmpty);
     return MetadataCodec.decodeMetadata(
         new MetadataUpdate(
-            Optional.of(snapshot.state()).filter(state -> !state.isEmpty()), batches));
+            Optional.of(snapshot.state()).filter(state -> !state.isEmpty()),
+            batches.headMap(lastIndexFinder.applyAsLong(log), true)));
   }
 }

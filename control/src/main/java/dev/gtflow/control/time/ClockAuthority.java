@@ -64,7 +64,8 @@ final class ClockAuthority {
     clock.setProvisional(range.getWidthMillis() > ClockService.MAX_CLOCK_ERROR_MILLIS);
     clock.setReading(new ClockReading(timeMillis, steadyMillis));
     clearDisagreement();
-    recordTimeIfDue();
+    // Also if it is not due: this time orders the histories that a restore from copies has forked.
+    recording = catalog.recordTime(clock.getReading());
     return true;
   }
 

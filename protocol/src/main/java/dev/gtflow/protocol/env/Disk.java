@@ -31,8 +31,8 @@ public interface Disk {
   List<String> listDirectories(String directory) throws IOException;
 
   /**
-   * Atomically replaces {@code targetPath}, which must be in the same directory. A directory can be
-   * renamed to an unused name.
+   * Atomically replaces {@code targetPath}, whose directory must exist. A directory can be renamed
+   * to an unused name.
    *
    * @throws java.io.UncheckedIOException if the new name is visible but may not be durable; the
    *     process must not continue

@@ -58,6 +58,23 @@ public record DiskClaim(Incarnations incarnations, List<Start> starts) {
     return sharesVoter(seen) ? findLoss(seen, "Raft store", WriteCounts::raft) : Optional.empty();
   }
 
+  /** Returns whether either store lacks something that {@code seen} records. */
+  public boolean hasLoss(Observation seen) {
+    return findVoterLoss(seen).isPresent() || findJournalLoss(seen).isPresent();
+  }
+
+  /**
+   * Returns whether one of the starts has followed or replaced that of {@code seen}, and found
+   * fewer writes. A start on another copy that wrote nothing is a {@link #hasLoss loss}, but not
+   * this.
+   */
+  public boolean hasStartedWithoutWrites(Observation seen) {
+    return hasLoss(seen)
+        && starts.stream()
+            .filter(start -> getStartCount(start.token()) >= getStartCount(seen.startToken()))
+            .anyMatch(start -> !start.counts().mergeWith(seen.counts()).equals(start.counts()));
+  }
+
   /** Returns whether {@code seen} names one of this claim's incarnations. */
   public boolean sharesIncarnation(Observation seen) {
     return sharesJournal(seen) || sharesVoter(seen);

@@ -56,6 +56,10 @@ public record ProcessIdentity(
     return !claim.starts().isEmpty();
   }
 
+  public boolean isRegisteredServer() {
+    return registeredIndex != 0 && hasClaim();
+  }
+
   private boolean isBootstrapping() {
     return clusterId == 0 && claim.incarnations().hasVoter();
   }

@@ -82,6 +82,9 @@ public final class FileDisk extends DirectoryDisk implements AutoCloseable {
       Files.move(root.resolve(sourcePath), target, StandardCopyOption.ATOMIC_MOVE);
       try {
         syncer.syncDirectory(getParent(target), directory);
+        if (!getParent(target).equals(getParent(root.resolve(sourcePath)))) {
+          syncParent(root.resolve(sourcePath));
+        }
       } catch (IOException e) {
         throw new UncheckedIOException("cannot sync the directory of " + target, e);
       }

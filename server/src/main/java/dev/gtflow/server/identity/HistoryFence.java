@@ -4,17 +4,21 @@ import dev.gtflow.protocol.identity.ProcessIdentity;
 import dev.gtflow.protocol.net.Peer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Separates a worker from every node with another history id. A worker may have outlived a restore
  * of the servers, and its tasks would then append to, trim and acknowledge from logs that have been
- * rolled back. It gets the new id only with metadata that continues its own and ends those tasks.
+ * rolled back. It gets the new id only with metadata that continues its own and ends those tasks. A
+ * server without a controller may have outlived a restore too, and is separated in the same way.
  */
 final class HistoryFence {
   private final LocalIdentity identity;
+  private final Predicate<ProcessIdentity> isUnverifiedServer;
   private final Map<Peer, ProcessIdentity> nodes = new HashMap<>();
 
-  HistoryFence(LocalIdentity identity) {
+  HistoryFence(LocalIdentity identity, Predicate<ProcessIdentity> isUnverifiedServer) {
+    this.isUnverifiedServer = isUnverifiedServer;
     this.identity = identity;
   }
 
@@ -37,7 +41,11 @@ final class HistoryFence {
         && remote.historyId() != local.historyId()
         && remote.historyId() != 0
         && local.historyId() != 0
-        && (isRegisteredWorker(local) || isRegisteredWorker(remote));
+        && (isRegisteredWorker(local)
+            || isRegisteredWorker(remote)
+            || (local.isRegisteredServer()
+                && remote.isRegisteredServer()
+                && isUnverifiedServer.test(remote)));
   }
 
   private static boolean isRegisteredWorker(ProcessIdentity process) {

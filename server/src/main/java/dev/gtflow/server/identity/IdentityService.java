@@ -57,6 +57,7 @@ public final class IdentityService implements ServerDirectory {
   private final WitnessService witness;
   private final NodePeerPolicy policy;
   private final HistoryFence historyFence;
+  private final AbandonedData abandonedData;
   private final Set<Peer> clients = new LinkedHashSet<>();
   private Optional<ServerStartup> serverStartup = Optional.empty();
   private Optional<String> searchFailure = Optional.empty();
@@ -81,7 +82,15 @@ public final class IdentityService implements ServerDirectory {
     identity =
         new LocalIdentity(environment, diskLoop, view.getLocalNodeId(), view.getLocalStartId());
     witness = new WitnessService(environment, messenger, diskLoop, identity);
-    historyFence = new HistoryFence(identity);
+    historyFence =
+        new HistoryFence(
+            identity,
+            server ->
+                !control.isConnected()
+                    || control
+                        .findLaterRun(server.nodeId(), server.startId(), server.registeredIndex())
+                        .isPresent());
+    abandonedData = new AbandonedData(environment, diskLoop);
     policy =
         new NodePeerPolicy(
             environment,
@@ -90,7 +99,15 @@ public final class IdentityService implements ServerDirectory {
             control,
             configuredServers,
             () -> isReady,
-            this::handlePeer);
+            this::handlePeer,
+            new HistoryGuard(
+                environment,
+                identity,
+                witness,
+                control,
+                abandonedData,
+                () -> serverStartup.orElseThrow().describeHistory().lineage().historyId()),
+            peer -> serverStartup.flatMap(startup -> startup.checkPeerHistory(peer)));
     environment.getNetwork().getPeerFilter().setPolicy(policy);
     messenger.setHistoryFilter(historyFence::isOfOtherHistory);
     messenger.serve(
@@ -110,7 +127,8 @@ public final class IdentityService implements ServerDirectory {
   /** Completes once the server is registered and serves shards. */
   public CompletableFuture<Void> startServer(Storage storage) {
     ServerStartup startup =
-        new ServerStartup(environment, messenger, identity, witness, control, storage);
+        new ServerStartup(
+            environment, messenger, identity, witness, control, storage, abandonedData);
     serverStartup = Optional.of(startup);
     return monitorStart(startup.startServer(configuredServers, diskLoop))
         .thenRun(new SuccessorSearch(environment, messenger, control)::probeAtIntervals);
@@ -157,7 +175,10 @@ public final class IdentityService implements ServerDirectory {
   /** Describes what the start is waiting for, or afterwards the lost data that awaits repair. */
   public Optional<String> findProblem() {
     if (isReady) {
-      return policy.findSplit().or(() -> serverStartup.flatMap(ServerStartup::findUnrepairedLoss));
+      return policy
+          .findSplit()
+          .or(abandonedData::findProblem)
+          .or(() -> serverStartup.flatMap(ServerStartup::findUnrepairedLoss));
     }
     String refusal = policy.findRecentRefusal().map(reason -> "; " + reason).orElse("");
     return identity

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.identity.SupersededException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 
 /**
  * Keeps a replaced copy of a disk from serving the shards and marks of another history. Servers
@@ -18,11 +19,15 @@ final class JournalHistoryCheck {
   private JournalHistoryCheck() {}
 
   /**
-   * Completes on the main loop if the disk was last used in history {@code historyId}. Otherwise it
-   * renames the journals, with {@code incarnation} as a suffix, and restarts the node.
+   * Completes on the main loop if the disk has no journals, or was last used in a history whose id
+   * passes {@code isCurrentHistory}. Otherwise it renames the journals, with {@code incarnation} as
+   * a suffix, and restarts the node.
    */
   static CompletableFuture<Void> checkJournals(
-      Environment environment, Executor diskLoop, long historyId, long incarnation) {
+      Environment environment,
+      Executor diskLoop,
+      LongPredicate isCurrentHistory,
+      long incarnation) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     Disk disk = environment.getDisk();
     diskLoop.execute(
@@ -30,7 +35,7 @@ final class JournalHistoryCheck {
           try {
             if (disk.listDirectories(DIRECTORY).isEmpty()
                 || StoredMetadata.readCurrentVersion(disk)
-                    .filter(metadata -> metadata.getLineage().historyId() == historyId)
+                    .filter(metadata -> isCurrentHistory.test(metadata.getLineage().historyId()))
                     .isPresent()) {
               environment.getMainLoop().execute(() -> result.complete(null));
               return;

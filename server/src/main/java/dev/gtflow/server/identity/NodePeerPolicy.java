@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,8 @@ final class NodePeerPolicy implements PeerPolicy {
   private final List<ServerAddress> configuredServers;
   private final BooleanSupplier isReady;
   private final BiConsumer<Peer, ProcessIdentity> peerListener;
+  private final HistoryGuard historyGuard;
+  private final Function<ProcessIdentity, Optional<Refusal>> startupFilter;
   private boolean isProbing;
   private Optional<Membership> enclosingCluster = Optional.empty();
   private Optional<String> recentRefusal = Optional.empty();
@@ -46,7 +49,11 @@ final class NodePeerPolicy implements PeerPolicy {
       ControlPlane control,
       List<ServerAddress> configuredServers,
       BooleanSupplier isReady,
-      BiConsumer<Peer, ProcessIdentity> peerListener) {
+      BiConsumer<Peer, ProcessIdentity> peerListener,
+      HistoryGuard historyGuard,
+      Function<ProcessIdentity, Optional<Refusal>> startupFilter) {
+    this.historyGuard = historyGuard;
+    this.startupFilter = startupFilter;
     this.peerListener = peerListener;
     this.environment = environment;
     this.identity = identity;
@@ -85,18 +92,35 @@ final class NodePeerPolicy implements PeerPolicy {
         && remote.historyId() != getLocalIdentity().historyId()) {
       return Optional.empty();
     }
+    return startupFilter.apply(remote).or(() -> checkSupersession(remote));
+  }
+
+  private Optional<Refusal> checkSupersession(ProcessIdentity remote) {
+    // The registrations that this server knows may be those of an abandoned history. It learns that
+    // from the peer's metadata, and HistoryFence drops all other messages.
+    boolean isMetadataInDoubt =
+        getLocalIdentity().isRegisteredServer()
+            && remote.isRegisteredServer()
+            && remote.historyId() != getLocalIdentity().historyId()
+            && !control.isConnected();
     return findLaterRun(remote)
+        .filter(cause -> !isMetadataInDoubt)
         .or(() -> witness.findLoss(remote))
         .map(
             cause ->
-                new Refusal(
-                    Refusal.Kind.SUPERSEDED,
-                    "node " + remote.nodeId() + " is superseded: " + cause));
+                historyGuard
+                    .checkSupersededPeer(remote)
+                    .orElseGet(
+                        () ->
+                            new Refusal(
+                                Refusal.Kind.SUPERSEDED,
+                                "node " + remote.nodeId() + " is superseded: " + cause)));
   }
 
   @Override
   public void onPeerAccepted(Peer address, ProcessIdentity remote) {
     witness.trackPeer(remote);
+    historyGuard.trackPeer(remote);
     peerListener.accept(address, remote);
   }
 

@@ -3,13 +3,17 @@ package dev.gtflow.server.identity;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.control.ControlPlane;
+import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.raft.RaftStoreState;
+import dev.gtflow.control.raft.StoredMetadata;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.identity.DiskClaim;
 import dev.gtflow.protocol.identity.Incarnations;
 import dev.gtflow.protocol.identity.Observation;
 import dev.gtflow.protocol.identity.ProcessIdentity;
+import dev.gtflow.protocol.identity.Refusal;
+import dev.gtflow.protocol.identity.SupersededException;
 import dev.gtflow.protocol.identity.WriteCounts;
 import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.protocol.rpc.Messenger;
@@ -17,6 +21,8 @@ import dev.gtflow.server.identity.DiskState.Decision;
 import dev.gtflow.server.identity.WitnessMessages.Registration;
 import dev.gtflow.storage.JournalState;
 import dev.gtflow.storage.node.Storage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,9 +48,11 @@ final class ServerStartup {
   private final WitnessService witness;
   private final ControlPlane control;
   private final Storage storage;
+  private final AbandonedData abandonedData;
   private final RandomGenerator random;
   private final String nodeId;
   private @Nullable StartupCheck check;
+  private Metadata storedMetadata = Metadata.createEmpty();
   private Optional<String> suspicion = Optional.empty();
 
   ServerStartup(
@@ -53,7 +61,9 @@ final class ServerStartup {
       LocalIdentity identity,
       WitnessService witness,
       ControlPlane control,
-      Storage storage) {
+      Storage storage,
+      AbandonedData abandonedData) {
+    this.abandonedData = abandonedData;
     this.environment = environment;
     this.messenger = messenger;
     this.identity = identity;
@@ -71,19 +81,51 @@ final class ServerStartup {
         CompletableFuture.supplyAsync(() -> WitnessFile.readFrom(environment.getDisk()), diskLoop);
     CompletableFuture<RaftStoreState> raft = control.openStore();
     CompletableFuture<JournalState> journals = storage.openJournals();
-    return CompletableFuture.allOf(stored, positions, raft)
+    CompletableFuture<Optional<Metadata>> metadata =
+        raft.thenApplyAsync(unused -> readCommittedMetadata(), diskLoop);
+    CompletableFuture<Boolean> isMarked =
+        CompletableFuture.supplyAsync(abandonedData::isDiskMarked, diskLoop);
+    abandonedData.monitorArchives();
+    return CompletableFuture.allOf(stored, positions, metadata, isMarked)
         .thenRunAsync(
-            () -> startCheck(configuredServers, stored.join(), positions.join(), raft.join()),
+            () -> {
+              metadata.join().ifPresent(committed -> storedMetadata = committed);
+              startCheck(configuredServers, stored.join(), positions.join(), raft.join());
+            },
             environment.getMainLoop())
         .thenCompose(unused -> journals)
         .thenCompose(
-            journalState -> verifyAndJoin(new DiskState(raft.join(), journalState), diskLoop));
+            journalState ->
+                verifyAndJoin(new DiskState(raft.join(), journalState), isMarked.join(), diskLoop));
   }
 
   void handleCaller(ProcessIdentity caller) {
     if (check != null) {
       check.addCaller(caller);
     }
+  }
+
+  /** Keeps a server that has not been registered yet from voting together with another history. */
+  Optional<Refusal> checkPeerHistory(ProcessIdentity peer) {
+    if (check == null || !peer.hasClaim() || identity.getProcess().registeredIndex() != 0) {
+      return Optional.empty();
+    }
+    if (check.hasOverruled(peer)) {
+      return Optional.of(
+          new Refusal(
+              Refusal.Kind.SUPERSEDED,
+              "the disk of server "
+                  + peer.nodeId()
+                  + " is of a history that a majority has abandoned"));
+    }
+    if (peer.isRegisteredServer() && check.hasDecidedWithout(peer)) {
+      environment.halt(
+          new SupersededException(
+              "server " + peer.nodeId() + " has become reachable, and must verify this disk",
+              /* isRestartable= */ true));
+      return Optional.of(HistoryGuard.createTemporaryRefusal(peer));
+    }
+    return Optional.empty();
   }
 
   /** Returns what the start is waiting for, if that is more than a controller. */
@@ -120,22 +162,48 @@ final class ServerStartup {
     identity.restoreIdentity(resolved);
     check =
         new StartupCheck(
-            environment, messenger, identity, configuredServers, witness.listObservations(nodeId));
+            environment,
+            messenger,
+            identity,
+            configuredServers,
+            witness::listObservations,
+            this::describeHistory);
   }
 
-  private CompletableFuture<Void> verifyAndJoin(DiskState disk, Executor diskLoop) {
+  private Optional<Metadata> readCommittedMetadata() {
+    try {
+      return StoredMetadata.readCommittedVersion(environment.getDisk());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  DiskHistory describeHistory() {
+    // The store may be that of a cluster that this server has left.
+    boolean isStoreAhead =
+        identity.getProcess().registeredIndex() == 0
+            && storedMetadata.getClusterId() == identity.getClusterId()
+            && storedMetadata.getIndex() > control.getMetadataIndex();
+    return DiskHistory.of(
+        identity.getProcess(),
+        identity.getStoredClaim(),
+        isStoreAhead ? storedMetadata : control.getMetadata());
+  }
+
+  private CompletableFuture<Void> verifyAndJoin(
+      DiskState disk, boolean isMarkedAbandoned, Executor diskLoop) {
     // Not earlier: peers that wait for this server need its journals as well as its observations.
-    witness.startAnswering(this::getRegistration);
+    witness.startAnswering(this::getRegistration, this::describeHistory);
     return requireNonNull(check)
-        .verifyDisk(disk)
+        .verifyDisk(disk, isMarkedAbandoned)
         .thenCompose(decision -> joinCluster(disk, decision, diskLoop));
   }
 
   private CompletableFuture<Void> joinCluster(
       DiskState disk, Decision decision, Executor diskLoop) {
     DirectoryCheck.requireCluster("journal", disk.journals().clusterId(), identity.getClusterId());
-    boolean isReplacedCopy = requireNonNull(check).isReplacedCopy();
-    witness.startRefusing(isReplacedCopy);
+    StartupCheck completed = requireNonNull(check);
+    witness.startRefusing(completed.isReplacedCopy() || completed.isAbandoned());
     suspicion = decision.suspicion();
     suspicion.ifPresent(cause -> LOG.warn("starting as a new incarnation: {}", cause));
     Incarnations intact = decision.incarnations();
@@ -166,21 +234,34 @@ final class ServerStartup {
       joined =
           control
               .joinCluster(proposed)
-              .thenCompose(
-                  unused ->
-                      isReplacedCopy
-                          ? JournalHistoryCheck.checkJournals(
-                              environment,
-                              diskLoop,
-                              control.getClusterView().getHistoryId(),
-                              proposed.journal())
-                          : CompletableFuture.<Void>completedFuture(null))
+              .thenCompose(unused -> archiveOtherHistory(proposed.journal(), diskLoop))
               .thenCompose(unused -> commitClaim(admitted, admitted))
               .thenRun(() -> startVoter(proposed));
     }
     return joined.thenCompose(
         unused ->
             storage.startServing(new Member(nodeId, proposed.journal()), identity.getClusterId()));
+  }
+
+  /** Completes if the journals are of the cluster's history, and otherwise restarts the node. */
+  private CompletableFuture<Void> archiveOtherHistory(long incarnation, Executor diskLoop) {
+    StartupCheck completed = requireNonNull(check);
+    if (!completed.isAbandoned()) {
+      long currentId = control.getClusterView().getHistoryId();
+      return completed.isReplacedCopy()
+          ? JournalHistoryCheck.checkJournals(
+              environment, diskLoop, historyId -> historyId == currentId, incarnation)
+          : CompletableFuture.completedFuture(null);
+    }
+    // No witness may know that the old incarnations had any writes.
+    return identity
+        .saveClaim(identity.getStoredClaim().withIncarnations(Incarnations.NONE))
+        .thenCompose(
+            unused ->
+                completed.mayHoldLostEntries()
+                    ? abandonedData.archiveStores(incarnation)
+                    : JournalHistoryCheck.checkJournals(
+                        environment, diskLoop, historyId -> false, incarnation));
   }
 
   /** Makes a claim durable here, and then at every reachable witness. */

@@ -16,11 +16,15 @@ import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.server.identity.DiskState.Decision;
 import dev.gtflow.server.identity.WitnessMessages.Registration;
 import dev.gtflow.server.identity.WitnessMessages.WitnessReply;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +50,20 @@ final class StartupCheck {
   private final LocalIdentity identity;
   private final List<ServerAddress> configuredServers;
   private final List<Observation> ownObservations;
+  private final Function<String, List<Observation>> localObservations;
+  private final Supplier<DiskHistory> localHistory;
   private final WitnessPoll poll;
   private final long startNanos;
   private final boolean wasInCluster;
   private final CompletableFuture<Decision> result = new CompletableFuture<>();
+  private final Set<String> callerIds = new HashSet<>();
   private List<ServerAddress> witnesses = List.of();
   private @Nullable DiskState disk;
+  private boolean isMarkedAbandoned;
   private boolean isReplacedCopy;
+  private boolean isAbandoned;
+  private boolean mayHoldLostEntries;
+  private List<HistoryComparison.Witness> overruledWitnesses = List.of();
   private String progress = "reading the journals";
 
   /** Starts to ask the witnesses, while the journals are still being read. */
@@ -61,10 +72,13 @@ final class StartupCheck {
       Messenger messenger,
       LocalIdentity identity,
       List<ServerAddress> configuredServers,
-      List<Observation> ownObservations) {
+      Function<String, List<Observation>> localObservations,
+      Supplier<DiskHistory> localHistory) {
     this.identity = identity;
     this.configuredServers = configuredServers;
-    this.ownObservations = ownObservations;
+    this.localObservations = localObservations;
+    this.localHistory = localHistory;
+    ownObservations = localObservations.apply(identity.getLocalNode().nodeId());
     loop = environment.getMainLoop();
     startNanos = loop.nowNanos();
     wasInCluster = identity.getClusterId() != 0;
@@ -75,7 +89,8 @@ final class StartupCheck {
     loop.schedule(MISSING_WITNESS_TIMEOUT_NANOS, this::advanceCheck);
   }
 
-  CompletableFuture<Decision> verifyDisk(DiskState state) {
+  CompletableFuture<Decision> verifyDisk(DiskState state, boolean isMarkedAbandoned) {
+    this.isMarkedAbandoned = isMarkedAbandoned;
     disk = state;
     advanceCheck();
     return result;
@@ -86,8 +101,47 @@ final class StartupCheck {
     return isReplacedCopy;
   }
 
+  /** Returns whether the cluster has abandoned the history of the verified disk. */
+  boolean isAbandoned() {
+    return isAbandoned;
+  }
+
+  /** Returns whether an undetected old disk, and not a restore, made the cluster abandon it. */
+  boolean mayHoldLostEntries() {
+    return mayHoldLostEntries;
+  }
+
+  /** Returns whether a witness of the disk's history has a controller. */
+  boolean hasController() {
+    return listReplies().stream().anyMatch(WitnessReply::hasController);
+  }
+
+  /** Returns whether the completed check has put the disk's history before that of {@code peer}. */
+  boolean hasOverruled(ProcessIdentity peer) {
+    return result.isDone()
+        && !isAbandoned
+        && overruledWitnesses.stream()
+            .anyMatch(other -> other.history().startId() == peer.startId());
+  }
+
+  /**
+   * Returns whether the check has ended without a controller, and this server has been connected
+   * neither to a majority nor to the witness {@code peer}.
+   */
+  boolean hasDecidedWithout(ProcessIdentity peer) {
+    return result.isDone()
+        && !hasController()
+        && wasInCluster
+        && callerIds.size() < (witnesses.size() + 1) / 2
+        && !callerIds.contains(peer.nodeId())
+        && listMissingWitnesses().contains(peer.nodeId());
+  }
+
   /** Also asks a server that has called this one, since the known lists may be outdated. */
   void addCaller(ProcessIdentity caller) {
+    if (witnesses.stream().anyMatch(witness -> witness.nodeId().equals(caller.nodeId()))) {
+      callerIds.add(caller.nodeId());
+    }
     boolean isListIncomplete =
         identity.getClusterId() == 0
             || identity.getMembership().servers().size()
@@ -151,6 +205,14 @@ final class StartupCheck {
     }
     ClusterSelector selector =
         new ClusterSelector(configuredServers.stream().map(ServerAddress::address).toList());
+    HistoryComparison histories =
+        new HistoryComparison(
+            localHistory.get(),
+            wasInCluster ? poll.listHistories() : List.of(),
+            localObservations,
+            witnesses.size() + 1);
+    isAbandoned = isMarkedAbandoned || histories.isAbandoned();
+    overruledWitnesses = isAbandoned ? List.of() : histories.listOverruledWitnesses();
     if (identity.getClusterId() != 0) {
       listReplies().forEach(reply -> identity.adoptMembership(reply.membership()));
     } else if (poll.hasTriedAll()) {
@@ -168,7 +230,9 @@ final class StartupCheck {
       result.completeExceptionally(new IllegalStateException(conflict.get()));
     } else if (poll.hasTriedAll()) {
       Optional<Decision> decision =
-          identity.getClusterId() == 0 ? decideBootstrap(selector) : decideJoining(state);
+          identity.getClusterId() == 0
+              ? decideBootstrap(selector)
+              : decideJoining(state, histories);
       if (decision.isPresent()) {
         poll.stopPolling();
         result.complete(decision.get());
@@ -206,10 +270,13 @@ final class StartupCheck {
     return Optional.of(BOOTSTRAP_VOTER);
   }
 
-  private Optional<Decision> decideJoining(DiskState state) {
+  private Optional<Decision> decideJoining(DiskState state, HistoryComparison histories) {
+    Optional<String> waitCause = histories.findWaitCause();
+    if (waitCause.isPresent()) {
+      return deferDecision(waitCause.get());
+    }
     List<WitnessReply> replies = listReplies();
-    boolean hasController =
-        replies.stream().anyMatch(reply -> reply.registration() != Registration.UNKNOWN);
+    boolean hasController = hasController();
     if (!listMissingWitnesses().isEmpty()
         && !hasController
         && replies.stream().noneMatch(WitnessReply::hasSeenExit)
@@ -221,6 +288,13 @@ final class StartupCheck {
     boolean mayStartAlone = replies.isEmpty() && identity.getMembership().servers().size() <= 2;
     if (poll.findAddressProblem().isPresent() && !mayStartAlone) {
       return deferDecision(poll.findAddressProblem().get());
+    }
+    if (isAbandoned) {
+      mayHoldLostEntries = isMarkedAbandoned || histories.hasRevertedMinority();
+      return Optional.of(
+          new Decision(
+              Incarnations.NONE,
+              Optional.of("the disk is old: the cluster has abandoned its history")));
     }
     List<Observation> observations =
         Stream.concat(
@@ -265,14 +339,12 @@ final class StartupCheck {
               Incarnations.NONE,
               Optional.of("the disk is old: the servers know only other disks of this one")));
     }
-    List<WitnessReply> lossReports =
-        listRepliesWith(
-            seen -> claim.findVoterLoss(seen).or(() -> claim.findJournalLoss(seen)).isPresent());
+    List<WitnessReply> lossReports = listRepliesWith(claim::hasLoss);
     boolean isFinal =
         decision.incarnations().hasVoter()
             || lossReports.isEmpty()
             || isMajority(lossReports)
-            || lossReports.stream().anyMatch(reply -> reply.registration() != Registration.UNKNOWN)
+            || lossReports.stream().anyMatch(WitnessReply::hasController)
             || (hasController && hasElapsed(MISSING_WITNESS_TIMEOUT_NANOS));
     if (!isFinal) {
       return deferDecision(describeAdmissionWait(decision.suspicion().orElseThrow()));
@@ -301,9 +373,14 @@ final class StartupCheck {
         && Set.copyOf(configuredServers).equals(Set.copyOf(identity.getMembership().servers()));
   }
 
-  /** Omits the replies that other clusters gave before this server had chosen its own. */
+  /** Omits other histories, and the replies of other clusters from before this server had one. */
   private List<WitnessReply> listReplies() {
-    return poll.getReplies().values().stream()
+    return poll.getReplies().entrySet().stream()
+        .filter(
+            entry ->
+                overruledWitnesses.stream()
+                    .noneMatch(other -> other.address().equals(entry.getKey())))
+        .map(Map.Entry::getValue)
         .filter(
             reply ->
                 reply.membership().clusterId() == 0

@@ -30,7 +30,18 @@ final class WitnessMessages {
       Membership membership,
       List<Observation> observations,
       Registration registration,
-      boolean hasSeenExit) {}
+      boolean hasSeenExit) {
+    boolean hasController() {
+      return registration != Registration.UNKNOWN;
+    }
+  }
+
+  /**
+   * Asks for the witness's {@link DiskHistory}. It need not wait for its feature level: an earlier
+   * release refuses it as unavailable, and its history then counts as unknown.
+   */
+  @MessageType(id = 218, urgent = true)
+  record QueryHistory() implements Message {}
 
   /** Asks which process answers at {@code address}; the response is its {@link ProcessIdentity}. */
   @MessageType(id = 214, urgent = true)

@@ -12,11 +12,13 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.server.identity.WitnessMessages.ProbeAddress;
+import dev.gtflow.server.identity.WitnessMessages.QueryHistory;
 import dev.gtflow.server.identity.WitnessMessages.QueryWitness;
 import dev.gtflow.server.identity.WitnessMessages.SaveClaim;
 import dev.gtflow.server.identity.WitnessMessages.WitnessReply;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +39,7 @@ final class WitnessPoll {
   private final Set<Peer> polledPeers = new HashSet<>();
   private final Set<Peer> firstAttempts = new HashSet<>();
   private final Map<Peer, WitnessReply> replies = new LinkedHashMap<>();
+  private final Map<Peer, HistoryComparison.Witness> histories = new LinkedHashMap<>();
   private Optional<String> addressProblem = Optional.of("no other server has answered");
   private boolean isVerifyingAddress;
   private boolean isStopped;
@@ -66,6 +69,11 @@ final class WitnessPoll {
   /** Returns the latest reply of each witness. */
   Map<Peer, WitnessReply> getReplies() {
     return replies;
+  }
+
+  /** Returns the latest answers of the witnesses whose release reports a history. */
+  List<HistoryComparison.Witness> listHistories() {
+    return List.copyOf(histories.values());
   }
 
   /** Returns empty once a witness has reached this process at the server's address. */
@@ -100,16 +108,36 @@ final class WitnessPoll {
             new QueryWitness(identity.getLocalNode().nodeId(), knownIndex),
             WitnessReply.class,
             TIMEOUT_NANOS),
-        (reply, failure) -> loop.execute(() -> handleReply(peer, reply)));
+        (reply, failure) -> loop.execute(() -> queryHistory(peer, reply)));
   }
 
-  private void handleReply(Peer peer, @Nullable WitnessReply reply) {
+  private void queryHistory(Peer peer, @Nullable WitnessReply reply) {
+    if (reply == null) {
+      handleReply(peer, null, null);
+      return;
+    }
+    Futures.onCompletion(
+        messenger.call(peer, new QueryHistory(), DiskHistory.class, TIMEOUT_NANOS),
+        (history, failure) -> {
+          boolean isAnswered =
+              history != null
+                  || RequestException.from(failure).getCode().equals(RequestException.UNAVAILABLE);
+          loop.execute(() -> handleReply(peer, isAnswered ? reply : null, history));
+        });
+  }
+
+  private void handleReply(Peer peer, @Nullable WitnessReply reply, @Nullable DiskHistory history) {
     if (isStopped) {
       return;
     }
     firstAttempts.remove(peer);
     if (reply != null) {
       replies.put(peer, reply);
+      if (history == null) {
+        histories.remove(peer);
+      } else {
+        histories.put(peer, new HistoryComparison.Witness(peer, reply, history));
+      }
       verifyAddress(peer);
     }
     loop.schedule(

@@ -21,6 +21,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.server.identity.WitnessMessages.ProbeAddress;
+import dev.gtflow.server.identity.WitnessMessages.QueryHistory;
 import dev.gtflow.server.identity.WitnessMessages.QueryWitness;
 import dev.gtflow.server.identity.WitnessMessages.Registration;
 import dev.gtflow.server.identity.WitnessMessages.ReportWrites;
@@ -37,6 +38,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -123,7 +125,11 @@ public final class WitnessService implements PositionWitness, RaftPositionWitnes
         });
   }
 
-  void startAnswering(Function<String, Registration> registrations) {
+  void startAnswering(Function<String, Registration> registrations, Supplier<DiskHistory> history) {
+    messenger.serve(
+        QueryHistory.class,
+        Permission.NODE,
+        (peer, query) -> CompletableFuture.completedFuture(history.get()));
     messenger.serve(
         QueryWitness.class,
         Permission.NODE,
