@@ -14,8 +14,8 @@ import java.util.NavigableMap;
  * one data shard every shard is therefore the entry itself.
  */
 public record ReedSolomon(int dataShardCount, int shardCount) {
-  /** The widest stripe. Sets of members are bit masks of this size. */
-  public static final int MAX_SHARD_COUNT = Long.SIZE;
+  /** The widest stripe: each shard index is an element of GF(256). */
+  public static final int MAX_SHARD_COUNT = 256;
 
   public ReedSolomon {
     if (dataShardCount < 1 || dataShardCount > shardCount || shardCount > MAX_SHARD_COUNT) {

@@ -1,5 +1,6 @@
 package dev.gtflow.storage.log;
 
+import java.util.BitSet;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.storage.journal.LogMarks;
@@ -55,14 +56,14 @@ final class MarksPoll {
 
   /** Returns the state of the poll. Only the incarnations that the segment names can confirm. */
   QuorumDelay getDelay() {
-    long confirmedMask = 0;
+    BitSet confirmedMask = new BitSet();
     for (Map.Entry<Integer, MarksReply> reply : replies.entrySet()) {
       if (reply.getValue().sender().server().equals(segment.members().get(reply.getKey()))) {
-        confirmedMask |= 1L << reply.getKey();
+        confirmedMask.set(reply.getKey());
       }
     }
     return new QuorumDelay(
-        segment, confirmedMask, 0, context.loop().nowNanos() - startNanos, silenceNanos);
+        segment, confirmedMask, new BitSet(), context.loop().nowNanos() - startNanos, silenceNanos);
   }
 
   void cancel() {

@@ -62,7 +62,7 @@ final class OwnershipConfirmer {
   private void checkQuorum() {
     MarksPoll current = Objects.requireNonNull(poll);
     QuorumDelay delay = current.getDelay();
-    if (Long.bitCount(delay.confirmedMask()) < delay.segment().writeQuorum()) {
+    if (delay.confirmedMask().cardinality() < delay.segment().writeQuorum()) {
       findDelay().ifPresent(log::onDelay);
       return;
     }

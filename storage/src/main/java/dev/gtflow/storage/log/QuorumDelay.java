@@ -1,5 +1,7 @@
 package dev.gtflow.storage.log;
 
+import java.util.function.IntPredicate;
+import java.util.BitSet;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import java.util.List;
@@ -16,28 +18,33 @@ import java.util.stream.IntStream;
  * @param silenceNanos the time since the last confirmation, not counting pauses of this process
  */
 record QuorumDelay(
-    Segment segment, long confirmedMask, long fullMask, long waitNanos, long silenceNanos) {
+    Segment segment, BitSet confirmedMask, BitSet fullMask, long waitNanos, long silenceNanos) {
   /** The wait after which a delay is a stall. */
   static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  QuorumDelay {
+    confirmedMask = (BitSet) confirmedMask.clone();
+    fullMask = (BitSet) fullMask.clone();
+  }
+
   List<Member> listMissingMembers() {
-    return listMembers(~confirmedMask);
+    return listMembers(index -> !confirmedMask.get(index));
   }
 
   /** Returns whether the cause is probably with the missing members, rather than this node. */
   boolean isCausedByMembers() {
-    int confirmedCount = Long.bitCount(confirmedMask);
+    int confirmedCount = confirmedMask.cardinality();
     return 2 * confirmedCount >= segment.members().size()
         || (silenceNanos >= 2 * STALL_NANOS && confirmedCount > 0);
   }
 
   String describeCause() {
-    List<Member> fullMembers = listMembers(fullMask & ~confirmedMask);
+    List<Member> fullMembers = listMembers(index -> fullMask.get(index) && !confirmedMask.get(index));
     return "log needs %d of %d members, and %d have confirmed; %s"
         .formatted(
             segment.writeQuorum(),
             segment.members().size(),
-            Long.bitCount(confirmedMask),
+            confirmedMask.cardinality(),
             fullMembers.isEmpty()
                 ? "waiting for " + joinNames(listMissingMembers())
                 : "disk is full on " + joinNames(fullMembers));
@@ -47,9 +54,9 @@ record QuorumDelay(
     return members.stream().map(Member::nodeId).collect(Collectors.joining(", "));
   }
 
-  private List<Member> listMembers(long mask) {
+  private List<Member> listMembers(IntPredicate isIncluded) {
     return IntStream.range(0, segment.members().size())
-        .filter(index -> (mask & (1L << index)) != 0)
+        .filter(isIncluded)
         .mapToObj(segment.members()::get)
         .toList();
   }

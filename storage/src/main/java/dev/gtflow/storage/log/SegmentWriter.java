@@ -1,5 +1,6 @@
 package dev.gtflow.storage.log;
 
+import java.util.BitSet;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.env.Cancellable;
@@ -51,11 +52,11 @@ final class SegmentWriter {
     final int length;
     final List<Bytes> shards;
     final long startNanos;
-    long sentMask;
-    long confirmedMask;
+    final BitSet sentMask = new BitSet();
+    final BitSet confirmedMask = new BitSet();
 
     /** Members whose retransmission waits for a shorter socket queue. */
-    long retransmissionMask;
+    final BitSet retransmissionMask = new BitSet();
 
     long lastSendNanos;
     int tickCount;
@@ -77,10 +78,10 @@ final class SegmentWriter {
   private final ReedSolomon code;
   private final Deque<Bytes> waitingEntries = new ArrayDeque<>();
   private final NavigableMap<Long, InFlightEntry> window = new TreeMap<>();
+  private final BitSet fullMask = new BitSet();
   private int maxWindowEntries;
   private long windowBytes;
   private long quorumIndex;
-  private long fullMask;
   private int silentTickCount;
   private @Nullable Cancellable timer;
   private @Nullable Cancellable inputExpectation;
@@ -134,13 +135,16 @@ final class SegmentWriter {
     if (entry == null || !result.segment().equals(segment.id())) {
       return;
     }
-    long memberBit = findMemberBit(sender.nodeId());
+    int memberIndex = findMemberIndex(sender.nodeId());
+    if (memberIndex < 0) {
+      return;
+    }
     if (result.status() == AppendStatus.DISK_FULL) {
-      fullMask |= memberBit;
+      fullMask.set(memberIndex);
       context.selector().excludeMember(sender, /* isFull= */ true);
-    } else if (result.status() == AppendStatus.DURABLE && (entry.confirmedMask & memberBit) == 0) {
-      fullMask &= ~memberBit;
-      entry.confirmedMask |= memberBit;
+    } else if (result.status() == AppendStatus.DURABLE && !entry.confirmedMask.get(memberIndex)) {
+      fullMask.clear(memberIndex);
+      entry.confirmedMask.set(memberIndex);
       if (entry.index == quorumIndex) {
         silentTickCount = 0;
         advanceQuorumIndex();
@@ -154,19 +158,19 @@ final class SegmentWriter {
     updateTimer();
   }
 
-  private long findMemberBit(String nodeId) {
+  private int findMemberIndex(String nodeId) {
     for (int index = 0; index < segment.members().size(); index++) {
       if (segment.members().get(index).nodeId().equals(nodeId)) {
-        return 1L << index;
+        return index;
       }
     }
-    return 0;
+    return -1;
   }
 
   private void advanceQuorumIndex() {
     long previousIndex = quorumIndex;
     InFlightEntry oldest = window.get(quorumIndex);
-    while (oldest != null && Long.bitCount(oldest.confirmedMask) >= segment.writeQuorum()) {
+    while (oldest != null && oldest.confirmedMask.cardinality() >= segment.writeQuorum()) {
       long latencyNanos = context.loop().nowNanos() - oldest.startNanos;
       context.selector().recordCommitLatency(latencyNanos);
       context.repairs().recordAppendLatency(latencyNanos);
@@ -203,23 +207,19 @@ final class SegmentWriter {
   }
 
   private void sendShards(InFlightEntry entry) {
-    long skippedMask = entry.confirmedMask | (entry.sentMask & ~entry.retransmissionMask);
     for (int index = 0; index < segment.members().size(); index++) {
-      long memberBit = 1L << index;
       Member member = segment.members().get(index);
-      boolean isRetransmission = (entry.retransmissionMask & memberBit) != 0;
-      if ((skippedMask & memberBit) != 0
-          || (!isRetransmission && context.failures().isSuspected(member.nodeId()))) {
+      boolean isRetransmission = entry.retransmissionMask.get(index);
+      if (entry.confirmedMask.get(index)
+          || (!isRetransmission && (entry.sentMask.get(index) || context.failures().isSuspected(member.nodeId())))) {
         continue;
       }
       long maxQueuedBytes =
-          (entry.sentMask & memberBit) == 0
-              ? MAX_QUEUED_BYTES
-              : MAX_QUEUED_BYTES_FOR_RETRANSMISSION;
+          entry.sentMask.get(index) ? MAX_QUEUED_BYTES_FOR_RETRANSMISSION : MAX_QUEUED_BYTES;
       Peer address = context.findAddress(member).orElse(null);
       if (address != null && context.messenger().getQueuedBytes(address) < maxQueuedBytes) {
-        entry.sentMask |= memberBit;
-        entry.retransmissionMask &= ~memberBit;
+        entry.sentMask.set(index);
+        entry.retransmissionMask.clear(index);
         Shard shard = new Shard(index, entry.length, entry.shards.get(index));
         AppendShard append =
             new AppendShard(
@@ -260,11 +260,11 @@ final class SegmentWriter {
     boolean isCongested = isDelayedByCongestion();
     for (InFlightEntry entry : window.values()) {
       entry.tickCount++;
-      if (Long.bitCount(entry.confirmedMask) < segment.writeQuorum()) {
+      if (entry.confirmedMask.cardinality() < segment.writeQuorum()) {
         if (entry.tickCount >= entry.retransmitTick && (!isCongested || mayBeLost(entry))) {
           entry.lastSendNanos = context.loop().nowNanos();
           entry.retransmitTick += Math.min(entry.tickCount, MAX_RETRANSMIT_TICKS);
-          entry.retransmissionMask = ~entry.confirmedMask;
+          entry.retransmissionMask.set(0, segment.members().size());
         }
         sendShards(entry);
       }
@@ -286,7 +286,7 @@ final class SegmentWriter {
     return findDelay()
         .filter(
             delay ->
-                delay.fullMask() == 0
+                delay.fullMask().isEmpty()
                     && delay.silenceNanos() < MAX_CONGESTION_NANOS
                     && context.isCongestionCommon(segment, delay.listMissingMembers()))
         .isPresent();

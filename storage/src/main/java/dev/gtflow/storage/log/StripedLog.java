@@ -217,21 +217,21 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     }
     // Another owner would find the same disks full.
     if ((delay.silenceNanos() >= QuorumDelay.STALL_NANOS || isPublicationOverdue())
-        && delay.fullMask() == 0) {
+        && delay.fullMask().isEmpty()) {
       context.failures().reportCommitStall(id.task(), epoch);
     }
-    if (delay.silenceNanos() >= 2 * QuorumDelay.STALL_NANOS && delay.fullMask() == 0) {
+    if (delay.silenceNanos() >= 2 * QuorumDelay.STALL_NANOS && delay.fullMask().isEmpty()) {
       delay
           .listMissingMembers()
           .forEach(member -> context.failures().reportUnresponsive(member.nodeId()));
     }
     // Neither appends nor an unpublished segment can carry the trim that would free the disks.
-    if (delay.fullMask() != 0) {
+    if (!delay.fullMask().isEmpty()) {
       confirmer.startPoll();
       segmentList.publishTrim(trimIndex);
     }
     // Each attempt writes to the healthy members, so among full disks there is one a second.
-    if (delay.fullMask() == 0
+    if (delay.fullMask().isEmpty()
         || !isPublicationOverdue()
         || delay.waitNanos() >= QuorumDelay.STALL_NANOS) {
       replaceUnusableMembers();
