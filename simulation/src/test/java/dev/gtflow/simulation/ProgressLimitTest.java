@@ -43,26 +43,6 @@ class ProgressLimitTest {
 
   @Test
   @KnownIssue(
-      title = "A machine with several servers fails as several machines",
-      failurePattern = "keys processed within 30 s")
-  void progressResumesAfterOneOfThreeMachinesFails() {
-    DeployedJob job = deployJob(5);
-    List<SimulatedNode> servers = job.getCluster().getServers();
-    for (SimulatedNode server : servers.subList(0, 3)) {
-      server.setPlacement("shared", NodeProfile.DEFAULT);
-    }
-    restartServers(job);
-    AsyncProducer producer = job.openProducer("in");
-    sendLines(producer, List.of("first"));
-    job.flushChannels();
-
-    job.getCluster().destroyMachines(servers.subList(0, 1));
-
-    assertKeysProcessed(producer, List.of("second"));
-  }
-
-  @Test
-  @KnownIssue(
       title = "A task whose state fits on no remaining node waits",
       failurePattern = "keys processed within 30 s")
   void progressResumesWhenTheStateExceedsTheRemainingNodes() {

@@ -1,5 +1,7 @@
 package dev.gtflow.control.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gtflow.control.metadata.Command;
 import dev.gtflow.control.metadata.ControlContext;
 import dev.gtflow.control.metadata.JobTable;
@@ -10,9 +12,14 @@ import dev.gtflow.control.raft.RaftGroup;
 import dev.gtflow.control.raft.Voter;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Makes the Raft group match the servers in the metadata, and completes removals. */
 final class MembershipManager {
@@ -26,9 +33,37 @@ final class MembershipManager {
     random = context.environment().createRandom();
   }
 
-  /** Makes the servers that are not being removed the target of Raft's membership changes. */
+  /**
+   * Makes the servers that are not being removed the target of Raft's membership changes. Those
+   * beyond their machine's quota stay learners, until one of its voters is down.
+   */
   void updateVoters() {
-    raft.setTargetVoters(context.replica().getServers().stream().map(Voter::of).toList());
+    Replica replica = context.replica();
+    Set<String> voterIds = listVoterIds();
+    Predicate<NodeInfo> isVoter = server -> voterIds.contains(server.id());
+    Comparator<NodeInfo> preference =
+        Comparator.comparing(
+                (NodeInfo server) ->
+                    !server.isRunning() || (server.hasFault() && !isVoter.test(server)))
+            .thenComparing(server -> !isVoter.test(server))
+            .thenComparing(NodeInfo::hasFault)
+            .thenComparing(server -> !server.id().equals(replica.getLocalNodeId()));
+    Set<String> selectedIds =
+        replica
+            .getMachineQuota()
+            .selectServers(replica.getServers().stream().sorted(preference).toList())
+            .stream()
+            .map(NodeInfo::id)
+            .collect(Collectors.toSet());
+    Map<Boolean, List<Voter>> members =
+        replica.getServers().stream()
+            .map(Voter::of)
+            .collect(Collectors.partitioningBy(member -> selectedIds.contains(member.nodeId())));
+    raft.setTargetMembers(requireNonNull(members.get(true)), requireNonNull(members.get(false)));
+  }
+
+  private Set<String> listVoterIds() {
+    return raft.getVoters().stream().map(Voter::nodeId).collect(Collectors.toSet());
   }
 
   /**
@@ -50,11 +85,13 @@ final class MembershipManager {
             .isEmpty()) {
       return Optional.empty();
     }
+    Set<String> voterIds = listVoterIds();
     List<NodeInfo> servers =
         replica.getServers().stream()
             .filter(
                 server ->
                     server.state() == NodeState.UP
+                        && voterIds.contains(server.id())
                         && !(needsAllLinks && health.hasBrokenLink(server.id()))
                         && !replica.getSlowNodes().containsKey(server.id()))
             .toList();
@@ -75,7 +112,7 @@ final class MembershipManager {
 
   private boolean isInUse(JobTable jobs, String nodeId) {
     return jobs.countTasks(nodeId) > 0
-        || raft.getVoters().stream().anyMatch(voter -> voter.nodeId().equals(nodeId))
+        || listVoterIds().contains(nodeId)
         || jobs.getSegmentLists().values().stream()
             .flatMap(segmentList -> segmentList.segments().stream())
             .flatMap(segment -> segment.members().stream())

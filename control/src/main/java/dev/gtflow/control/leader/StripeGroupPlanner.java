@@ -2,6 +2,7 @@ package dev.gtflow.control.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.protocol.cluster.MachineQuota;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.StripeGroups;
@@ -18,8 +19,9 @@ import java.util.Set;
 
 /**
  * Adapts the stripe groups to the servers with as few changes as possible. All groups have one
- * stripe's width, every server is in one, and no group holds more than its share of any zone. A few
- * servers are in two groups, unless the width divides the server count.
+ * stripe's width, every server within the {@link MachineQuota} is in one, and no group holds more
+ * than its share of any zone. A few servers are in two groups, unless the width divides the server
+ * count.
  */
 final class StripeGroupPlanner {
   private final Map<String, String> zonesById = new HashMap<>();
@@ -30,7 +32,7 @@ final class StripeGroupPlanner {
   private final int maxTolerance;
   private final int width;
 
-  private StripeGroupPlanner(List<NodeInfo> servers, long seed) {
+  private StripeGroupPlanner(List<NodeInfo> servers, int maxTolerance, long seed) {
     for (NodeInfo server : servers) {
       zonesById.put(server.id(), server.profile().zone());
       serverCountsByZone.merge(server.profile().zone(), 1, Integer::sum);
@@ -38,13 +40,17 @@ final class StripeGroupPlanner {
     }
     random = new Random(seed);
     Collections.shuffle(shuffledIds, random);
-    maxTolerance = chooseMaxTolerance(servers);
+    this.maxTolerance = maxTolerance;
     width = new StripeGroups(maxTolerance, List.of()).computeWidth(servers.size());
   }
 
   /** Returns groups equal to {@code current} if those suit {@code servers}. */
-  static StripeGroups planGroups(StripeGroups current, List<NodeInfo> servers, long seed) {
-    return new StripeGroupPlanner(servers, seed).adaptGroups(current.groups());
+  static StripeGroups planGroups(
+      StripeGroups current, List<NodeInfo> servers, int featureLevel, long seed) {
+    int maxTolerance = chooseMaxTolerance(servers);
+    MachineQuota quota = MachineQuota.computeQuota(servers, maxTolerance, featureLevel);
+    return new StripeGroupPlanner(quota.selectServers(servers), maxTolerance, seed)
+        .adaptGroups(current.groups());
   }
 
   /** Takes the highest setting of at least a majority, so that no minority can weaken stripes. */

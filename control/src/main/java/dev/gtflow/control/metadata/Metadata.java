@@ -1,6 +1,7 @@
 package dev.gtflow.control.metadata;
 
 import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.cluster.MachineQuota;
 import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.StripeGroups;
@@ -83,7 +84,7 @@ public final class Metadata {
     index = snapshot.index();
     term = snapshot.term();
     leaderId = snapshot.leaderId();
-    nodes = new NodeTable(snapshot.nodes());
+    nodes = new NodeTable(snapshot.nodes(), this::computeMachineQuota);
     health =
         new HealthTable(Objects.requireNonNullElse(snapshot.health(), HealthTable.Snapshot.EMPTY));
     sessions = new LinkedHashMap<>(snapshot.sessions());
@@ -158,6 +159,11 @@ public final class Metadata {
 
   public StripeGroups getStripeGroups() {
     return stripeGroups;
+  }
+
+  /** Returns the quota that this cluster would have with {@code servers}. */
+  MachineQuota computeMachineQuota(List<NodeInfo> servers) {
+    return MachineQuota.computeQuota(servers, stripeGroups.maxTolerance(), featureLevel);
   }
 
   public VoterSummary getVoters() {

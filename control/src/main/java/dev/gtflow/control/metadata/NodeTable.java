@@ -2,6 +2,7 @@ package dev.gtflow.control.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gtflow.protocol.cluster.MachineQuota;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeCatalog;
 import dev.gtflow.protocol.cluster.NodeInfo;
@@ -17,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** The nodes of the cluster and the rules for their life cycle. */
 public final class NodeTable {
@@ -28,8 +30,10 @@ public final class NodeTable {
 
   private final NavigableMap<String, NodeRecord> nodes = new TreeMap<>();
   private final Map<String, Long> removed;
+  private final Function<List<NodeInfo>, MachineQuota> quotaFunction;
 
-  NodeTable(Snapshot snapshot) {
+  NodeTable(Snapshot snapshot, Function<List<NodeInfo>, MachineQuota> quotaFunction) {
+    this.quotaFunction = quotaFunction;
     snapshot.nodes().forEach(this::putRecord);
     removed = new LinkedHashMap<>(snapshot.removed());
   }
@@ -45,7 +49,11 @@ public final class NodeTable {
 
   /** Returns the servers that are not being removed, ordered by identifier. */
   public List<NodeInfo> listServers() {
-    return nodes.values().stream()
+    return listServersOf(nodes.values());
+  }
+
+  private static List<NodeInfo> listServersOf(Collection<NodeRecord> records) {
+    return records.stream()
         .filter(node -> node.info().role() == NodeRole.SERVER && !node.isLeaving())
         .map(NodeRecord::info)
         .toList();
@@ -212,12 +220,11 @@ public final class NodeTable {
     return nodes.values().stream().filter(other -> !other.equals(excluded)).toList();
   }
 
-  private static boolean hasRunningMajority(List<NodeRecord> records) {
-    return records.stream()
-            .filter(node -> node.info().role() == NodeRole.SERVER && !node.isLeaving())
-            .mapToInt(node -> node.info().isRunning() ? 1 : -1)
-            .sum()
-        > 0;
+  private boolean hasRunningMajority(List<NodeRecord> records) {
+    List<NodeInfo> servers = listServersOf(records);
+    MachineQuota quota = quotaFunction.apply(servers);
+    return 2 * quota.selectServers(servers.stream().filter(NodeInfo::isRunning).toList()).size()
+        > quota.selectServers(servers).size();
   }
 
   private static long getRemovalToken(NodeInfo node) {

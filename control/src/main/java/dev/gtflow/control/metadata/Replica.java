@@ -2,6 +2,7 @@ package dev.gtflow.control.metadata;
 
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.MachineQuota;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskAssignment;
@@ -45,6 +46,7 @@ public final class Replica implements ClusterView {
   private @Nullable List<NodeInfo> cachedNodes;
   private @Nullable List<NodeInfo> cachedServers;
   private @Nullable NavigableMap<String, NodeInfo> cachedServersByMachine;
+  private @Nullable MachineQuota cachedMachineQuota;
   private @Nullable List<TaskAssignment> cachedLocalAssignments;
 
   public Replica(EventLoop loop, String localNodeId, long localStartId) {
@@ -145,6 +147,7 @@ public final class Replica implements ClusterView {
     cachedNodes = null;
     cachedServers = null;
     cachedServersByMachine = null;
+    cachedMachineQuota = null;
     cachedLocalAssignments = null;
     notifyListeners();
   }
@@ -256,6 +259,14 @@ public final class Replica implements ClusterView {
   @Override
   public StripeGroups getStripeGroups() {
     return metadata.getStripeGroups();
+  }
+
+  @Override
+  public MachineQuota getMachineQuota() {
+    if (cachedMachineQuota == null) {
+      cachedMachineQuota = metadata.computeMachineQuota(getServers());
+    }
+    return cachedMachineQuota;
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The leader's role in one term: it replicates and commits entries, and changes the membership.
@@ -44,6 +45,7 @@ final class Leader implements Role {
   private final Map<Voter, MemberProgress> progressByMember = new HashMap<>();
   private final NavigableMap<Long, CompletableFuture<Void>> pendingCommits = new TreeMap<>();
   private List<Voter> targetVoters = List.of();
+  private List<Voter> permanentLearners = List.of();
   private boolean hasResigned;
 
   Leader(
@@ -91,8 +93,14 @@ final class Leader implements Role {
 
   /** Sets the voters to change to. New ones are learners until they have caught up. */
   void setTargetVoters(List<Voter> voters) {
-    if (!voters.equals(targetVoters)) {
+    setTargetMembers(voters, List.of());
+  }
+
+  /** Like {@link #setTargetVoters}, and also replicates the log to {@code learners}. */
+  void setTargetMembers(List<Voter> voters, List<Voter> learners) {
+    if (!voters.equals(targetVoters) || !learners.equals(permanentLearners)) {
       targetVoters = voters;
+      permanentLearners = learners;
       updateMembers();
       broadcastEntries(log.getLastIndex() + 1);
       changeMembership();
@@ -271,7 +279,9 @@ final class Leader implements Role {
   }
 
   private void updateMembers() {
-    broadcaster.setMembers(log.getMembership(), targetVoters);
+    broadcaster.setMembers(
+        log.getMembership(),
+        Stream.concat(targetVoters.stream(), permanentLearners.stream()).toList());
     progressByMember.keySet().removeIf(member -> !broadcaster.isMember(member));
   }
 

@@ -127,10 +127,11 @@ public final class RaftGroup {
 
   /**
    * On the leader, changes the voters to {@code voters}. Each new one is admitted when it has
-   * caught up. A leader that is not among them transfers its leadership afterwards.
+   * caught up. A leader that is not among them transfers its leadership afterwards. {@code
+   * learners} receive the log, but get no vote.
    */
-  public void setTargetVoters(List<Voter> voters) {
-    getLeaderRole().setTargetVoters(voters);
+  public void setTargetMembers(List<Voter> voters, List<Voter> learners) {
+    getLeaderRole().setTargetMembers(voters, learners);
   }
 
   /** On the leader, asks {@code successor} to take over, which it does if it has the whole log. */

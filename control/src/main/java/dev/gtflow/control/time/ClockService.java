@@ -21,6 +21,7 @@ import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.Since;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -139,8 +140,9 @@ public final class ClockService {
     String leader = leaderId.get().orElse("");
     Map<String, Long> offsets = collectWallOffsets();
     if (leader.equals(cluster.getLocalNodeId())) {
-      MajorityRange.findRange(offsets.values(), cluster.getServers().size())
-          .ifPresentOrElse(range -> decideTime(range, offsets), authority::clearDisagreement);
+      List<Long> votes = selectOffsetsInQuota(offsets);
+      MajorityRange.findRange(votes, cluster.countServersInQuota())
+          .ifPresentOrElse(range -> decideTime(range, votes), authority::clearDisagreement);
       schedulePoll(false);
       return;
     }
@@ -167,10 +169,19 @@ public final class ClockService {
         () -> pollTime(hasParentFailed));
   }
 
-  private void decideTime(MajorityRange range, Map<String, Long> offsets) {
+  /** The servers of one machine share its clock. */
+  private List<Long> selectOffsetsInQuota(Map<String, Long> offsets) {
+    List<NodeInfo> reporters =
+        cluster.getServers().stream().filter(server -> offsets.containsKey(server.id())).toList();
+    return cluster.getMachineQuota().selectServers(reporters).stream()
+        .map(server -> offsets.get(server.id()))
+        .toList();
+  }
+
+  private void decideTime(MajorityRange range, List<Long> offsets) {
     if (timeKnown.isDone()) {
       authority.correctTime(range);
-    } else if (authority.establishTime(range, offsets.values())) {
+    } else if (authority.establishTime(range, offsets)) {
       publishTime();
     }
   }

@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.NodeRole;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,7 @@ class StripeGroupPlannerTest {
   @ValueSource(ints = {1, 2, 3, 4, 6, 9, 65, 100, 1000})
   void groupsAreEqualCoverAllServersAndAreStable(int serverCount) {
     List<NodeInfo> servers = createServers(serverCount, 3);
-    StripeGroups groups = StripeGroupPlanner.planGroups(StripeGroups.EMPTY, servers, 1);
+    StripeGroups groups = planGroups(StripeGroups.EMPTY, servers, 1);
 
     assertThat(groups.groups())
         .allSatisfy(
@@ -30,15 +31,14 @@ class StripeGroupPlannerTest {
                     .hasSize(groups.computeWidth(serverCount))
                     .doesNotHaveDuplicates());
     assertThat(groups.groups().stream().flatMap(List::stream).distinct()).hasSize(serverCount);
-    assertThat(StripeGroupPlanner.planGroups(groups, servers, 2)).isEqualTo(groups);
+    assertThat(planGroups(groups, servers, 2)).isEqualTo(groups);
   }
 
   @Test
   void everyGroupSurvivesTheLossOf450AdjacentIdentifiers() {
     for (int seed = 0; seed < 10; seed++) {
       for (List<String> group :
-          StripeGroupPlanner.planGroups(StripeGroups.EMPTY, createServers(1000, 1), seed)
-              .groups()) {
+          planGroups(StripeGroups.EMPTY, createServers(1000, 1), seed).groups()) {
         for (int firstIndex = 0; firstIndex <= 550; firstIndex += 10) {
           assertThat(countMembers(group, firstIndex, firstIndex + 450)).isLessThanOrEqualTo(44);
         }
@@ -51,7 +51,7 @@ class StripeGroupPlannerTest {
     List<NodeInfo> servers = createServers(1000, 1);
     StripeGroups groups = StripeGroups.EMPTY;
     for (int serverCount = 5; serverCount <= 1000; serverCount += 5) {
-      groups = StripeGroupPlanner.planGroups(groups, servers.subList(0, serverCount), serverCount);
+      groups = planGroups(groups, servers.subList(0, serverCount), serverCount);
     }
 
     for (List<String> group : groups.groups()) {
@@ -63,11 +63,9 @@ class StripeGroupPlannerTest {
 
   @Test
   void balancesZonesThatBecomeKnownAfterTheGroupsWereDrawn() {
-    StripeGroups initial =
-        StripeGroupPlanner.planGroups(StripeGroups.EMPTY, createServers(999, 1), 1);
+    StripeGroups initial = planGroups(StripeGroups.EMPTY, createServers(999, 1), 1);
 
-    for (List<String> group :
-        StripeGroupPlanner.planGroups(initial, createServers(999, 3), 2).groups()) {
+    for (List<String> group : planGroups(initial, createServers(999, 3), 2).groups()) {
       for (int zone = 0; zone < 3; zone++) {
         assertThat(countMembers(group, 333 * zone, 333 * zone + 333)).isBetween(20L, 22L);
       }
@@ -77,9 +75,8 @@ class StripeGroupPlannerTest {
   @ParameterizedTest
   @ValueSource(ints = {999, 1001})
   void membershipChangeReplacesOneMemberOfAtMostTwoGroups(int newServerCount) {
-    StripeGroups before =
-        StripeGroupPlanner.planGroups(StripeGroups.EMPTY, createServers(1000, 1), 1);
-    StripeGroups after = StripeGroupPlanner.planGroups(before, createServers(newServerCount, 1), 2);
+    StripeGroups before = planGroups(StripeGroups.EMPTY, createServers(1000, 1), 1);
+    StripeGroups after = planGroups(before, createServers(newServerCount, 1), 2);
 
     assertThat(
             IntStream.range(0, 16)
@@ -95,12 +92,10 @@ class StripeGroupPlannerTest {
   void toleranceFallsOnlyWhenEveryServerHasTheLowerSetting() {
     List<NodeInfo> servers = new ArrayList<>(createServers(5, 1));
     for (int index = 0; index < 5; index++) {
-      assertThat(StripeGroupPlanner.planGroups(StripeGroups.EMPTY, servers, 1).computeTolerance(5))
-          .isEqualTo(2);
+      assertThat(planGroups(StripeGroups.EMPTY, servers, 1).computeTolerance(5)).isEqualTo(2);
       servers.set(index, servers.get(index).withProfile(new NodeProfile("", 1, 0)));
     }
-    assertThat(StripeGroupPlanner.planGroups(StripeGroups.EMPTY, servers, 1).computeTolerance(5))
-        .isEqualTo(1);
+    assertThat(planGroups(StripeGroups.EMPTY, servers, 1).computeTolerance(5)).isEqualTo(1);
   }
 
   /** The members of a group hold all shards of its segments. */
@@ -112,13 +107,16 @@ class StripeGroupPlannerTest {
     List<NodeInfo> servers = createServers(1000, 1);
     int minorityCount = (servers.size() - 1) / 2;
 
-    for (List<String> group :
-        StripeGroupPlanner.planGroups(StripeGroups.EMPTY, servers, 1).groups()) {
+    for (List<String> group : planGroups(StripeGroups.EMPTY, servers, 1).groups()) {
       // The worst minority includes as many members of this group as possible.
       assertThat(group.stream().skip(minorityCount))
           .as("surviving members of a stripe group")
           .isNotEmpty();
     }
+  }
+
+  private static StripeGroups planGroups(StripeGroups current, List<NodeInfo> servers, long seed) {
+    return StripeGroupPlanner.planGroups(current, servers, FormatLevel.CURRENT, seed);
   }
 
   private static long countMembers(List<String> group, int firstIndex, int endIndex) {

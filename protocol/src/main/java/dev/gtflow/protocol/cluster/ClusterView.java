@@ -68,6 +68,15 @@ public interface ClusterView {
     return StripeGroups.EMPTY;
   }
 
+  default MachineQuota getMachineQuota() {
+    return MachineQuota.UNLIMITED;
+  }
+
+  /** Returns how many servers count in a majority, and in the tolerance of new segments. */
+  default int countServersInQuota() {
+    return getMachineQuota().selectServers(getServers()).size();
+  }
+
   Collection<JobInfo> getJobs();
 
   Optional<JobInfo> findJob(long jobId);

@@ -43,8 +43,10 @@ public final class NodeDrain {
   }
 
   private static CompletableFuture<Void> requireOtherLeader(AdminContext context, String nodeId) {
+    List<String> nonVoterIds = context.control().getVoters().nonVoterIds();
     boolean hasSuccessor =
         context.getCluster().getServers().stream()
+            .filter(server -> !nonVoterIds.contains(server.id()))
             .anyMatch(server -> server.state() == NodeState.UP && !server.id().equals(nodeId));
     // A restart ends the drain, and the node may then lead again.
     boolean isDraining =

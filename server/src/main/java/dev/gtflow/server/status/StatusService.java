@@ -11,11 +11,13 @@ import dev.gtflow.protocol.admin.GetStatus;
 import dev.gtflow.protocol.admin.JobSummary;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.MachineQuota;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.ServerAddress;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
 import dev.gtflow.storage.node.Storage;
@@ -215,6 +217,10 @@ public final class StatusService {
   }
 
   private Optional<String> findSharedMachine() {
+    if (services.cluster().getFeatureLevel() >= FormatLevel.V3
+        && MachineQuota.countMinorityMachines(services.cluster().getServers()) > 0) {
+      return Optional.empty();
+    }
     Set<String> machines = new HashSet<>();
     return services.cluster().getServers().stream()
         .filter(NodeInfo::isRunning)

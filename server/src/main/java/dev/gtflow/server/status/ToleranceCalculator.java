@@ -2,10 +2,10 @@ package dev.gtflow.server.status;
 
 import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.admin.ClusterStatus.FaultTolerance;
+import dev.gtflow.protocol.cluster.MachineQuota;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.storage.Tolerance;
 import dev.gtflow.storage.node.Storage;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,9 +34,21 @@ final class ToleranceCalculator {
             .filter(isResponsive)
             .toList();
     Set<String> healthyIds = healthyServers.stream().map(NodeInfo::id).collect(Collectors.toSet());
-    Tolerance logs = storage.getTolerance(nodeId -> !healthyIds.contains(nodeId));
+    Predicate<String> isFailed = nodeId -> !healthyIds.contains(nodeId);
+    Tolerance logs = storage.getTolerance(isFailed);
     int spareVoterCount = control.getVoters().countSpareVoters(healthyServers);
     int present = control.isConnected() ? Math.min(logs.present(), spareVoterCount) : 0;
+    int machineTolerance =
+        Math.max(
+            0,
+            Math.min(present, countToleratedMachines(healthyServers, isFailed, spareVoterCount)));
+    int configured = logs.configured();
+    int minorityCount = MachineQuota.countMinorityMachines(control.getClusterView().getServers());
+    // On one or two machines, the warnings count processes.
+    if (minorityCount > 0) {
+      configured = Math.min(configured, minorityCount);
+      present = machineTolerance;
+    }
     if (!control.isConnected()) {
       warnings.accept(
           "no controller is reachable, so this status may be stale: a majority of machines is down or cut off");
@@ -49,42 +61,33 @@ final class ToleranceCalculator {
     } else if (logs.configured() == 0) {
       warnings.accept(
           "fault tolerance is 0: one failed machine stops the cluster and may lose data");
-    } else if (present < logs.configured()) {
+    } else if (present < configured) {
       warnings.accept(
           "fault tolerance is %d instead of %d until all machines are up and repair is complete"
-              .formatted(present, logs.configured()));
+              .formatted(present, configured));
     }
     StateCapacity capacity = new StateCapacity(control.getClusterView());
-    int machineTolerance = countToleratedMachines(healthyServers, present);
     int stateTolerance = capacity.countToleratedFailures(machineTolerance);
     if (stateTolerance < machineTolerance) {
       warnings.accept(
           "fault tolerance is %d instead of %d, because the other nodes could not hold or restore the keyed state; add nodes or raise the heap size"
-              .formatted(stateTolerance, logs.configured()));
+              .formatted(stateTolerance, configured));
     }
     capacity.listWarnings().forEach(warnings);
-    return new FaultTolerance(logs.configured(), stateTolerance);
+    return new FaultTolerance(configured, stateTolerance);
   }
 
-  /**
-   * Returns how many machines, whichever they are, run at most {@code spareServerCount} servers.
-   */
-  private static int countToleratedMachines(List<NodeInfo> servers, int spareServerCount) {
-    List<Long> serverCounts =
-        servers.stream()
-            .collect(Collectors.groupingBy(NodeInfo::machine, Collectors.counting()))
-            .values()
-            .stream()
-            .sorted(Comparator.reverseOrder())
-            .toList();
-    int machineCount = 0;
-    long failedServerCount = 0;
-    for (long serverCount : serverCounts) {
-      failedServerCount += serverCount;
-      if (failedServerCount <= spareServerCount) {
-        machineCount++;
-      }
+  /** Returns the bound on failed machines that results from those with several servers. */
+  private int countToleratedMachines(
+      List<NodeInfo> servers, Predicate<String> isFailed, int spareVoterCount) {
+    if (servers.stream().map(NodeInfo::machine).distinct().count() == servers.size()) {
+      return Integer.MAX_VALUE;
     }
-    return machineCount;
+    List<String> nonVoterIds = control.getVoters().nonVoterIds();
+    List<NodeInfo> voters =
+        servers.stream().filter(server -> !nonVoterIds.contains(server.id())).toList();
+    return Math.min(
+        MachineQuota.countMachinesWithin(voters, spareVoterCount),
+        storage.getLogService().countToleratedMachines(isFailed).orElse(Integer.MAX_VALUE));
   }
 }

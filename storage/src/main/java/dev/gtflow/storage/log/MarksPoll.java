@@ -1,11 +1,11 @@
 package dev.gtflow.storage.log;
 
-import java.util.BitSet;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.storage.journal.LogMarks;
 import dev.gtflow.storage.shard.ShardMessages.MarksReply;
 import dev.gtflow.storage.shard.ShardMessages.UpdateMarks;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;

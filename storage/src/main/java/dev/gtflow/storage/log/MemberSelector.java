@@ -3,6 +3,7 @@ package dev.gtflow.storage.log;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.MachineQuota;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
@@ -44,6 +45,7 @@ final class MemberSelector {
   private final Map<String, Exclusion> exclusions = new HashMap<>();
   private List<NodeInfo> servers = List.of();
   private Set<Member> currentMembers = new HashSet<>();
+  private int quotaServerCount;
   private long lastExclusionEndNanos;
   // Starts high, because a JVM's first commits are slow.
   private long meanCommitNanos = TimeUnit.MILLISECONDS.toNanos(200);
@@ -58,6 +60,7 @@ final class MemberSelector {
   /** Adopts the view's present list of servers. */
   void refreshServers() {
     servers = view.getServers();
+    quotaServerCount = view.countServersInQuota();
     currentMembers = servers.stream().map(MemberSelector::toMember).collect(Collectors.toSet());
     exclusions
         .values()
@@ -65,7 +68,7 @@ final class MemberSelector {
   }
 
   int getTolerance() {
-    return view.getStripeGroups().computeTolerance(servers.size());
+    return view.getStripeGroups().computeTolerance(quotaServerCount);
   }
 
   /** Returns whether the member's server was removed or has a new incarnation. */
@@ -92,6 +95,26 @@ final class MemberSelector {
             .filter(member -> !isAvailable(member) || isFailed.test(member.nodeId()))
             .count();
     return segment.writeQuorum() - segment.dataShardCount() - (int) unavailableCount;
+  }
+
+  /** Returns how many more machines, whichever they are, the segment may lose. */
+  int countToleratedMachines(Segment segment, Predicate<String> isFailed) {
+    return MachineQuota.countMachinesWithin(
+        listServers(segment, member -> isAvailable(member) && !isFailed.test(member.nodeId())),
+        computePresentTolerance(segment, isFailed));
+  }
+
+  /** Returns whether one machine has more members of {@code segment} than its quota allows. */
+  boolean exceedsMachineQuota(Segment segment) {
+    List<NodeInfo> members = listServers(segment, member -> !isLost(member));
+    return view.getMachineQuota().selectServers(members).size() < members.size();
+  }
+
+  private List<NodeInfo> listServers(Segment segment, Predicate<Member> isIncluded) {
+    return segment.members().stream()
+        .filter(isIncluded)
+        .flatMap(member -> view.findNode(member.nodeId()).stream())
+        .toList();
   }
 
   /** Avoids a slow or full server for a period that doubles when the problem recurs. */
@@ -145,14 +168,17 @@ final class MemberSelector {
   /** A degraded group borrows from the next, so that the number of member sets stays small. */
   private List<Member> selectMembersFrom(int groupIndex) {
     int tolerance = getTolerance();
-    int width = view.getStripeGroups().computeWidth(servers.size());
+    int width = view.getStripeGroups().computeWidth(quotaServerCount);
+    Predicate<String> quota = view.getMachineQuota().createMachineFilter();
     List<Member> members = new ArrayList<>();
     List<Member> excluded = new ArrayList<>();
     for (Iterator<Member> candidates = streamCandidates(groupIndex).iterator();
         members.size() < width && candidates.hasNext(); ) {
       Member member = candidates.next();
       if (isPreferred(member)) {
-        members.add(member);
+        if (quota.test(findMachine(member.nodeId()))) {
+          members.add(member);
+        }
       } else if (isAvailable(member)) {
         excluded.add(member);
       }
@@ -167,7 +193,8 @@ final class MemberSelector {
               && !hasFault(member)
               && !isFull(member)
               && isSending(member);
-      if (members.size() <= tolerance || avoidsWholeCopies) {
+      if ((members.size() <= tolerance || avoidsWholeCopies)
+          && quota.test(findMachine(member.nodeId()))) {
         members.add(member);
       }
     }

@@ -1,11 +1,11 @@
 package dev.gtflow.storage.log;
 
-import java.util.function.IntPredicate;
-import java.util.BitSet;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -39,7 +39,8 @@ record QuorumDelay(
   }
 
   String describeCause() {
-    List<Member> fullMembers = listMembers(index -> fullMask.get(index) && !confirmedMask.get(index));
+    List<Member> fullMembers =
+        listMembers(index -> fullMask.get(index) && !confirmedMask.get(index));
     return "log needs %d of %d members, and %d have confirmed; %s"
         .formatted(
             segment.writeQuorum(),

@@ -28,10 +28,12 @@ final class RepairPolicy {
     view = context.view();
     selector = context.selector();
     tolerance = selector.getTolerance();
-    List<NodeInfo> servers = view.getServers();
-    long healthyCount =
-        servers.stream().filter(server -> !context.failures().isSuspected(server.id())).count();
-    attainableTolerance = (int) Math.min(tolerance, healthyCount - (servers.size() / 2 + 1));
+    List<NodeInfo> healthyServers =
+        view.getServers().stream()
+            .filter(server -> !context.failures().isSuspected(server.id()))
+            .toList();
+    int healthyCount = view.getMachineQuota().selectServers(healthyServers).size();
+    attainableTolerance = Math.min(tolerance, healthyCount - (view.countServersInQuota() / 2 + 1));
   }
 
   /** Returns whether the segment differs from what healthy servers would store. */
@@ -50,6 +52,7 @@ final class RepairPolicy {
     return !candidates.isEmpty()
         && (segment.members().stream().anyMatch(selector::isLost)
             || segment.members().size() - segment.dataShardCount() < tolerance
+            || selector.exceedsMachineQuota(segment)
             || (isOverdue
                 && (isBelowAttainableTolerance(segment, holderCount)
                     || isWasteful(segment, candidates)

@@ -1,6 +1,5 @@
 package dev.gtflow.storage.log;
 
-import java.util.BitSet;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.env.Cancellable;
@@ -13,6 +12,7 @@ import dev.gtflow.storage.shard.ShardMessages.AppendResult;
 import dev.gtflow.storage.shard.ShardMessages.AppendShard;
 import dev.gtflow.storage.shard.ShardMessages.AppendStatus;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
@@ -211,7 +211,8 @@ final class SegmentWriter {
       Member member = segment.members().get(index);
       boolean isRetransmission = entry.retransmissionMask.get(index);
       if (entry.confirmedMask.get(index)
-          || (!isRetransmission && (entry.sentMask.get(index) || context.failures().isSuspected(member.nodeId())))) {
+          || (!isRetransmission
+              && (entry.sentMask.get(index) || context.failures().isSuspected(member.nodeId())))) {
         continue;
       }
       long maxQueuedBytes =

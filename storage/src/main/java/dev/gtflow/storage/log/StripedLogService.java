@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -89,7 +90,7 @@ public final class StripedLogService implements LogService {
 
   @Override
   public int getMaxStripeWidth() {
-    return context.view().getStripeGroups().computeWidth(context.view().getServers().size());
+    return context.view().getStripeGroups().computeWidth(context.view().countServersInQuota());
   }
 
   @Override
@@ -112,6 +113,15 @@ public final class StripedLogService implements LogService {
       }
     }
     return new Tolerance(configured, present, degradedCount);
+  }
+
+  /** Returns how many machines every segment may lose in addition; empty without segments. */
+  public OptionalInt countToleratedMachines(Predicate<String> isFailed) {
+    context.selector().refreshServers();
+    return context.catalog().getSegmentLists().values().stream()
+        .flatMap(segmentList -> segmentList.segments().stream())
+        .mapToInt(segment -> context.selector().countToleratedMachines(segment, isFailed))
+        .min();
   }
 
   private Optional<StripedLog> findLog(LogId id) {

@@ -115,7 +115,7 @@ public final class Storage {
    * tolerance until this one is filled.
    */
   public boolean isAwaitingRepair() {
-    int tolerance = view.getStripeGroups().computeTolerance(view.getServers().size());
+    int tolerance = view.getStripeGroups().computeTolerance(view.countServersInQuota());
     return catalog.getSegmentLists().values().stream()
         .flatMap(segmentList -> segmentList.segments().stream())
         .filter(
