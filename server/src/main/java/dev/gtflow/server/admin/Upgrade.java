@@ -120,16 +120,25 @@ final class Upgrade {
             .thenRun(() -> {});
   }
 
+  /** Commits even equal settings, which cancels an earlier upgrade that has not yet begun. */
   private CompletableFuture<JobInfo> storeRetention() {
     JobInfo job = context.getJob(request.job());
-    if (JobDefinitions.decodeDefinition(job).retentionMillis().equals(retentionMillis)) {
+    if (hasBegun(job)) {
       return CompletableFuture.completedFuture(job);
     }
     requireUnchanged(job);
-    Bytes definition = context.encodeDefinition(oldDefinition.withRetention(retentionMillis));
+    JobDefinition definition =
+        oldDefinition
+            .withRetention(retentionMillis)
+            .finishReconfiguration(request.operationId(), "", Optional.empty());
     return context
         .getJobCatalog()
-        .updateJob(job.withContent(job.state(), job.groups(), definition), false);
+        .updateJob(
+            job.withContent(
+                job.state(),
+                ReconfigurationSteps.listUsedGroups(job, definition),
+                context.encodeDefinition(definition)),
+            false);
   }
 
   private CompletableFuture<Void> changeCode(Bytes jar, boolean isOldJar) {
@@ -314,7 +323,11 @@ final class Upgrade {
   private CompletableFuture<Void> awaitOutcome() {
     return context
         .retryConflicts(isActive, () -> CompletableFuture.completedFuture(requireSuccess()))
-        .thenCompose(job -> context.waitUntilStarted(job.id(), isActive));
+        .thenCompose(
+            job ->
+                isCommitted(job)
+                    ? context.waitUntilStarted(job.id(), isActive)
+                    : CompletableFuture.completedFuture(null));
   }
 
   private JobInfo requireSuccess() {

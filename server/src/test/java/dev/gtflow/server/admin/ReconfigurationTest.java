@@ -168,6 +168,40 @@ class ReconfigurationTest {
   }
 
   @Test
+  void upgradeToTheDeployedSettingsCancelsAnUpgradeThatIsBeingChecked() {
+    deployAndSend(Map.of("version", "1"));
+    CompletableFuture<Void> upgrade =
+        cluster.upgradeJob(Map.of("version", "2", "defineMillis", "900"));
+    cluster.simulator.runFor(Duration.ofMillis(300));
+
+    upgradeToVersion1();
+
+    assertThatThrownBy(() -> cluster.awaitResult(upgrade)).hasMessageContaining("another request");
+    sendLines(LINE_COUNT);
+    assertThat(readCharges(2 * LINE_COUNT)).allMatch(charge -> charge.billVersion() == 1);
+  }
+
+  @Test
+  void upgradeToTheDeployedSettingsIsRefusedDuringAnotherChange() {
+    deployAndSend(Map.of("version", "1"));
+    CompletableFuture<Void> upgrade =
+        cluster.upgradeJob(Map.of("version", "2", "defineMillis", "900"));
+    assertThat(
+            cluster.simulator.runUntil(
+                () -> cluster.getJobState().isReconfiguring(), AdminCluster.TIMEOUT))
+        .isTrue();
+
+    assertThatThrownBy(this::upgradeToVersion1).hasMessageContaining("another request is changing");
+
+    cluster.awaitResult(upgrade);
+  }
+
+  private void upgradeToVersion1() {
+    cluster.awaitResult(
+        cluster.admin.upgradeJob(JOB, new UpgradeOptions(Map.of("version", "1"), Map.of(), false)));
+  }
+
+  @Test
   void shorterRetentionNeedsConsentAndRestartsNoTask() {
     deployAndSend(Map.of());
     readCharges(LINE_COUNT);
