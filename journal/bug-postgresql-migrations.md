@@ -14,7 +14,7 @@ they need the comment first.
 
 **Regression: reused names.** A model reviewer found that renaming `net` to `base` and `gross` to `net` swapped two columns, because the
 renames of all migrations were merged. Names are now traced one migration at a time. The connector stops if a renamed field has a former
-column and would use one named like another field. Fields that only exchange names are still matched by name. `TableMigrationTest` shows it.
+column and would use one named like another field. `TableMigrationTest` shows it.
 
 **Regression: views.** The same reviewer found that a view on a widened column stopped the connector, because a refused `ALTER TABLE` was
 fatal. It is now reported and the column is kept. Each column is altered separately, at the cost of one table rewrite for each widened

@@ -37,7 +37,7 @@ public abstract class SinkCommand extends ConnectorCommand {
   /** The fraction of the maximum size that a transaction may have. */
   private volatile double sizeFactor = 1;
 
-  private volatile @Nullable Schema lastSchema;
+  private volatile @Nullable SchemaVersion lastSchema;
 
   /** Where reading began, unless that was saved; a retry must not begin at a later record. */
   private volatile @Nullable Cursor initialCursor;
@@ -53,12 +53,15 @@ public abstract class SinkCommand extends ConnectorCommand {
       paramLabel = "NAME:ID",
       description =
           "Continues a position that was saved for this other table or topic, whose records are not copied again.")
-  private @Nullable String previousTarget;
+  protected @Nullable String previousTarget;
 
   /** Encoded records and the cursor after them. */
   public interface Transaction {
     void commit();
   }
+
+  /** An exchange of field names can leave {@code schema} unchanged. */
+  private record SchemaVersion(Schema schema, int migrationCount) {}
 
   /** A transaction, and the offsets that are saved once it has committed; none without a cursor. */
   private record PendingCommit(Transaction transaction, Map<TaskId, Long> offsets) {}
@@ -203,8 +206,8 @@ public abstract class SinkCommand extends ConnectorCommand {
       if (batch.isEmpty()) {
         break;
       }
-      Schema previousSchema = lastSchema;
-      lastSchema = batch.get().schema();
+      SchemaVersion previousSchema = lastSchema;
+      lastSchema = new SchemaVersion(batch.get().schema(), batch.get().history().steps().size());
       if (previousSchema != null && !previousSchema.equals(lastSchema)) {
         // Starting again derives the target's mapping from the new schema.
         throw Retries.createUnavailable(

@@ -128,17 +128,23 @@ final class CursorRow {
   }
 
   Optional<SinkPosition> findSavedPosition() {
-    return savedText.map(SinkPosition::decode);
+    return savedText.map(
+        text -> new SinkPosition(SinkPosition.decode(text).cursor(), getSavedTarget()));
   }
 
   /** Returns the table that has the copied records; empty if there are none, or it is unknown. */
   String getSavedTarget() {
-    return findSavedPosition().map(SinkPosition::target).orElse("");
+    return decodeSavedTarget().table();
+  }
+
+  TableTarget decodeSavedTarget() {
+    return TableTarget.decode(
+        savedText.map(SinkPosition::decode).map(SinkPosition::target).orElse(""));
   }
 
   /** Saves a cursor that has passed no further record, for which the table need not exist. */
   void commitCursor(Database database, Cursor cursor) {
-    String position = new SinkPosition(cursor, getSavedTarget()).encode();
+    String position = new SinkPosition(cursor, decodeSavedTarget().encode()).encode();
     String sql =
         "UPDATE gtflow_cursors SET cursor = ? WHERE %s RETURNING %s"
             .formatted(UNCHANGED_CONDITION, SYNCHRONOUS_COMMIT);
@@ -176,7 +182,7 @@ final class CursorRow {
                 TableMapping.UNLOGGED_QUERY,
                 insert.sql(),
                 SYNCHRONOUS_COMMIT);
-    String position = new SinkPosition(cursor, insert.target()).encode();
+    String position = new SinkPosition(cursor, insert.target().encode()).encode();
     String table = insert.table();
     Object[] parameters =
         Stream.<Object>concat(
@@ -186,7 +192,7 @@ final class CursorRow {
                     epoch,
                     savedText.orElse(""),
                     table,
-                    insert.target(),
+                    insert.target().table(),
                     table,
                     insert.columnDigest(),
                     table),
@@ -214,7 +220,7 @@ final class CursorRow {
 
   private ConnectorException explainRefusal(Database database, TableMapping.Insert insert)
       throws SQLException {
-    if (!TableMapping.identifyTarget(database, insert.table()).equals(insert.target())) {
+    if (!TableMapping.identifyTarget(database, insert.table()).equals(insert.target().table())) {
       return ConnectorException.createReplacedError("table " + insert.table());
     }
     if (!database

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +35,36 @@ record FieldHistory(List<String> names, Set<String> otherNames) {
       }
     }
     return new FieldHistory(names, otherNames);
+  }
+
+  /**
+   * Returns the number of the last migration since which fields have exchanged their names, or 0.
+   * Such fields match a table's columns whether or not those were renamed too.
+   */
+  static int findLastExchange(List<Schema.Field> fields, SchemaHistory history) {
+    Set<String> currentNames = fields.stream().map(Schema.Field::name).collect(Collectors.toSet());
+    List<List<String>> traces =
+        currentNames.stream().map(name -> traceField(name, history).names()).toList();
+    for (int age = 1; age <= history.steps().size(); age++) {
+      Map<String, String> newNames = new HashMap<>();
+      for (List<String> names : traces) {
+        if (age < names.size() && !containsName(Set.of(names.get(0)), names.get(age))) {
+          newNames.put(names.get(age), names.get(0));
+        }
+      }
+      if (newNames.entrySet().stream()
+          .anyMatch(
+              rename ->
+                  containsName(currentNames, rename.getKey())
+                      && containsName(newNames.keySet(), rename.getValue()))) {
+        return history.steps().size() - age + 1;
+      }
+    }
+    return 0;
+  }
+
+  private static boolean containsName(Set<String> names, String name) {
+    return !TableMapping.findColumns(names, name).isEmpty();
   }
 
   /** Maps each field's name after {@code step} to its name before it. */

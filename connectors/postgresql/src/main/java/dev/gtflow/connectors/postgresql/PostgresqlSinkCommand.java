@@ -94,7 +94,13 @@ public final class PostgresqlSinkCommand extends SinkCommand {
       }
       Optional<SinkPosition> start = row.findSavedPosition();
       TableWriter writer =
-          new TableWriter(database, row, tableName, keyFields, listAllowedChanges());
+          new TableWriter(
+              database,
+              row,
+              tableName,
+              keyFields,
+              listAllowedChanges(),
+              Optional.ofNullable(previousTarget));
       String target = TableMapping.identifyTarget(database, tableName);
       copyTransactions(
           client,
@@ -105,7 +111,7 @@ public final class PostgresqlSinkCommand extends SinkCommand {
               return () -> row.commitCursor(database, cursor);
             }
             // The writer maps the table at the first record, and it may be replaced until then.
-            String mappedTarget = writer.getInsert(batches.get(0)).target();
+            String mappedTarget = writer.getInsert(batches.get(0)).target().table();
             start.ifPresent(saved -> checkPosition(saved, mappedTarget));
             return writer.prepareTransaction(batches, cursor);
           });

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -66,7 +67,7 @@ final class TableMapping {
    */
   record Insert(
       String table,
-      String target,
+      TableTarget target,
       String columnDigest,
       String sql,
       List<ColumnArray.Column> columns) {}
@@ -86,6 +87,7 @@ final class TableMapping {
    *
    * @param history the migrations that led to {@code fields}
    * @param savedTarget the table that has this connector's earlier records
+   * @param previousTarget the value of --continue-from
    */
   static Insert prepareInsert(
       Database database,
@@ -93,7 +95,8 @@ final class TableMapping {
       List<Schema.Field> fields,
       SchemaHistory history,
       List<String> keyFields,
-      String savedTarget,
+      TableTarget savedTarget,
+      Optional<String> previousTarget,
       boolean allowsRounding)
       throws SQLException {
     UpsertKey key = UpsertKey.findFields(fields, keyFields);
@@ -101,9 +104,12 @@ final class TableMapping {
     if (listColumns(database, table).isEmpty()) {
       createTable(database, table, fields, key);
     }
-    String target = identifyTarget(database, table);
+    TableTarget target =
+        new TableTarget(
+            identifyTarget(database, table), FieldHistory.findLastExchange(fields, history));
+    target.requireSameNames(savedTarget, previousTarget);
     requireLoggedTable(database, table);
-    if (target.equals(savedTarget)) {
+    if (target.table().equals(savedTarget.table())) {
       ManagedColumns.migrateColumns(
           database,
           table,
@@ -256,7 +262,7 @@ final class TableMapping {
     return columnNames;
   }
 
-  private static List<String> findColumns(Set<String> columns, String field) {
+  static List<String> findColumns(Set<String> columns, String field) {
     return columns.stream()
         .filter(column -> column.replace("_", "").equalsIgnoreCase(field.replace("_", "")))
         .toList();

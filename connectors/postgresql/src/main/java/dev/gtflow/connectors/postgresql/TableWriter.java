@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ final class TableWriter {
   private final String tableName;
   private final List<String> keyFields;
   private final Set<AllowedChange> allowedChanges;
+  private final Optional<String> previousTarget;
   private TableMapping.@Nullable Insert insert;
 
   TableWriter(
@@ -50,12 +52,14 @@ final class TableWriter {
       CursorRow cursorRow,
       String tableName,
       List<String> keyFields,
-      Set<AllowedChange> allowedChanges) {
+      Set<AllowedChange> allowedChanges,
+      Optional<String> previousTarget) {
     this.keyFields = keyFields;
     this.database = database;
     this.cursorRow = cursorRow;
     this.tableName = tableName;
     this.allowedChanges = allowedChanges;
+    this.previousTarget = previousTarget;
   }
 
   /** Encodes {@code batches}. Only the first call uses the connection, to map the table. */
@@ -103,7 +107,8 @@ final class TableWriter {
                 fields,
                 batch.history(),
                 keyFields,
-                cursorRow.getSavedTarget(),
+                cursorRow.decodeSavedTarget(),
+                previousTarget,
                 allowedChanges.contains(AllowedChange.ROUND));
       } catch (SQLException e) {
         throw Database.convertFailure(e);

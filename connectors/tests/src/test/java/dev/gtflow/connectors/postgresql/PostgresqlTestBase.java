@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
@@ -66,7 +67,7 @@ abstract class PostgresqlTestBase {
       throws SQLException {
     Database database = new Database(connection);
     CursorRow row = CursorRow.claimRow(database, table, UUID.randomUUID(), CursorRow.NEW_INSTANCE);
-    return new TableWriter(database, row, table, List.of(keyFields), changes);
+    return new TableWriter(database, row, table, List.of(keyFields), changes, Optional.empty());
   }
 
   static <T> List<SinkBatch> createBatches(Codec<T> codec, List<T> values) {

@@ -22,11 +22,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 
 @EnabledIf(value = "isServerInstalled", disabledReason = "the PostgreSQL server is not installed")
 class TableMigrationTest extends PostgresqlTestBase {
+  private static final SchemaHistory.Step EXCHANGE =
+      new SchemaHistory.Step(
+          Codecs.ofRecord(Price.class).getSchema(),
+          Codecs.ofRecord(Price.class).getSchema(),
+          new MigrationRules(Map.of("Price.net", "gross", "Price.gross", "net"), Map.of()));
+
   record Original(int count, int rate, int discount, int total, int removed) {}
 
   record Renamed(int count, int rate, int discount, int sum, int removed) {}
@@ -146,11 +153,56 @@ class TableMigrationTest extends PostgresqlTestBase {
     assertThat(server.executeStatement("TABLE reused")).containsExactly(List.of("100", "119"));
   }
 
+  @Test
+  void stopsAfterEachExchangeOfNamesUntilItIsConfirmed() throws SQLException {
+    Codec<Price> codec = Codecs.ofRecord(Price.class);
+    writeRecord("exchanged", false, codec, new Price(119, 100));
+    SinkBatch batch = createBatches(codec, List.of(new Price(100, 119))).get(0);
+    String oid = server.executeStatement("SELECT 'exchanged'::regclass::oid").get(0).get(0);
+    Optional<String> confirmation = Optional.of("public.exchanged:" + oid + "@0");
+
+    assertThatThrownBy(() -> writeMigratedBatch("exchanged", batch, EXCHANGE))
+        .hasMessageContaining("--continue-from '" + confirmation.get() + "'");
+    for (String rename : List.of("net TO former_net", "gross TO net", "former_net TO gross")) {
+      server.executeStatement("ALTER TABLE exchanged RENAME " + rename);
+    }
+    writeMigratedBatch("exchanged", confirmation, batch, EXCHANGE);
+    writeMigratedBatch("exchanged", batch, EXCHANGE);
+
+    assertThatThrownBy(
+            () -> writeMigratedBatch("exchanged", confirmation, batch, EXCHANGE, EXCHANGE))
+        .hasMessageContaining("@1'");
+    assertThat(server.executeStatement("SELECT net, gross FROM exchanged"))
+        .hasSize(3)
+        .containsOnly(List.of("100", "119"));
+  }
+
+  @Test
+  void exchangeOfNamesBeforeTheFirstRowNeedsNoConfirmation() throws SQLException {
+    SinkBatch batch =
+        createBatches(Codecs.ofRecord(Price.class), List.of(new Price(100, 119))).get(0);
+
+    writeMigratedBatch("recent", batch, EXCHANGE);
+    writeMigratedBatch("recent", batch, EXCHANGE);
+
+    assertThat(server.executeStatement("SELECT net, gross FROM recent"))
+        .containsExactly(List.of("100", "119"), List.of("100", "119"));
+  }
+
   private void writeMigratedBatch(String table, SinkBatch batch, SchemaHistory.Step... steps)
+      throws SQLException {
+    writeMigratedBatch(table, Optional.empty(), batch, steps);
+  }
+
+  private void writeMigratedBatch(
+      String table, Optional<String> previousTarget, SinkBatch batch, SchemaHistory.Step... steps)
       throws SQLException {
     SchemaHistory history = new SchemaHistory(List.of(steps));
     try (Connection connection = Database.openConnection(server.getUrl(), new Properties())) {
-      openWriter(connection, table, Set.of())
+      Database database = new Database(connection);
+      CursorRow row =
+          CursorRow.claimRow(database, table, UUID.randomUUID(), CursorRow.NEW_INSTANCE);
+      new TableWriter(database, row, table, List.of(), Set.of(), previousTarget)
           .prepareTransaction(
               List.of(new SinkBatch(0, 0, 0, 1, batch.records(), batch.schema(), history, 0)),
               CURSOR)
