@@ -202,6 +202,17 @@ public final class GtflowClient implements AutoCloseable {
                 .exchangeBookmark(producerId, Optional.empty()));
   }
 
+  /** Returns whether {@code token} has records of a source that was removed and added again. */
+  public boolean isTokenOfRemovedSource(String jobName, ResumeToken token) {
+    return callWithRoutes(
+        jobName,
+        routes -> {
+          int firstGroupId = routes.getSource(token.sourceName()).generations().get(0).groupId();
+          return CompletableFuture.completedFuture(
+              token.positions().keySet().stream().anyMatch(task -> task.groupId() < firstGroupId));
+        });
+  }
+
   /** Returns a cursor before every record that was committed at or after {@code time}. */
   public Cursor findCursor(String jobName, String sinkName, Instant time) {
     return callWithRoutes(jobName, routes -> TimeCursors.findCursor(routes, sinkName, time));

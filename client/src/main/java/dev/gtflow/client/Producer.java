@@ -104,6 +104,11 @@ public final class Producer implements AutoCloseable {
     return source.acceptsLines();
   }
 
+  /** Returns whether the source partitions records by a key, rather than by their index. */
+  public boolean hasKey() {
+    return source.keyRule().kind() != SourceKeyRule.Kind.NONE;
+  }
+
   /** Returns the format of a source of JSON or CSV. */
   public Optional<SourceFormat> findFormat() {
     return source.keyRule().format();

@@ -30,6 +30,7 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /**
@@ -81,17 +82,19 @@ final class KafkaInstance {
       TopicDescription topic =
           topics.prepareTopics(options.getTopic(), statePartition.topic(), hasClaimedOwnership);
       if (hasClaimedOwnership) {
-        requireOwnership(
-            readState(options, statePartition, READ_UNCOMMITTED, READ_UNCOMMITTED), connectorName);
+        requireOwnership(readState(options, statePartition, READ_UNCOMMITTED), connectorName);
       } else {
-        stateCheck.accept(
-            topic, readState(options, statePartition, READ_COMMITTED, READ_COMMITTED));
+        stateCheck.accept(topic, readState(options, statePartition, READ_COMMITTED));
       }
       producer = options.createProducer(statePartition.topic());
       producer.initTransactions();
-      // The last stable offset precedes a committed transaction until its marker has been written.
+      // A former leader reports an old end offset, but cannot acknowledge a write.
       Map<String, String> state =
-          readState(options, statePartition, READ_COMMITTED, READ_UNCOMMITTED);
+          readState(
+              options,
+              statePartition,
+              READ_COMMITTED,
+              KafkaSession.commitHeartbeat(producer, statePartition) + 1);
       if (hasClaimedOwnership) {
         // A newer instance may have started since the first check. It reconnects by itself.
         requireOwnership(state, connectorName);
@@ -124,21 +127,34 @@ final class KafkaInstance {
     }
   }
 
-  /** Returns the entries in the order of their last change. */
   private static Map<String, String> readState(
-      KafkaOptions options,
-      TopicPartition partition,
-      IsolationLevel isolation,
-      IsolationLevel endIsolation)
-      throws IOException {
+      KafkaOptions options, TopicPartition partition, IsolationLevel isolation) throws IOException {
     long endOffset =
         Objects.requireNonNull(
-            options.fetchEndOffsets(List.of(partition), endIsolation).get(partition));
+            options.fetchEndOffsets(List.of(partition), isolation).get(partition));
+    return readState(options, partition, isolation, endOffset);
+  }
+
+  /** Returns the entries in the order of their last change. */
+  private static Map<String, String> readState(
+      KafkaOptions options, TopicPartition partition, IsolationLevel isolation, long endOffset)
+      throws IOException {
+    long timeoutNanos = options.getRequestTimeout().toNanos();
     try (KafkaConsumer<String, byte[]> consumer = options.createConsumer(isolation)) {
       consumer.assign(List.of(partition));
       consumer.seekToBeginning(List.of(partition));
       Map<String, String> state = new LinkedHashMap<>();
+      long offset = -1;
+      long progressNanos = 0;
       while (consumer.position(partition) < endOffset) {
+        if (consumer.position(partition) > offset) {
+          offset = consumer.position(partition);
+          progressNanos = System.nanoTime();
+        } else if (System.nanoTime() - progressNanos > timeoutNanos) {
+          throw new TimeoutException(
+              "the broker returns no records of %s from offset %d; it may be a former leader"
+                  .formatted(partition, offset));
+        }
         for (ConsumerRecord<String, byte[]> record : consumer.poll(POLL_TIMEOUT)) {
           state.remove(record.key());
           state.put(record.key(), new String(record.value(), StandardCharsets.UTF_8));

@@ -3,6 +3,7 @@ package dev.gtflow.connectors.kafka;
 import dev.gtflow.connectors.common.ConnectorCommand;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -48,6 +49,12 @@ final class KafkaOptions {
 
   String getBootstrapServers() {
     return bootstrapServers;
+  }
+
+  Duration getRequestTimeout() throws IOException {
+    return Duration.ofMillis(
+        Long.parseLong(
+            mergeProperties(Map.of(), Map.of()).getProperty("request.timeout.ms").strip()));
   }
 
   Admin createAdmin() throws IOException {

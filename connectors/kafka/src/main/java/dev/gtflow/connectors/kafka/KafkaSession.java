@@ -7,10 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -26,6 +29,7 @@ final class KafkaSession {
   private final TopicPartition statePartition;
   private final TopicDescription topic;
   private final Map<String, String> state;
+  private final TopicIdMonitor topicIdMonitor;
   private long lastCommitNanos = System.nanoTime();
 
   KafkaSession(
@@ -39,6 +43,20 @@ final class KafkaSession {
     this.statePartition = statePartition;
     this.topic = topic;
     this.state = state;
+    topicIdMonitor = new TopicIdMonitor(topic);
+    topicIdMonitor.monitorProducer(producer);
+  }
+
+  /** Commits an entry without meaning, and returns its offset. */
+  static long commitHeartbeat(
+      KafkaProducer<String, byte[]> producer, TopicPartition statePartition) {
+    producer.beginTransaction();
+    Future<RecordMetadata> result =
+        producer.send(
+            new ProducerRecord<>(
+                statePartition.topic(), statePartition.partition(), HEARTBEAT_KEY, new byte[0]));
+    producer.commitTransaction();
+    return KafkaTopics.awaitResult(result).offset();
   }
 
   /** Returns the topic that the connector reads or writes. */
@@ -46,9 +64,15 @@ final class KafkaSession {
     return topic;
   }
 
+  /** Includes the new {@code consumer} in {@link #requireSameTopic}. */
+  void monitorConsumer(KafkaConsumer<?, ?> consumer) {
+    topicIdMonitor.monitorConsumer(consumer);
+  }
+
   /** Kafka's clients would continue silently in a topic that was deleted and created again. */
   void requireSameTopic() {
-    if (!topics.describeTopic(topic.name()).topicId().equals(topic.topicId())) {
+    if (topicIdMonitor.hasSeenOtherId()
+        || !topics.describeTopic(topic.name()).topicId().equals(topic.topicId())) {
       throw ConnectorException.createReplacedError("topic \"" + topic.name() + "\"");
     }
   }

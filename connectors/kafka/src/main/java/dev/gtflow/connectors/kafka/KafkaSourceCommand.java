@@ -14,9 +14,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -51,7 +53,9 @@ final class KafkaSourceCommand extends ConnectorCommand {
   private final KafkaInstance instance = new KafkaInstance();
   private final Map<TopicPartition, PartitionForwarder> forwarders = new HashMap<>();
   private final Map<TopicPartition, Long> endOffsets = new HashMap<>();
+  private final Set<String> mismatchedProducerIds = new HashSet<>();
   private List<Integer> offlinePartitions = List.of();
+  private boolean hasClaimedProducers;
 
   @Parameters(index = "1", paramLabel = "SOURCE", description = "The name of a source of text.")
   private String sourceName;
@@ -63,6 +67,12 @@ final class KafkaSourceCommand extends ConnectorCommand {
       description =
           "Continues after the records that Kafka deleted before they were sent, instead of stopping.")
   private boolean skipsDeletedRecords;
+
+  @Option(
+      names = "--skip-unverified",
+      description =
+          "Omits the records that the job may already have, if Kafka has lost some that a comparison needs.")
+  private boolean skipsUnverifiedRecords;
 
   @Option(
       names = "--accept-truncation",
@@ -107,7 +117,12 @@ final class KafkaSourceCommand extends ConnectorCommand {
     try (KafkaConsumer<String, byte[]> consumer =
             kafka.createConsumer(IsolationLevel.READ_COMMITTED);
         StallReporter stalls = new StallReporter(kafka.createAdmin())) {
+      session.monitorConsumer(consumer);
+      if (hasClaimedProducers) {
+        history.requireProducerOwnership(session, topic);
+      }
       CompletableFuture<?> topicBookmark = history.saveTopicState(session, topic);
+      hasClaimedProducers = true;
       while (!assignOnlinePartitions(client, session, consumer, topic) || !isAtEnd()) {
         long startNanos = System.nanoTime();
         boolean isFull =
@@ -116,6 +131,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
         if (!isFull) {
           prepareRecords(session, consumer);
         }
+        resolveSkippedReplays(consumer);
         stalls.checkProgress(forwarders, isFull);
         saveState(session);
         forwarders.values().forEach(PartitionForwarder::sendPreparedRecords);
@@ -129,19 +145,40 @@ final class KafkaSourceCommand extends ConnectorCommand {
       topicBookmark.join();
     } catch (RequestException e) {
       if (e.getCode().equals(ProducerErrors.FENCED)) {
-        // The other instance may be the older one. The next session finds out in Kafka.
+        // The other instance may be the older one. The next session finds out.
         throw new ConnectorException(
             requireNonNull(e.getMessage()), e, ConnectorException.Kind.TRANSIENT);
       }
-      throw e.getCode().equals(ProducerErrors.INPUT_MISMATCH)
-          ? new ConnectorException(
-              "the job has records after the saved position that Kafka no longer has; a new --name sends all that Kafka has, and the job gets twice those already sent")
-          : e;
+      throw e.getCode().equals(ProducerErrors.INPUT_MISMATCH) ? handleMismatch(e) : e;
     } finally {
       forwarders.values().forEach(PartitionForwarder::abortProducer);
       forwarders.clear();
       endOffsets.clear();
     }
+  }
+
+  private ConnectorException handleMismatch(RequestException mismatch) {
+    String cause = "the job has records after the saved position that Kafka no longer has";
+    List<String> producerIds =
+        forwarders.values().stream()
+            .map(PartitionForwarder::getProducerId)
+            .filter(id -> requireNonNull(mismatch.getMessage()).contains("\"" + id + "\""))
+            .toList();
+    return skipsUnverifiedRecords && mismatchedProducerIds.addAll(producerIds)
+        ? new ConnectorException(cause, mismatch, ConnectorException.Kind.TRANSIENT)
+        : new ConnectorException(
+            cause
+                + "; --skip-unverified omits those that the job may have, and may so lose some;"
+                + " a new --name sends all that Kafka has, and the job gets twice those already sent");
+  }
+
+  private void resolveSkippedReplays(KafkaConsumer<String, byte[]> consumer) {
+    forwarders.forEach(
+        (partition, forwarder) -> {
+          if (forwarder.resolveSkippedReplay(getEndOffset(partition))) {
+            consumer.seek(partition, forwarder.getNextOffset());
+          }
+        });
   }
 
   private void prepareRecords(KafkaSession session, KafkaConsumer<String, byte[]> consumer) {
@@ -239,10 +276,14 @@ final class KafkaSourceCommand extends ConnectorCommand {
       added.forEach(
           partition -> consumer.seek(partition, getForwarder(partition).getNextOffset().offset()));
       for (TopicPartition partition : added) {
+        if (mismatchedProducerIds.contains(getForwarder(partition).getProducerId())) {
+          getForwarder(partition).skipReplay();
+        }
         validateStoredRecords(consumer, partition);
         validateOffset(session, consumer, partition);
         checkMissingRecords(partition);
       }
+      resolveSkippedReplays(consumer);
     }
     return forwarders.size() == partitions.size();
   }

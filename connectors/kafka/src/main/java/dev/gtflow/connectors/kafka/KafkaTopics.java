@@ -107,7 +107,7 @@ final class KafkaTopics {
         awaitResult(admin.describeConfigs(List.of(resource)).all()).get(resource));
   }
 
-  private static <T> T awaitResult(Future<T> future) {
+  static <T> T awaitResult(Future<T> future) {
     try {
       return future.get();
     } catch (ExecutionException e) {

@@ -58,6 +58,7 @@ final class PartitionForwarder {
   /** The position before the first bookmark, for a backup that has none. */
   private @Nullable String initialPosition;
 
+  private boolean skipsReplay;
   private Producer producer;
   private long acknowledgedCount;
   private OffsetAndMetadata acknowledgedOffset;
@@ -175,7 +176,45 @@ final class PartitionForwarder {
         || (endOffset.offset() == nextOffset.offset() && nextOffset.leaderEpoch().isEmpty())) {
       nextOffset = endOffset;
     }
+    if (skipsReplay) {
+      preparedRecords.clear();
+    }
     return true;
+  }
+
+  /** Omits the records that the job may have, instead of repeating them for a comparison. */
+  void skipReplay() {
+    skipsReplay = replayEndCount > 0;
+  }
+
+  /**
+   * Returns whether the records to omit have just been found; the next offset has then changed.
+   *
+   * @param endOffset the end of the Kafka partition when this forwarder was created
+   */
+  boolean resolveSkippedReplay(long endOffset) {
+    UnverifiedRecords unverified =
+        skipsReplay
+            ? UnverifiedRecords.findRecords(
+                    producer, List.copyOf(unacknowledgedEntries), nextOffset.offset() >= endOffset)
+                .orElse(null)
+            : null;
+    if (unverified == null) {
+      return false;
+    }
+    System.err.printf(
+        "gtflow: skipping %s records of %s from offset %s on, which the job may already have%n",
+        unverified.entries().size(), stateKey, acknowledgedOffset.offset());
+    skipsReplay = false;
+    unacknowledgedEntries.clear();
+    intents.addEntries(true, unverified.entries());
+    reopenProducer(unverified.token());
+    continueFromOffset(acknowledgedOffset, /* canRepeat= */ false);
+    return true;
+  }
+
+  String getProducerId() {
+    return bookmark.getProducerId();
   }
 
   /**

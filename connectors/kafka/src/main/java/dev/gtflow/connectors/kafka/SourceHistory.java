@@ -87,6 +87,12 @@ final class SourceHistory {
             "connector \"%s\" has a position in another job, source or cluster (source \"%s\" of job %d); choose a new --name"
                 .formatted(connectorName, token.sourceName(), token.jobId()));
       }
+      if (client.isTokenOfRemovedSource(jobName, token)) {
+        throw new ConnectorException(
+            ("source \"%s\" was removed and added again since connector \"%s\" fed it; a new --name"
+                    + " sends all that Kafka has, so first delete there the records that the job must not get twice")
+                .formatted(sourceName, connectorName));
+      }
     }
   }
 
@@ -138,8 +144,32 @@ final class SourceHistory {
   /** Saves {@code state} in Kafka, and returns the future of its copy in the job. */
   CompletableFuture<?> saveTopicState(KafkaSession session, TopicState state) {
     session.commitState(Map.of(formatTopicKey(connectorName, session.getTopic()), state.encode()));
-    return client.saveBookmark(
-        jobName, sourceName, BOOKMARK_ID_PREFIX + session.getTopic().topicId(), state.encode());
+    CompletableFuture<?> saved =
+        CompletableFuture.allOf(
+            Stream.of(
+                    BOOKMARK_ID_PREFIX + session.getTopic().topicId(),
+                    formatNameBookmarkId(session, connectorName),
+                    formatNameBookmarkId(session, state.producerName()))
+                .distinct()
+                .map(id -> client.saveBookmark(jobName, sourceName, id, state.encode()))
+                .toArray(CompletableFuture<?>[]::new));
+    // Inherited producer ids must outlast the state topic before a record is sent under them.
+    if (!state.producerName().equals(connectorName)) {
+      StallReporter.reportIfSlow("a checkpoint of job \"" + jobName + "\"", saved::join);
+    }
+    return saved;
+  }
+
+  /** Throws if a connector with another name has taken over the producer ids of {@code state}. */
+  void requireProducerOwnership(KafkaSession session, TopicState state) {
+    String ownerName =
+        findBookmark(formatNameBookmarkId(session, state.producerName()))
+            .filter(this::isOfThisJob)
+            .map(TopicState::connectorName)
+            .orElse(connectorName);
+    if (!ownerName.equals(connectorName)) {
+      throw ConnectorException.createFencedError(ownerName);
+    }
   }
 
   /** A restored job has records of the connector that fed its origin, whatever that one's name. */
@@ -150,11 +180,12 @@ final class SourceHistory {
           .filter(name -> !name.equals(connectorName))
           .map(name -> loadStateOfName(session, name));
     }
-    Optional<TopicState> bookmark = findTopicBookmark(session.getTopic().topicId().toString());
-    if (jobIds.size() == 1) {
-      // After the loss of the state topic, only the bookmark has this connector's producerName.
-      return bookmark.filter(state -> state.connectorName().equals(connectorName));
+    // After the loss of the state topic, only its bookmark has this connector's producerName.
+    Optional<TopicState> ownState = findBookmark(formatNameBookmarkId(session, connectorName));
+    if (ownState.isPresent() || jobIds.size() == 1) {
+      return ownState;
     }
+    Optional<TopicState> bookmark = findTopicBookmark(session.getTopic().topicId().toString());
     if (bookmark.isPresent()) {
       // Once a connector has fed this job, any further name copies all records, as in other jobs.
       return bookmark.filter(
@@ -173,9 +204,7 @@ final class SourceHistory {
 
   private TopicState loadStateOfName(KafkaSession session, String name) {
     TopicDescription topic = session.getTopic();
-    Optional<TopicState> bookmark =
-        findTopicBookmark(topic.topicId().toString())
-            .filter(state -> state.connectorName().equals(name));
+    Optional<TopicState> bookmark = findBookmark(formatNameBookmarkId(session, name));
     if (bookmark.isPresent()) {
       return bookmark.get();
     }
@@ -190,9 +219,16 @@ final class SourceHistory {
   }
 
   private Optional<TopicState> findTopicBookmark(String topicId) {
-    return client
-        .findBookmark(jobName, sourceName, BOOKMARK_ID_PREFIX + topicId)
-        .map(TopicState::decode);
+    return findBookmark(BOOKMARK_ID_PREFIX + topicId);
+  }
+
+  private Optional<TopicState> findBookmark(String bookmarkId) {
+    return client.findBookmark(jobName, sourceName, bookmarkId).map(TopicState::decode);
+  }
+
+  /** Its bookmark is the state of the last connector that used {@code name} or its producer ids. */
+  private static String formatNameBookmarkId(KafkaSession session, String name) {
+    return session.getTopic().topicId() + ":" + name;
   }
 
   private List<PartitionKey> listProducers(KafkaSession session) {

@@ -2,32 +2,42 @@ package dev.gtflow.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.connectors.common.ConnectorException;
-import dev.gtflow.testsupport.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RoundRobinPartitioner;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,6 +78,11 @@ class KafkaInstanceTest {
   static void startBrokers() throws Exception {
     firstBroker = new KafkaBroker(directory);
     firstBroker.awaitStart();
+    // This makes the first broker the transaction coordinator, so that only data can be stale.
+    try (KafkaProducer<String, byte[]> producer =
+        populateOptions(new KafkaOptions(), firstBroker, "").createProducer("first")) {
+      producer.initTransactions();
+    }
     controllerProxy = new ControllerProxy(firstBroker.getControllerPort());
     secondBroker =
         new KafkaBroker(
@@ -153,9 +168,6 @@ class KafkaInstanceTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "A lagging Kafka broker hides a recreated topic",
-      failurePattern = "checks that accept the deleted topic")
   void topicCheckFailsAfterADeletionWhileABrokerLags() throws Exception {
     List<Admin> admins = new ArrayList<>();
     try (Admin admin = options.createAdmin()) {
@@ -171,21 +183,62 @@ class KafkaInstanceTest {
         firstBroker.waitUntil(() -> isTopicCurrent(checker, topicId));
       }
 
+      TopicDescription deletedTopic = new KafkaTopics(admins.get(0)).describeTopic("lagging");
+
       long acceptedCount =
           controllerProxy.callWhilePaused(
               () -> {
                 admin.deleteTopics(List.of("lagging")).all().get();
                 admin
-                    .createTopics(List.of(new NewTopic("lagging", Map.of(0, List.of(1)))))
+                    .createTopics(
+                        List.of(new NewTopic("lagging", Map.of(0, List.of(1), 1, List.of(1)))))
                     .all()
                     .get();
-                return admins.stream().filter(checker -> isTopicCurrent(checker, topicId)).count();
+                return countAcceptingSessions(admins, deletedTopic);
               });
 
       assertThat(acceptedCount).as("checks that accept the deleted topic").isZero();
     } finally {
       admins.forEach(Admin::close);
     }
+  }
+
+  @Test
+  void sessionDoesNotTakeItsStateFromAFormerLeader() throws Exception {
+    TopicPartition partition = new TopicPartition("gtflow-connector-stale", 0);
+    String config = "request.timeout.ms=4000\npartitioner.class=" + HookPartitioner.class.getName();
+    KafkaOptions staleOptions = new KafkaOptions();
+    List<String> cursors = new ArrayList<>();
+    try (Admin admin = options.createAdmin()) {
+      NewTopic topic =
+          new NewTopic(partition.topic(), Map.of(0, List.of(2, 1)))
+              .configs(Map.of("cleanup.policy", "compact"));
+      admin.createTopics(List.of(topic)).all().get();
+      firstBroker.waitUntil(
+          () -> tryRunSession(options, session -> session.commitState(Map.of("cursor", "old"))));
+      // The next session waits until both brokers have the commit marker.
+      runSession(new KafkaInstance(), "stale");
+
+      controllerProxy.callWhilePaused(
+          () -> {
+            admin
+                .alterPartitionReassignments(
+                    Map.of(partition, Optional.of(new NewPartitionReassignment(List.of(1)))))
+                .all()
+                .get();
+            firstBroker.waitUntil(() -> trySaveCursor(partition, "new"));
+            // Consumers that are created after the producer ask the former leader.
+            PRODUCER_HOOK.set(() -> populateOptions(staleOptions, secondBroker, config));
+            firstBroker.waitUntil(
+                () ->
+                    tryRunSession(
+                        populateOptions(staleOptions, firstBroker, config),
+                        session -> cursors.add(session.findState("cursor").orElseThrow())));
+            return null;
+          });
+    }
+
+    assertThat(cursors).containsExactly("new");
   }
 
   /** Runs last, because it leaves the second broker paused. */
@@ -212,6 +265,92 @@ class KafkaInstanceTest {
       assertThat(results).extracting(result -> result.join().name()).containsOnly("data");
     } finally {
       admins.forEach(Admin::close);
+    }
+  }
+
+  /**
+   * Writes and reads a partition that only the new topic has, and returns how many sessions of the
+   * producer or the consumer still accept {@code deletedTopic}.
+   */
+  private static long countAcceptingSessions(List<Admin> admins, TopicDescription deletedTopic)
+      throws Exception {
+    TopicPartition partition = new TopicPartition(deletedTopic.name(), 1);
+    List<KafkaSession> sessions = new ArrayList<>();
+    // Clients that ask the lagging broker do not find the partition, and are replaced.
+    firstBroker.waitUntil(
+        () -> {
+          sessions.clear();
+          try (KafkaProducer<String, byte[]> producer = createProducer();
+              KafkaProducer<String, byte[]> idleProducer = createProducer();
+              KafkaConsumer<String, byte[]> consumer =
+                  options.createConsumer(IsolationLevel.READ_COMMITTED)) {
+            for (Admin admin : admins) {
+              KafkaTopics topics = new KafkaTopics(admin);
+              KafkaSession sourceSession =
+                  new KafkaSession(idleProducer, topics, partition, deletedTopic, Map.of());
+              sourceSession.monitorConsumer(consumer);
+              sessions.add(sourceSession);
+              sessions.add(new KafkaSession(producer, topics, partition, deletedTopic, Map.of()));
+            }
+            producer.send(new ProducerRecord<>(partition.topic(), 1, null, new byte[1])).get();
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            return !consumer.poll(Duration.ofSeconds(1)).isEmpty();
+          } catch (ExecutionException e) {
+            return false;
+          }
+        });
+    return sessions.stream()
+        .filter(session -> catchThrowable(session::requireSameTopic) == null)
+        .count();
+  }
+
+  private static KafkaProducer<String, byte[]> createProducer() {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", firstBroker.getAddress(), "max.block.ms", "1000"),
+        new StringSerializer(),
+        new ByteArraySerializer());
+  }
+
+  /** The former leader cannot replicate the record, and so never acknowledges it. */
+  private static boolean trySaveCursor(TopicPartition partition, String cursor)
+      throws InterruptedException {
+    KafkaProducer<String, byte[]> producer = createProducer();
+    try {
+      producer
+          .send(
+              new ProducerRecord<>(
+                  partition.topic(), 0, "cursor", cursor.getBytes(StandardCharsets.UTF_8)))
+          .get(2, TimeUnit.SECONDS);
+      return true;
+    } catch (ExecutionException | TimeoutException e) {
+      return false;
+    } finally {
+      producer.close(Duration.ZERO);
+    }
+  }
+
+  private static boolean tryRunSession(KafkaOptions sessionOptions, KafkaInstance.SessionBody body)
+      throws IOException {
+    try {
+      new KafkaInstance().runSession(sessionOptions, "stale", body);
+      return true;
+    } catch (ConnectorException e) {
+      assertThat(e.getKind()).as(e.getMessage()).isEqualTo(ConnectorException.Kind.TRANSIENT);
+      return false;
+    }
+  }
+
+  private static KafkaOptions populateOptions(
+      KafkaOptions target, KafkaBroker broker, String config) {
+    try {
+      return CommandLine.populateCommand(
+          target,
+          "--bootstrap-servers=" + broker.getAddress(),
+          "--topic=data",
+          "--kafka-config=" + Files.writeString(directory.resolve("session.properties"), config));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -7,6 +7,8 @@ import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.connectors.ChildProcess;
+import dev.gtflow.testsupport.KnownIssue;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -49,6 +51,65 @@ class KafkaRestoreTest extends KafkaTestBase {
     sendValues("production", 0, "d");
     runSource("production", "production", "successor", "", 0);
     assertEachWordOnce("production", "a", "b", "c", "d");
+  }
+
+  @Test
+  void inheritedProducerIdsOutlastTheStateTopicBesideAnotherName() throws Exception {
+    deployJob("twice");
+    createTopic("twice", 1);
+    sendValues("twice", 0, "a");
+    runSource("twice", "twice", "", 0);
+    runSource("twice", "twice", "twice-renamed", "--continue-from=twice", 0);
+    runSource("twice", "twice", "twice-other", "", 0);
+    deleteTopic("gtflow-connector-twice-renamed");
+
+    runSource("twice", "twice", "twice-renamed", "", 0);
+
+    cluster.executeCommand("flush", "twice");
+    assertThat(readSink("twice", "counts")).as("one record for each producer name").hasSize(2);
+  }
+
+  @Test
+  void successorWithAnotherNameEndsItsRunningPredecessor() throws Exception {
+    deployJob("takeover");
+    createTopic("takeover", 1);
+    sendValues("takeover", 0, "a");
+    try (ChildProcess predecessor =
+        startConnector("kafka-source takeover lines --topic=takeover --name=takeover")) {
+      predecessor.waitUntil(() -> readSink("takeover", "counts").size() == 1);
+      runSource("takeover", "takeover", "takeover2", "--continue-from=takeover", 0);
+      sendValues("takeover", 0, "b");
+      broker.waitUntil(
+          () -> !predecessor.process().isAlive() || readSink("takeover", "counts").size() == 2);
+
+      assertEachWordOnce("takeover", "a");
+      assertThat(predecessor.awaitExit(1)).contains("\"takeover2\" has taken over");
+    }
+    runSource("takeover", "takeover", "takeover2", "", 0);
+    assertEachWordOnce("takeover", "a", "b");
+  }
+
+  @Test
+  void sourceThatWasAddedAgainIsNotTakenForARestoredOne() throws Exception {
+    deployJob("readded");
+    createTopic("readded", 1);
+    sendValues("readded", 0, "a");
+    runSource("readded", "readded", "", 0);
+    for (String example : List.of("fleet", "word-count")) {
+      Path jar =
+          Path.of(
+              System.getProperty("gtflow.projectDirectory"),
+              "examples",
+              example,
+              "target",
+              example + ".jar");
+      cluster.executeCommand(
+          "job", "upgrade", jar.toString(), "--name=readded", "--allow-data-loss");
+    }
+
+    assertThat(runSource("readded", "readded", "", 1)).contains("removed and added again");
+    runSource("readded", "readded", "readded2", "", 0);
+    assertEachWordOnce("readded", "a");
   }
 
   @Test
@@ -149,6 +210,44 @@ class KafkaRestoreTest extends KafkaTestBase {
   }
 
   @Test
+  void skipUnverifiedSendsNoRecordTwice() throws Exception {
+    storeRecordsWithoutOffsets("unverified");
+
+    assertThat(runSource("unverified", "unverified", "--skip-deleted", 1))
+        .contains("--skip-unverified");
+    assertThat(runSource("unverified", "unverified", "--skip-deleted --skip-unverified", 0))
+        .contains("skipping 3 records");
+    sendValues("unverified", 0, "f");
+    runSource("unverified", "unverified", "", 0);
+
+    assertEachWordOnce("unverified", "a", "b", "c", "e", "f");
+  }
+
+  @Test
+  void skipUnverifiedOmitsNoRecordThatIsWrittenLater() throws Exception {
+    storeRecordsWithoutOffsets("emptied");
+    deleteRecords("emptied", 0, 5);
+
+    runSource("emptied", "emptied", "--skip-deleted --skip-unverified", 0);
+    sendValues("emptied", 0, "f");
+    runSource("emptied", "emptied", "", 0);
+
+    assertEachWordOnce("emptied", "a", "b", "c", "f");
+  }
+
+  @Test
+  @KnownIssue(
+      title = "kafka-source cannot find a backup's cut among deleted records",
+      failurePattern = "Kafka no longer has")
+  void skipDeletedSendsEveryRemainingRecordThatTheJobLacks() throws Exception {
+    storeRecordsWithoutOffsets("inexact");
+
+    runSource("inexact", "inexact", "--skip-deleted", 0);
+
+    assertEachWordOnce("inexact", "a", "b", "c", "d", "e");
+  }
+
+  @Test
   void restartKeepsUnkeyedRecordsInTheOrderOfAReplay() throws Exception {
     String producerId = storeRecordAfterGap("unordered");
 
@@ -205,6 +304,21 @@ class KafkaRestoreTest extends KafkaTestBase {
       }
     }
     return producerId;
+  }
+
+  /** As after a restore, the job has "a" to "c" after the saved position. Kafka has "b" to "e". */
+  private static void storeRecordsWithoutOffsets(String name) throws Exception {
+    deployJob(name);
+    String producerId = name + "/" + createTopic(name, 1) + "/0";
+    sendValues(name, 0, "a", "b", "c", "d", "e");
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer =
+            client.openProducer(
+                name, "lines", ProducerOptions.DEFAULT.withProducerId(producerId))) {
+      commitState(name, producerId, "0 " + producer.getResumeToken().encode());
+      Stream.of("a", "b", "c").forEach(producer::sendLine);
+    }
+    deleteRecords(name, 0, 1);
   }
 
   private static String[] listWords(int firstIndex) {
