@@ -6,7 +6,6 @@
 
 **Cause.** The state file was deleted before the id was released and the process ended.
 
-**Fix.** A shutdown hook exits with 0 once the state is deleted, and prevents the deletion otherwise. SIGKILL or a power loss in that window still has
-this effect: no process can delete a file and report its exit code atomically. `--producer` has no such window.
+**Fix.** A shutdown hook exits with 0 once the state is deleted, and prevents the deletion otherwise. SIGKILL has [a file of its own](bug-send-killed-before-exit.md).
 
 **Test.** `SendRecoveryTest.signalAfterTheStateIsDeletedIsASuccess`.

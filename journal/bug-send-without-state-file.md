@@ -10,4 +10,11 @@
 another machine's file with the same path and first lines, whose records it would then drop. Both cases send the same bytes, so only `--producer` can
 decide between them.
 
+The two histories, in which the second process has the same arguments, input and files, and the cluster the same state:
+
+1. A container sends `a`, and is killed. Its replacement repeats the input, `a b`. The job must have `a b`.
+2. A container sends `a`, and is killed. Another one sends its own input, `a b`. The job must have `a a b`.
+
+The same holds for two pipes of one user, so a state file for standard input would drop a record in the second history.
+
 **Test.** `SendRecoveryTest.sendResumesWithoutItsStateFile`, marked as a known issue.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.cli.Main;
 import dev.gtflow.cli.records.SendExit;
+import dev.gtflow.client.ClientConfig;
+import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.testsupport.KnownIssue;
 import java.io.IOException;
@@ -46,6 +48,19 @@ class SendRecoveryTest {
     public static void main(String[] arguments) {
       Runtime.getRuntime().addShutdownHook(new Thread(new Semaphore(0)::acquireUninterruptibly));
       Main.main(arguments);
+    }
+  }
+
+  /** Runs {@link Main} until {@link SendExit} is about to delete the state. */
+  public static final class BlockedExitMain {
+    private BlockedExitMain() {}
+
+    public static void main(String[] arguments) {
+      synchronized (SendExit.class) {
+        Thread command = new Thread(() -> Main.main(arguments));
+        command.start();
+        new Semaphore(0).acquireUninterruptibly();
+      }
     }
   }
 
@@ -99,6 +114,24 @@ class SendRecoveryTest {
   }
 
   @Test
+  void sendResumesAfterAKillBetweenTheReleaseOfItsIdAndItsExit() throws Exception {
+    scenario.startCluster(1);
+    scenario.deployFleetJob(true);
+
+    killAfterRelease("first\n", 1);
+    killAfterRelease("first\nsecond\n", 2);
+    killAfterRelease("changed\nsecond\n", 4);
+    killAfterRelease("changed\n", 5);
+    runCommand("send fleet telemetry input");
+    scenario.job.flushJob(Scenario.PROGRESS_LIMIT);
+    assertThat(countArchivedLines()).isEqualTo(5);
+
+    runCommand("send fleet telemetry input");
+    scenario.job.flushJob(Scenario.PROGRESS_LIMIT);
+    assertThat(countArchivedLines()).as("after a repeat of a successful run").isEqualTo(6);
+  }
+
+  @Test
   void idleFollowerFailsIfItsLinkIsRotatedOrItsIdIsRetired() throws Exception {
     scenario.startCluster(1);
     scenario.deployFleetJob(true);
@@ -143,6 +176,24 @@ class SendRecoveryTest {
     assertThat(process.waitFor(1, TimeUnit.MINUTES)).isTrue();
     assertThat(process.exitValue()).isOne();
     assertThat(process.errorReader().lines()).anyMatch(line -> line.contains(expectedMessage));
+  }
+
+  private void killAfterRelease(String content, long expectedLineCount) throws Exception {
+    Files.writeString(directory.resolve("input"), content);
+    Process process = startCommand(BlockedExitMain.class, "send fleet telemetry input");
+    try (GtflowClient client =
+        GtflowClient.connect(ClientConfig.load(scenario.cluster.getClientConfigFile()))) {
+      scenario.waitUntil(
+          "the release of the producer id",
+          Scenario.PROGRESS_LIMIT,
+          () ->
+              countArchivedLines() >= expectedLineCount
+                  && client.listProducers("fleet", "telemetry", "").stream()
+                      .allMatch(producer -> producer.recordCount() == 0));
+    }
+    assertThat(process.destroyForcibly().waitFor()).isNotZero();
+    scenario.job.flushJob(Scenario.PROGRESS_LIMIT);
+    assertThat(countArchivedLines()).isEqualTo(expectedLineCount);
   }
 
   private void waitForMoreInput() throws Exception {

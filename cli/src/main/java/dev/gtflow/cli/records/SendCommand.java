@@ -7,6 +7,7 @@ import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.RecordSplitter;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.RequestException;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
@@ -93,46 +94,65 @@ public final class SendCommand implements Callable<Integer> {
         sendUnnamedFile(client, input, isStandardInput ? path.toRealPath() : path);
       } else {
         sendLines(
-            client, producerId, isRegularFile ? watchFile(input, path) : input, producer -> {});
+            client,
+            producerId,
+            StreamPosition.START,
+            isRegularFile ? watchFile(input, path) : input,
+            (producer, position) -> {});
       }
     }
     return 0;
   }
 
-  /** Resumes an unfinished run of this file, unless the lines that it stored have changed. */
   private void sendUnnamedFile(GtflowClient client, FileInputStream input, Path path)
       throws IOException {
     String inputName =
         String.join("\n", client.identifyJob(jobName), sourceName, path.toRealPath().toString());
     try (UnfinishedSend state =
         UnfinishedSend.lockState(UnfinishedSend.findStateDirectory(), inputName)) {
-      Completion completion =
-          producer -> {
-            SendExit.markFinished(state);
-            producer.releaseId();
-          };
-      Optional<String> earlierId = state.findProducerId();
-      if (earlierId.isPresent()) {
-        long startOffset = input.getChannel().position();
-        try {
-          sendLines(client, earlierId.get(), watchFile(input, path), completion);
-          return;
-        } catch (RequestException e) {
-          if (!e.getCode().equals(ProducerErrors.INPUT_MISMATCH)) {
-            throw e;
-          }
-          command
-              .commandLine()
-              .getErr()
-              .printf(
-                  "gtflow: %s has changed since an unfinished send stored part of it; all of it is new input%n",
-                  path)
-              .flush();
-          input.getChannel().position(startOffset);
-        }
-      }
-      sendLines(client, state.createProducerId(), watchFile(input, path), completion);
+      resumeOrSendFile(client, state, input, path);
+      // SIGKILL after the state's deletion makes a repeat new input, so nothing slow may follow it.
+      client.close();
+      SendExit.markFinished(state);
     }
+  }
+
+  /** Resumes an unfinished run of this file, unless the lines that it stored have changed. */
+  private void resumeOrSendFile(
+      GtflowClient client, UnfinishedSend state, FileInputStream input, Path path)
+      throws IOException {
+    Completion completion =
+        (producer, position) -> {
+          state.saveCompletedRecords(position);
+          producer.releaseId();
+        };
+    Optional<UnfinishedSend.Run> earlierRun = state.findRun();
+    if (earlierRun.isPresent()) {
+      long startOffset = input.getChannel().position();
+      try {
+        sendLines(
+            client,
+            earlierRun.get().producerId(),
+            earlierRun.get().completed(),
+            watchFile(input, path),
+            completion);
+        return;
+      } catch (RequestException e) {
+        if (!e.getCode().equals(ProducerErrors.INPUT_MISMATCH)) {
+          throw e;
+        }
+        command
+            .commandLine()
+            .getErr()
+            .printf(
+                "gtflow: %s has changed since an unfinished send stored part of it; all of it is new input%n",
+                path)
+            .flush();
+        input.getChannel().position(startOffset);
+      }
+    }
+    UnfinishedSend.Run run = state.createRun();
+    sendLines(client, run.producerId(), run.completed(), watchFile(input, path), completion);
   }
 
   private InputStream watchFile(FileInputStream input, Path path) throws IOException {
@@ -141,7 +161,11 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   private void sendLines(
-      GtflowClient client, @Nullable String id, InputStream input, Completion completion)
+      GtflowClient client,
+      @Nullable String id,
+      StreamPosition completed,
+      InputStream input,
+      Completion completion)
       throws IOException {
     ProducerOptions options =
         id == null ? ProducerOptions.DEFAULT : ProducerOptions.DEFAULT.withProducerId(id);
@@ -156,9 +180,14 @@ public final class SendCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "source \"" + sourceName + "\" does not take plain lines; use the Java client");
       }
+      CompletedRecords records = new CompletedRecords(completed);
       if (isFollowing && input instanceof GrowingFileStream followed) {
         // Fails if the file is shorter than what the id already sent.
-        followed.runAtFirstEnd(producer::flush);
+        followed.runAtFirstEnd(
+            () -> {
+              records.requireAllRepeated();
+              producer.flush();
+            });
         followed.runWhileWaiting(producer::throwIfFailed);
       }
       // Lines that an earlier run stored are only compared, so they need no pacing.
@@ -170,18 +199,21 @@ public final class SendCommand implements Callable<Integer> {
           producer.findFormat(),
           (record, lineNumber) -> {
             report.checkRecord(record, lineNumber);
-            limiter.acquirePermit();
-            producer.send(record.getArray(), record.getOffset(), record.getLength());
-            progress.countLine();
+            if (records.addRecord(record.getArray(), record.getOffset(), record.getLength())) {
+              limiter.acquirePermit();
+              producer.send(record.getArray(), record.getOffset(), record.getLength());
+              progress.countLine();
+            }
           });
+      records.requireAllRepeated();
       producer.flush();
       report.printSummary(sourceName);
-      completion.finishSend(producer);
+      completion.finishSend(producer, records.getPosition());
     }
   }
 
   /** Runs when every line is acknowledged. */
   private interface Completion {
-    void finishSend(Producer producer) throws IOException;
+    void finishSend(Producer producer, StreamPosition position) throws IOException;
   }
 }

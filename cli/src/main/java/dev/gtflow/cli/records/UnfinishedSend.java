@@ -3,6 +3,7 @@ package dev.gtflow.cli.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.system.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -21,10 +22,13 @@ import java.util.UUID;
  * locked state file until the run succeeds, so that a repeat of an unfinished run resumes.
  */
 final class UnfinishedSend implements Closeable {
-  private static final int MAX_ID_BYTES = 256;
+  private static final int MAX_STATE_BYTES = 256;
 
   private final Path stateFile;
   private final FileChannel channel;
+
+  /** The records after the {@code completed} ones are sent under {@code producerId}. */
+  record Run(String producerId, StreamPosition completed) {}
 
   private UnfinishedSend(Path stateFile, FileChannel channel) {
     this.stateFile = stateFile;
@@ -70,21 +74,43 @@ final class UnfinishedSend implements Closeable {
     }
   }
 
-  /** Returns the id of an earlier run that did not succeed. */
-  Optional<String> findProducerId() throws IOException {
-    ByteBuffer content = ByteBuffer.allocate(MAX_ID_BYTES);
+  /** Returns the state of an earlier run that did not succeed. */
+  Optional<Run> findRun() throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(MAX_STATE_BYTES);
     channel.read(content, 0);
-    return Optional.of(UTF_8.decode(content.flip()).toString())
-        .filter(id -> id.startsWith(ProducerRequest.SEND_ID_PREFIX));
+    String[] parts = UTF_8.decode(content.flip()).toString().split(" ", -1);
+    StreamPosition completed =
+        parts.length == 1
+            ? StreamPosition.START
+            : new StreamPosition(
+                Long.parseLong(parts[1], 16), Integer.parseUnsignedInt(parts[2], 16));
+    return Optional.of(new Run(parts[0], completed))
+        .filter(run -> run.producerId().startsWith(ProducerRequest.SEND_ID_PREFIX));
   }
 
-  /** Generates an id, and returns it once it is durable. */
-  String createProducerId() throws IOException {
-    String producerId = ProducerRequest.SEND_ID_PREFIX + UUID.randomUUID();
-    channel.truncate(0).write(UTF_8.encode(producerId), 0);
+  /** Starts the file as new input, and returns once the new id is durable. */
+  Run createRun() throws IOException {
+    Run run = new Run(generateProducerId(), StreamPosition.START);
+    channel.truncate(0);
+    writeState(run.producerId());
+    return run;
+  }
+
+  /** Lets a repeat skip the {@code completed} records, so that their id can be released. */
+  void saveCompletedRecords(StreamPosition completed) throws IOException {
+    // The fixed width lets one write replace the previous state.
+    writeState(
+        "%s %016x %08x".formatted(generateProducerId(), completed.recordCount(), completed.hash()));
+  }
+
+  private void writeState(String state) throws IOException {
+    channel.write(UTF_8.encode(state), 0);
     channel.force(true);
     DurableFiles.syncParent(stateFile);
-    return producerId;
+  }
+
+  private static String generateProducerId() {
+    return ProducerRequest.SEND_ID_PREFIX + UUID.randomUUID();
   }
 
   /** Makes the next run new input. */
