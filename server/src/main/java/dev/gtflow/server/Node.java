@@ -122,7 +122,11 @@ public final class Node {
                 new SinkPlugin(services, settings.sink()),
                 new BookmarkPlugin(messenger),
                 new RelayPlugin(
-                    connection, metrics, settings.source(), environment.getMemoryBudget())),
+                    connection,
+                    cluster,
+                    metrics,
+                    settings.source(),
+                    environment.getMemoryBudget())),
             settings.tasks(),
             settings.control().hasHotStandbys());
 

@@ -19,7 +19,9 @@ import dev.gtflow.protocol.admin.RecordCount;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.NumberedRecords;
+import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +127,52 @@ class IdleTimeoutTest {
     assertThat(job.readSink("out", Codecs.LONG)).hasSize(8).containsOnly(6L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aWindowStaysOpenWhileAPausedNodeMayHoldAnHttpRequest(int nodeIndex) {
+    DeployedJob job = deployJob(this::defineWindows, /* isFused= */ true);
+    SimulatedProcess node = job.getCluster().getNodes().get(nodeIndex).getProcess();
+    postLine(job, 0);
+
+    node.pause();
+    simulator.runFor(Duration.ofSeconds(15));
+    node.resume();
+    postLine(job, 1);
+    simulator.runFor(IDLE_TIMEOUT.multipliedBy(4));
+
+    assertThat(job.readSink("out", Codecs.LONG)).containsExactly(2L);
+  }
+
+  @Test
+  @KnownIssue(
+      title = "A pause above 20 s hides HTTP requests from idle timers",
+      failurePattern = "\\[1L, 1L\\]")
+  void aWindowStaysOpenHoweverLongAPausedNodeHoldsAnHttpRequest() {
+    DeployedJob job = deployJob(this::defineWindows, /* isFused= */ true);
+    SimulatedProcess node = job.getCluster().getNodes().get(0).getProcess();
+    postLine(job, 0);
+
+    node.pause();
+    CompletableFuture<Long> response = job.postRecords("in", createBody(1));
+    simulator.runFor(Duration.ofSeconds(40));
+    node.resume();
+    simulator.await(response, DeployedJob.TIMEOUT);
+    simulator.runFor(IDLE_TIMEOUT.multipliedBy(4));
+
+    assertThat(job.readSink("out", Codecs.LONG)).containsExactly(2L);
+  }
+
+  @Test
+  void aWindowOfAnHttpProducerClosesWithin30SecondsOfANodeFailure() {
+    DeployedJob job = deployJob(this::defineWindows, /* isFused= */ true);
+    postLine(job, 0);
+
+    job.getCluster().getNodes().get(0).getProcess().losePower();
+    simulator.runFor(Duration.ofSeconds(28));
+
+    assertThat(job.readSink("out", Codecs.LONG)).containsExactly(1L);
+  }
+
   @Test
   void aShortTimeoutWaitsForTheReportOfABlockedProducer() {
     DeployedJob job = deployJobThatFailsOnOneKey(Duration.ofMillis(300));
@@ -172,6 +220,16 @@ class IdleTimeoutTest {
     assertThat(job.getSummary().recordCounts())
         .containsExactlyInAnyOrder(
             new RecordCount("unique", "dropped", 6), new RecordCount("sort", "held", 3));
+  }
+
+  private void postLine(DeployedJob job, long sequence) {
+    simulator.await(job.postRecords("in", createBody(sequence)), DeployedJob.TIMEOUT);
+  }
+
+  private static NumberedRecords createBody(long sequence) {
+    WireWriter body = new WireWriter();
+    body.writeBytes(LINES.get(0));
+    return new NumberedRecords(sequence, 1, body.toBytes());
   }
 
   private void defineWindows(Pipeline pipeline, JobParameters unused) {

@@ -83,6 +83,11 @@ public final class HttpProducerTable {
         : Optional.empty();
   }
 
+  /** Returns whether any id is neither archived nor retired. */
+  public boolean hasActiveProducer() {
+    return table.streamEntries().anyMatch(entry -> entry.registration.kind() == Kind.HTTP);
+  }
+
   public List<StreamPosition> listArchivedBoundaries(String producerId) {
     return table.listArchivedBoundaries(producerId);
   }

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.wire.Bytes;
+import java.util.function.LongSupplier;
 
 /**
  * The record batches waiting for one input of the operator chain, in arrival order. The submitter
@@ -35,6 +36,9 @@ public interface InputQueue {
 
   /** Notes that a producer has been unable to accept records for {@code blockedNanos}. */
   default void reportBlockedProducer(long blockedNanos) {}
+
+  /** Sets the estimate of how long input that no producer can report has waited. */
+  default void setUnreportedWait(LongSupplier waitNanos) {}
 
   /** Returns the number of submitted bytes that are not yet processed. */
   long getQueuedBytes();

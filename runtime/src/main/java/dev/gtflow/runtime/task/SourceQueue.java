@@ -30,6 +30,7 @@ final class SourceQueue implements InputQueue {
   /** The unexpired reports that no later one supersedes, so their wait starts increase. */
   private final Deque<Report> reports = new ArrayDeque<>();
 
+  private LongSupplier unreportedWaitNanos = () -> 0;
   private long lastProgressNanos;
   private long lastStallEndNanos = Long.MIN_VALUE;
   private final LongSupplier stallThresholdNanos;
@@ -92,6 +93,11 @@ final class SourceQueue implements InputQueue {
   }
 
   @Override
+  public void setUnreportedWait(LongSupplier waitNanos) {
+    unreportedWaitNanos = waitNanos;
+  }
+
+  @Override
   public long getQueuedBytes() {
     return batches.getQueuedBytes();
   }
@@ -99,10 +105,10 @@ final class SourceQueue implements InputQueue {
   /** Returns a time before which all input that producers had is processed. */
   long getWatermarkNanos() {
     long nowNanos = clock.getAsLong();
+    long unreportedNanos = Math.max(REPORT_LATENCY_NANOS, unreportedWaitNanos.getAsLong());
     return waitStartNanos.values().stream()
         .reduce(
-            Math.min(getProducerWaitStartNanos(nowNanos), nowNanos - REPORT_LATENCY_NANOS),
-            Math::min);
+            Math.min(getProducerWaitStartNanos(nowNanos), nowNanos - unreportedNanos), Math::min);
   }
 
   /** Returns when queued input last waited for long without any progress, which may be now. */

@@ -2,6 +2,7 @@ package dev.gtflow.server.relay;
 
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.route.ClusterConnection;
+import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProducerErrors;
@@ -46,6 +47,7 @@ public final class RelayPlugin implements TaskPlugin {
   }
 
   private final ClusterConnection connection;
+  private final RecentNodeFailures nodeFailures;
   private final Metrics metrics;
   private final SourceSettings settings;
   private final MemoryBudget memory;
@@ -54,10 +56,12 @@ public final class RelayPlugin implements TaskPlugin {
   /** Creates the plugin from the node's own connection to its cluster. */
   public RelayPlugin(
       ClusterConnection connection,
+      ClusterView cluster,
       Metrics metrics,
       SourceSettings settings,
       MemoryBudget nodeMemory) {
     this.connection = connection;
+    nodeFailures = new RecentNodeFailures(cluster, connection.getLoop()::nowNanos);
     this.metrics = metrics;
     this.settings = settings;
     memory = nodeMemory.createShare();
@@ -99,6 +103,10 @@ public final class RelayPlugin implements TaskPlugin {
               archiveMemory.createShare(),
               history::listBoundaries,
               history::removeProducer);
+      context
+          .getSourceQueue(source.name())
+          .setUnreportedWait(
+              () -> producers.hasActiveProducer() ? nodeFailures.estimateWaitNanos() : 0);
       TransferTable transfers = new TransferTable();
       RelayOutbox outbox =
           new RelayOutbox(
