@@ -10,6 +10,5 @@ job, which is no origin of another restore, and `trim` translated no cursor.
 
 **Fix.** `findCursor` fetches the history ids, and a missing cluster id matches any origin. A restored job accepts a cursor whose history
 ids its partitions confirm, whichever job it names, for reads and trims. A producer keeps its origin's token until it has a new record.
-A token that the restored job created itself is still refused by another restore, since a token names no lineage.
 
 **Test.** `RestoredPositionTest`.

@@ -5,6 +5,7 @@ import dev.gtflow.client.producer.ProducerSettings;
 import dev.gtflow.client.producer.SequencePrefix;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
+import dev.gtflow.protocol.cluster.TaskId;
 import java.util.BitSet;
 import java.util.Optional;
 
@@ -72,6 +73,22 @@ public final class AsyncProducer extends PartitioningProducer {
         prefix.positions());
   }
 
+  /**
+   * Another job that was restored from the same backup is no origin of this one. Its token is
+   * verified like any repeat, by the count and checksum at each partition.
+   */
+  private static boolean mayDescribeBackup(
+      ResumeToken token, RouteWatcher routes, String sourceName) {
+    int lastGroupId =
+        token.positions().keySet().stream()
+            .mapToInt(TaskId::groupId)
+            .max()
+            .orElse(Integer.MAX_VALUE);
+    return routes.findOrigin(token.clusterId(), token.jobId()).isPresent()
+        || (token.sourceName().equals(sourceName)
+            && routes.getOrigins().stream().anyMatch(origin -> lastGroupId < origin.nextGroupId()));
+  }
+
   private static ProducerSettings createSettings(ProducerOptions options, String sourceName) {
     Optional<ResumeToken> start = options.resumeToken();
     return new ProducerSettings(
@@ -81,7 +98,7 @@ public final class AsyncProducer extends PartitioningProducer {
             .orElse(SequencePrefix.EMPTY),
         routes ->
             start
-                .filter(token -> routes.findOrigin(token.clusterId(), token.jobId()).isEmpty())
+                .filter(token -> !mayDescribeBackup(token, routes, sourceName))
                 .ifPresent(
                     token ->
                         token.checkSource(routes.getClusterId(), routes.getJobId(), sourceName)),

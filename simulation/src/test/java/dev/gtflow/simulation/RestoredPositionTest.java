@@ -14,7 +14,6 @@ import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
-import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -67,9 +66,6 @@ class RestoredPositionTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "A second restore refuses a resume token that the first one created",
-      failurePattern = "the resume token is for source")
   void aTokenThatARestoredJobCreatedAtTheCutContinuesInASecondRestore() {
     replaceJob();
     AsyncProducer producer =
@@ -80,6 +76,22 @@ class RestoredPositionTest {
     replaceJob();
     continueProducer(token);
 
+    assertThat(job.readLines()).containsExactly("before", "after");
+  }
+
+  @Test
+  void aSecondRestoreRefusesATokenWithRecordsThatOnlyTheFirstHas() {
+    replaceJob();
+    AsyncProducer producer = job.openProducer(ProducerOptions.DEFAULT.withResumeToken(tokenAtCut));
+    producer.append(List.of(Bytes.encodeUtf8("lost")));
+    job.awaitResult(producer.flush());
+    ResumeToken token = producer.getResumeToken();
+    replaceJob();
+
+    assertThatThrownBy(() -> continueProducer(token)).hasMessageContaining("were acknowledged");
+    continueProducer(tokenAtCut);
+    assertThatThrownBy(() -> continueProducer(token))
+        .hasMessageFindingMatch("were acknowledged|differs from");
     assertThat(job.readLines()).containsExactly("before", "after");
   }
 
