@@ -11,5 +11,12 @@ next known one, where a difference gives `input_mismatch`. The earlier requests 
 a move of the relay. Refusing the first different request would need a checksum for every record ever sent, which no bounded state can hold; without
 `replay=true`, all such requests are refused.
 
+The proof: with more old requests than bits of state, two journals J and K leave the relay in one state. Let request `i` be the first in which they differ.
+
+1. The producer has sent J, and replays request `i` of J. It must get 200.
+2. The producer has sent K, and replays request `i` of J. It should be refused.
+
+The relay's state and the request are equal. Keeping four bytes for each record instead would grow by 518 GB a day at the peak load.
+
 **Test.** `RequestHistoryTest.consecutiveReplaysAreComparedAtTheFirstKnownPosition` and
 `BulkSubmissionsTest.replaySkipsNoSliceOfABodyThatCanBeCompared`.

@@ -12,8 +12,10 @@ import dev.gtflow.protocol.read.HistoryRun;
 import dev.gtflow.protocol.read.ReadRequest;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +42,16 @@ class LegacyRecordTest {
     public String read(Decoder decoder) {
       return Codecs.STRING.read(decoder);
     }
+  }
+
+  @Test
+  @KnownIssue(title = "Custom-codec records of 0.1.0 show a length byte", failurePattern = "AB-123")
+  void jsonOmitsTheLengthOfACustomCodec() {
+    WireWriter records = new WireWriter();
+    records.writeBytes(Bytes.wrap(CUSTOM_CODEC.encode("AB-123")));
+    SinkBatch batch = new SinkBatch(0, 0, 0, 1, records.toBytes(), CUSTOM_CODEC.getSchema());
+
+    assertThat(batch.withLegacyEndOffset(1).toJson()).containsExactly("\"AB-123\"");
   }
 
   @ParameterizedTest

@@ -82,6 +82,21 @@ class ProducerTableTest {
   }
 
   @Test
+  void fullTableArchivesAKilledProducerAfterTwoHours() {
+    restoreTable(1);
+    storeRecords("killed", OPEN, 1);
+    writeCheckpoint();
+    for (int minute = 0; minute < 120; minute++) {
+      table.advanceUptime();
+    }
+
+    storeRecords("new", OPEN, 1);
+
+    assertThat(table.findEntry("killed")).isNull();
+    assertThat(table.findAnyEntry("killed").durable.recordCount()).isOne();
+  }
+
+  @Test
   void archiveStopsGrowingAtItsShareOfTheMemoryBudget() {
     MemoryBudget nodeMemory = new MemoryBudget(400);
     table =
