@@ -25,9 +25,12 @@ import picocli.CommandLine.Spec;
     name = "salvage",
     description = {
       "Prints, as JSON lines, a sink's committed records that servers' data directories still hold.",
-      "It needs no cluster and changes nothing. It exits with 1 if it has reported a gap."
+      "It needs no cluster and changes nothing. It exits with 1 if it has reported a gap,",
+      "and with 4 if the directories cannot prove that the records are committed and complete."
     })
 public final class SalvageCommand implements Callable<Integer> {
+  private static final int EXIT_UNPROVEN = 4;
+
   @Spec private CommandSpec spec;
 
   @Parameters(index = "0", paramLabel = "JOB")
@@ -57,16 +60,13 @@ public final class SalvageCommand implements Callable<Integer> {
     }
     SinkSalvage salvage = new SinkSalvage(disks, jobName);
     salvage.listDamages().forEach(this::printMessage);
-    long unconfirmedCount = salvage.salvageSink(sinkName, this::printRecords, this::reportGap);
-    printMessage(
-        "salvaged %d records, with %d gaps; other servers may have committed later ones"
-            .formatted(recordCount, gapCount));
-    if (unconfirmedCount > 0) {
-      printMessage(
-          unconfirmedCount
-              + " of them are from their task's last checkpoints, whose input may not have been acknowledged");
+    List<String> uncertainties = salvage.salvageSink(sinkName, this::printRecords, this::reportGap);
+    uncertainties.forEach(uncertainty -> printMessage("unproven: " + uncertainty));
+    printMessage("salvaged %d records, with %d gaps".formatted(recordCount, gapCount));
+    if (gapCount > 0) {
+      return 1;
     }
-    return gapCount == 0 ? 0 : 1;
+    return uncertainties.isEmpty() ? 0 : EXIT_UNPROVEN;
   }
 
   private void printRecords(SinkBatch batch) {

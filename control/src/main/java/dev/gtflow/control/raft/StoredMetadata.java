@@ -3,19 +3,23 @@ package dev.gtflow.control.raft;
 import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.MetadataCodec;
 import dev.gtflow.control.metadata.MetadataUpdate;
+import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.env.Disk;
 import dev.gtflow.protocol.wire.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +30,9 @@ public final class StoredMetadata {
       Pattern.compile("raft\\.(?:log|copy)(|\\.old-\\d+|\\.discarded)");
   private static final Logger LOG = LoggerFactory.getLogger(StoredMetadata.class);
 
+  /** With {@code isTruncated}, damage separates {@code log} from later writes. */
+  private record Store(Voter owner, RaftSnapshot snapshot, RaftLog log, boolean isTruncated) {}
+
   private StoredMetadata() {}
 
   /**
@@ -33,18 +40,39 @@ public final class StoredMetadata {
    * corrupt store, at the end of its readable prefix. The last entries may be uncommitted.
    */
   public static List<Metadata> readVersions(Disk disk) throws IOException {
-    return readVersions(disk, suffix -> true, RaftLog::getLastIndex);
+    return readStores(disk, suffix -> true).stream()
+        .map(store -> replayLog(store, Long.MAX_VALUE))
+        .toList();
   }
 
   /** Like {@link #readVersions(Disk)}, without the archived stores. */
   public static Optional<Metadata> readCurrentVersion(Disk disk) throws IOException {
-    return readVersions(disk, String::isEmpty, RaftLog::getLastIndex).stream().findFirst();
+    return readCurrentStore(disk).map(store -> replayLog(store, Long.MAX_VALUE));
   }
 
   /** Like {@link #readCurrentVersion}, without the entries that may be uncommitted. */
   public static Optional<Metadata> readCommittedVersion(Disk disk) throws IOException {
-    return readVersions(disk, String::isEmpty, StoredMetadata::findCommittedIndex).stream()
-        .findFirst();
+    return readCurrentStore(disk).map(store -> replayLog(store, findCommittedIndex(store.log())));
+  }
+
+  /** Returns the owner of the current Raft store. */
+  public static Optional<Member> findVoter(Disk disk) throws IOException {
+    return readCurrentStore(disk).map(store -> store.owner().toMember());
+  }
+
+  /** Returns whether the voters that are not among {@code disks} are too few to have committed. */
+  public static boolean containsEveryCommit(Collection<Disk> disks) throws IOException {
+    List<Store> stores = new ArrayList<>();
+    for (Disk disk : disks) {
+      readCurrentStore(disk).filter(store -> !store.isTruncated()).ifPresent(stores::add);
+    }
+    Set<Voter> owners = stores.stream().map(Store::owner).collect(Collectors.toSet());
+    return stores.stream()
+        .map(Store::log)
+        .max(Comparator.comparingInt(RaftLog::getLastTerm).thenComparingLong(RaftLog::getLastIndex))
+        .filter(log -> !log.getMembership().voters().isEmpty())
+        .filter(log -> !log.getMembership().isQuorum(voter -> !owners.contains(voter)))
+        .isPresent();
   }
 
   /** A leader appends a batch other than its term's first only after all earlier ones commit. */
@@ -59,8 +87,11 @@ public final class StoredMetadata {
     return 0;
   }
 
-  private static List<Metadata> readVersions(
-      Disk disk, Predicate<String> isSuffixSelected, ToLongFunction<RaftLog> lastIndexFinder)
+  private static Optional<Store> readCurrentStore(Disk disk) throws IOException {
+    return readStores(disk, String::isEmpty).stream().findFirst();
+  }
+
+  private static List<Store> readStores(Disk disk, Predicate<String> isSuffixSelected)
       throws IOException {
     Map<String, List<RaftFile.Content>> contentsBySuffix = new TreeMap<>();
     for (String name : disk.list(DIRECTORY)) {
@@ -76,24 +107,34 @@ public final class StoredMetadata {
       }
     }
     return contentsBySuffix.values().stream()
-        .map(MirroredRaftFile::recoverPrefix)
-        .filter(frames -> !frames.isEmpty())
-        .map(frames -> replayFrames(frames, lastIndexFinder))
+        .flatMap(contents -> recoverStore(contents).stream())
         .toList();
   }
 
-  private static Metadata replayFrames(
-      List<RaftFile.Frame> frames, ToLongFunction<RaftLog> lastIndexFinder) {
-    RaftSnapshot snapshot = frames.get(0).record().base().orElseThrow().snapshot();
-    RaftLog log = new RaftLog(snapshot);
+  private static Optional<Store> recoverStore(List<RaftFile.Content> contents) {
+    List<RaftFile.Frame> frames = MirroredRaftFile.recoverPrefix(contents);
+    if (frames.isEmpty()) {
+      return Optional.empty();
+    }
+    StoreRecord.Base base = frames.get(0).record().base().orElseThrow();
+    RaftLog log = new RaftLog(base.snapshot());
     frames.forEach(
         frame -> log.replaceEntries(frame.record().firstIndex(), frame.record().entries()));
+    long lastPosition = frames.get(frames.size() - 1).record().position();
+    boolean isTruncated =
+        contents.stream()
+            .flatMap(content -> content.frames().stream())
+            .anyMatch(frame -> frame.record().position() > lastPosition);
+    return Optional.of(new Store(base.owner(), base.snapshot(), log, isTruncated));
+  }
+
+  private static Metadata replayLog(Store store, long lastIndex) {
     NavigableMap<Long, Bytes> batches = new TreeMap<>();
-    log.getEntriesFrom(0).forEach(entry -> batches.put(entry.index(), entry.batch()));
+    store.log().getEntriesFrom(0).forEach(entry -> batches.put(entry.index(), entry.batch()));
     batches.values().removeIf(Bytes::isEmpty);
     return MetadataCodec.decodeMetadata(
         new MetadataUpdate(
-            Optional.of(snapshot.state()).filter(state -> !state.isEmpty()),
-            batches.headMap(lastIndexFinder.applyAsLong(log), true)));
+            Optional.of(store.snapshot().state()).filter(state -> !state.isEmpty()),
+            batches.headMap(lastIndex, true)));
   }
 }

@@ -6,6 +6,8 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.runtime.checkpoint.CheckpointDecoder;
 import dev.gtflow.storage.log.OfflineLog;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -37,8 +39,9 @@ public final class PartitionSalvage {
     this.onGap = onGap;
   }
 
-  /** Returns how many of the records come from checkpoints that are not known to be durable. */
-  public long salvageRecords(String sinkName, OfflineLog checkpointLog, OfflineLog outputLog) {
+  /** Returns a description of each part of the result that the logs cannot prove. */
+  public List<String> salvageRecords(
+      String sinkName, OfflineLog checkpointLog, OfflineLog outputLog) {
     replayCheckpoints(sinkName, checkpointLog);
     readBlocks(outputLog);
     emitCheckpointedChunks(endOffset);
@@ -49,7 +52,19 @@ public final class PartitionSalvage {
               + endOffset
               + " on may be missing, because the latest checkpoints are");
     }
-    return endOffset - confirmedOffset;
+    List<String> uncertainties = new ArrayList<>();
+    long firstUnconfirmedOffset = Math.max(confirmedOffset, history.getDeletedOffset());
+    if (firstUnconfirmedOffset < endOffset) {
+      uncertainties.add(
+          "the last %d records, at offsets %d to %d, may never have been committed"
+              .formatted(
+                  endOffset - firstUnconfirmedOffset, firstUnconfirmedOffset, endOffset - 1));
+    }
+    if (!isEndUnknown && !checkpointLog.isEndProven()) {
+      uncertainties.add(
+          "the missing servers may have committed records from offset " + endOffset + " on");
+    }
+    return uncertainties;
   }
 
   private void replayCheckpoints(String sinkName, OfflineLog log) {

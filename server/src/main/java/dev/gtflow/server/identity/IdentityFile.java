@@ -32,6 +32,10 @@ final class IdentityFile {
     this.disk = disk;
   }
 
+  static boolean existsOn(Disk disk) throws IOException {
+    return disk.exists(PATHS.get(0)) || disk.exists(PATHS.get(1));
+  }
+
   /** Returns the latest intact copy. A failed read is fatal only if there is none. */
   Optional<StoredIdentity> readIdentity() {
     StoredIdentity identity = null;

@@ -1,6 +1,7 @@
 package dev.gtflow.storage.journal;
 
 import dev.gtflow.protocol.cluster.LogId;
+import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.SegmentId;
 import dev.gtflow.protocol.env.Disk;
 import java.io.IOException;
@@ -13,8 +14,11 @@ import java.util.stream.LongStream;
 public final class OfflineJournal {
   private final JournalDirectory directory;
   private final JournalScanner.Result scan;
+  private final Optional<Member> member;
 
-  public OfflineJournal(Disk disk, LogId.Kind kind) throws IOException {
+  /** {@code member} is the server and incarnation that wrote the journal, if known. */
+  public OfflineJournal(Disk disk, LogId.Kind kind, Optional<Member> member) throws IOException {
+    this.member = member;
     directory = JournalDirectory.ofKind(disk, kind);
     scan = JournalScanner.scanJournal(directory, true);
   }
@@ -26,6 +30,11 @@ public final class OfflineJournal {
 
   public Optional<String> findDamage() {
     return scan.damage();
+  }
+
+  /** Returns the member all of whose writes the journal holds; none if it is damaged or missing. */
+  public Optional<Member> findIntactMember() {
+    return member.filter(unused -> scan.damage().isEmpty() && scan.index().getLastFileId() != 0);
   }
 
   public LogMarks getMarks(LogId log) {

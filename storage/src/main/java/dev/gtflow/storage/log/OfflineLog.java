@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -22,6 +23,7 @@ public final class OfflineLog {
   private final List<OfflineJournal> journals;
   private final LogMarks marks;
   private final long endIndex;
+  private final long durableIndex;
 
   /** From here on, an epoch that {@link #segments} lack has replaced their entries. */
   private final long supersededIndex;
@@ -43,6 +45,8 @@ public final class OfflineLog {
     endIndex =
         Math.max(marks.durableIndex(), streamIndexes(id, published.epoch()).max().orElse(-1) + 1);
     supersededIndex = streamIndexes(id, published.epoch() + 1).min().orElse(Long.MAX_VALUE);
+    durableIndex =
+        last.map(open -> findQuorumEnd(open, marks.durableIndex())).orElse(marks.durableIndex());
   }
 
   public long getFirstIndex() {
@@ -51,7 +55,16 @@ public final class OfflineLog {
 
   /** Returns the index below which all entries are known to have been durable. */
   public long getDurableIndex() {
-    return marks.durableIndex();
+    return durableIndex;
+  }
+
+  /** Returns whether too few members are missing to have committed an entry at the end index. */
+  public boolean isEndProven() {
+    if (segments.isEmpty()) {
+      return true;
+    }
+    Segment last = segments.get(segments.size() - 1);
+    return countMembers(last, journal -> true) > last.members().size() - last.writeQuorum();
   }
 
   /** Returns the index after the last entry of which the journals have any trace. */
@@ -65,6 +78,25 @@ public final class OfflineLog {
         .filter(segment -> segment.firstIndex() <= index && index < supersededIndex)
         .reduce((earlier, later) -> later)
         .flatMap(segment -> decodeEntry(segment, index));
+  }
+
+  private long findQuorumEnd(Segment segment, long startIndex) {
+    return LongStream.iterate(startIndex, index -> index + 1)
+        .filter(
+            index ->
+                countMembers(segment, journal -> journal.readShard(segment.id(), index).isPresent())
+                    < segment.writeQuorum())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private long countMembers(Segment segment, Predicate<OfflineJournal> condition) {
+    return journals.stream()
+        .filter(condition)
+        .flatMap(journal -> journal.findIntactMember().stream())
+        .filter(segment.members()::contains)
+        .distinct()
+        .count();
   }
 
   private Optional<Bytes> decodeEntry(Segment segment, long index) {

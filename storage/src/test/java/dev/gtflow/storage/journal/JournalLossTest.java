@@ -11,6 +11,7 @@ import dev.gtflow.storage.StorageSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -112,7 +113,8 @@ class JournalLossTest {
     String lastPath = paths.get(paths.size() - 1);
     machine.disk.failOpenIf(List.of(paths.get(0), lastPath)::contains);
 
-    OfflineJournal journal = new OfflineJournal(machine.disk, LogId.Kind.CHECKPOINT);
+    OfflineJournal journal =
+        new OfflineJournal(machine.disk, LogId.Kind.CHECKPOINT, Optional.empty());
 
     assertThat(journal.findDamage().orElseThrow()).contains(lastPath);
     assertThat(journal.readShard(KEPT, 0)).isEmpty();
