@@ -22,6 +22,11 @@ public interface Disk {
     return open(path);
   }
 
+  /** Returns a view for one thread's reads, which bypass the page cache where that is possible. */
+  default Disk createUncachedView() {
+    return this;
+  }
+
   boolean exists(String path) throws IOException;
 
   /** Returns the sorted names of the files in {@code directory}; none if it is missing. */

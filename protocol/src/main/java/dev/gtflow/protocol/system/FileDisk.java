@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -19,6 +20,10 @@ import java.util.stream.Stream;
 public final class FileDisk extends DirectoryDisk implements AutoCloseable {
   /** Deeper directories grow in number with the history, and no file in them is renamed. */
   private static final int SYNCED_DEPTH = 2;
+
+  /** Revision 1b45a35 created these with the umask's permissions. */
+  private static final List<String> LEGACY_DIRECTORIES =
+      List.of("controller", "jars", "journal", "spill");
 
   /** The fsync of an open directory, which tests observe and fail. */
   interface DirectorySyncer {
@@ -40,6 +45,11 @@ public final class FileDisk extends DirectoryDisk implements AutoCloseable {
     if (lockFile.tryLock() == null) {
       lockFile.close();
       throw new IOException("data directory " + root + " is in use by another process");
+    }
+    for (String name : LEGACY_DIRECTORIES) {
+      if (Files.isDirectory(root.resolve(name))) {
+        PrivateFiles.restrictToOwner(root.resolve(name));
+      }
     }
     // A killed predecessor may have left a rename or deletion that is visible but not yet durable.
     syncDirectoryTree(root, SYNCED_DEPTH);
@@ -72,6 +82,11 @@ public final class FileDisk extends DirectoryDisk implements AutoCloseable {
       throw e;
     }
     return new OpenFile(file, channel);
+  }
+
+  @Override
+  public Disk createUncachedView() {
+    return new UncachedDisk(this);
   }
 
   @Override

@@ -9,10 +9,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link DiskFile} on a file channel. */
-final class OpenFile implements DiskFile {
+class OpenFile implements DiskFile {
   // The JDK copies a heap buffer through a cached direct buffer of the same size.
   private static final int MAX_HEAP_TRANSFER_BYTES = 512 << 10;
 
@@ -54,7 +55,7 @@ final class OpenFile implements DiskFile {
   @Override
   public void writeUncached(long position, ByteBuffer source) throws IOException {
     if (uncachedChannel == null) {
-      uncachedChannel = openUncachedChannel();
+      uncachedChannel = tryOpenUncached(path, StandardOpenOption.WRITE).orElse(channel);
     }
     int byteCount = uncachedChannel.write(source, position);
     // The remainder of a short write may not be aligned.
@@ -80,14 +81,14 @@ final class OpenFile implements DiskFile {
     }
   }
 
-  /** Returns the ordinary channel if the file system has no O_DIRECT for pages. */
-  private FileChannel openUncachedChannel() {
+  /** Returns empty if the file system has no O_DIRECT for pages. */
+  static Optional<FileChannel> tryOpenUncached(Path path, StandardOpenOption mode) {
     try {
       return PAGE_BYTES % Files.getFileStore(path).getBlockSize() == 0
-          ? FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)
-          : channel;
+          ? Optional.of(FileChannel.open(path, mode, ExtendedOpenOption.DIRECT))
+          : Optional.empty();
     } catch (IOException | UnsupportedOperationException e) {
-      return channel;
+      return Optional.empty();
     }
   }
 

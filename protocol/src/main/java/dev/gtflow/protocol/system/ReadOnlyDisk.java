@@ -5,10 +5,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** A {@link Disk} on a directory that it neither locks nor changes. */
-public final class ReadOnlyDisk extends DirectoryDisk {
+public class ReadOnlyDisk extends DirectoryDisk {
   public ReadOnlyDisk(Path directory) throws IOException {
     super(directory);
     requireRoot();
+  }
+
+  ReadOnlyDisk(DirectoryDisk disk) {
+    super(disk.root);
   }
 
   @Override

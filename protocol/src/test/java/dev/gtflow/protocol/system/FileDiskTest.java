@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.protocol.env.DiskFile;
 import dev.gtflow.protocol.wire.Bytes;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,6 +133,55 @@ class FileDiskTest {
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
+  }
+
+  @Test
+  void restrictsOnlyItsOwnDirectoriesOfAnEarlierRelease() throws IOException {
+    for (String name : List.of("jars", "journal", "unrelated")) {
+      Files.setPosixFilePermissions(
+          Files.createDirectory(root.resolve(name)), PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+
+    new FileDisk(root).close();
+
+    for (String name : List.of("jars", "journal", "unrelated")) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve(name))))
+          .isEqualTo(name.equals("unrelated") ? "rwxr-xr-x" : "rwx------");
+    }
+  }
+
+  @Test
+  void cachedAndUncachedAccessesToOneFileAgree() throws IOException {
+    int pageBytes = DiskFile.PAGE_BYTES;
+    Random random = new Random(1);
+    byte[] expected = new byte[80 * pageBytes + 100];
+    ByteBuffer aligned = ByteBuffer.allocateDirect(9 * pageBytes).alignedSlice(pageBytes);
+    try (FileDisk disk = new FileDisk(root);
+        DiskFile file = disk.open("file")) {
+      file.write(0, ByteBuffer.wrap(expected));
+      Disk uncached = disk.createUncachedView();
+      for (int step = 0; step < 100; step++) {
+        byte[] pages = new byte[random.nextInt(1, 8) * pageBytes];
+        random.nextBytes(pages);
+        int position = random.nextInt(72) * pageBytes;
+        System.arraycopy(pages, 0, expected, position, pages.length);
+        if (random.nextBoolean()) {
+          file.writeUncached(position, aligned.clear().put(pages).flip());
+        } else {
+          file.write(position, ByteBuffer.wrap(pages));
+        }
+        int offset = random.nextInt(position + 1);
+        for (Disk view : List.of(disk, uncached)) {
+          try (DiskFile reader = view.openExisting("file")) {
+            assertThat(reader.readBytes(offset, expected.length - offset).asByteBuffer())
+                .isEqualTo(ByteBuffer.wrap(expected, offset, expected.length - offset));
+            assertThatIOException()
+                .isThrownBy(() -> reader.readBytes(expected.length - 1, 2))
+                .isInstanceOf(EOFException.class);
+          }
+        }
+      }
+    }
   }
 
   @Test

@@ -99,13 +99,16 @@ public final class Journal {
     missingFileDetector =
         new MissingFileDetector(
             historyLoop, directory, index, extents, this::getNeededRange, this::handleCorruption);
+    JournalDirectory uncached =
+        new JournalDirectory(directory.disk().createUncachedView(), directory.path());
     scrubber =
         new Scrubber(
             historyLoop,
-            directory,
+            uncached,
             index,
             extents,
-            historyReader,
+            new ShardReader(
+                historyLoop, uncached, index, this::getNeededRange, this::handleCorruption),
             environment.createRandom(),
             this::handleCorruption);
     metrics.gauge(

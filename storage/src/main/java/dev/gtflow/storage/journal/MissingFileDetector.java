@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the journal files and extent directories that were deleted while the server runs. Writes to
- * an open file succeed after its deletion, and the next scrub may be a day away. For the same
+ * an open file succeed after its deletion, and the next scrub may be hours away. For the same
  * reason, it checks that the newest file can be read. Main loop only.
  */
 final class MissingFileDetector {

@@ -17,15 +17,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies a journal's metadata, shards and extents after each start, and again a day after each
- * pass. Main loop only.
+ * Verifies a journal's metadata, shards and extents after each start, and then for a tenth of the
+ * time, or for more if a pass is long. Main loop only.
  */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final int STEP_BYTES = 2 << 20;
   private static final int MIN_STEP_BYTES = 128 << 10;
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
+  private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long MAX_PAUSE_NANOS = TimeUnit.HOURS.toNanos(1);
+  private static final int PAUSE_TO_PASS_RATIO = 9;
 
   private final DiskLoop diskLoop;
   private final JournalDirectory directory;
@@ -35,6 +37,7 @@ final class Scrubber {
   private final RandomGenerator random;
   private final Runnable onCorruption;
   private final Deque<Runnable> steps = new ArrayDeque<>();
+  private long passStartNanos;
 
   Scrubber(
       DiskLoop diskLoop,
@@ -54,6 +57,7 @@ final class Scrubber {
   }
 
   void startPass() {
+    passStartNanos = diskLoop.mainLoop().nowNanos();
     // The newest file comes first, because only its metadata cannot be rebuilt by repair.
     index.summarizeFiles().forEach(file -> steps.push(() -> scrubMetadata(file)));
     // A random start covers all groups even if the server restarts more often than a pass takes.
@@ -65,7 +69,11 @@ final class Scrubber {
 
   private void runNextStep() {
     if (steps.isEmpty()) {
-      diskLoop.mainLoop().schedule(INTERVAL_NANOS, this::startPass);
+      long pauseNanos = PAUSE_TO_PASS_RATIO * (diskLoop.mainLoop().nowNanos() - passStartNanos);
+      diskLoop
+          .mainLoop()
+          .schedule(
+              Math.max(MIN_PAUSE_NANOS, Math.min(MAX_PAUSE_NANOS, pauseNanos)), this::startPass);
     } else {
       steps.pop().run();
     }
