@@ -2,23 +2,6 @@
 
 A review of the manual found these. Each has a `@KnownIssue` test, and each simulated one passes without its trigger. No fix was implemented.
 
-## status counts unread bad sectors as intact
-
-`VolumeLimitTest`: a record's sectors fail on two servers, `status` still tolerates one failure 30 s later, and after that failure
-the read does not end. A bad sector is indistinguishable from a good one until it is read. A continuous scrub would shorten
-the interval from a day to one pass, but cannot close it.
-
-## A majority on empty volumes founds a second cluster
-
-`VolumeLimitTest`: a record that the second cluster acknowledged is missing once the original volumes are back. Two empty servers with a
-silent third see the same as in a first start with one machine down. A fix needs outside input: an explicit command that founds
-a cluster, or the cluster id in the configuration. Either changes how every cluster starts.
-
-## Remounting replaced volumes on a majority stops the cluster
-
-`VolumeLimitTest`: no server is connected 30 s after the remount. A record may be stored only in the two hidden directories, so continuing
-could lose it. Waiting is the safe choice. Admitting an empty directory only on an operator's command would prevent the situation, and end automatic repair.
-
 ## A machine with several servers fails as several machines
 
 `ProgressLimitTest`: three of five servers share one of three machines, whose loss stops the job. Votes and stripes count servers.

@@ -35,6 +35,7 @@ import dev.gtflow.server.artifact.JobCodeCache;
 import dev.gtflow.server.backup.BackupService;
 import dev.gtflow.server.backup.BookmarkPlugin;
 import dev.gtflow.server.backup.CopyableLogs;
+import dev.gtflow.server.identity.HostMarker;
 import dev.gtflow.server.identity.IdentityService;
 import dev.gtflow.server.inspect.StateService;
 import dev.gtflow.server.relay.RelayPlugin;
@@ -167,10 +168,15 @@ public final class Node {
 
   /** Joins the cluster. Completes once the node is registered and serves clients. */
   public CompletableFuture<Void> start() {
+    return start(HostMarker.NONE);
+  }
+
+  /** Like {@link #start()}, on a host that keeps {@code hostMarker}. */
+  public CompletableFuture<Void> start(HostMarker hostMarker) {
     CompletableFuture<Void> registration =
         settings.control().role() == NodeRole.WORKER
             ? identity.startWorker()
-            : identity.startServer(storage);
+            : identity.startServer(storage, hostMarker);
     // Other nodes may need this one for the cluster time, even if its journals never start.
     CompletableFuture<Void> timeKnown =
         control

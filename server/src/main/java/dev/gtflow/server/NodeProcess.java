@@ -9,6 +9,8 @@ import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.identity.SupersededException;
 import dev.gtflow.protocol.metrics.Metrics;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.system.PrivateFiles;
 import dev.gtflow.protocol.system.SystemEnvironment;
 import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.TlsSettings;
@@ -22,6 +24,8 @@ import dev.gtflow.server.http.HttpServer;
 import dev.gtflow.server.http.NodeEndpoints;
 import dev.gtflow.server.http.RecordEndpoints;
 import dev.gtflow.server.http.StateEndpoints;
+import dev.gtflow.server.identity.HostMarker;
+import dev.gtflow.server.identity.HostMarkerFile;
 import dev.gtflow.storage.StorageSettings;
 import io.netty.handler.ssl.ClientAuth;
 import java.io.IOException;
@@ -93,7 +97,16 @@ public final class NodeProcess {
 
   private void serveRequests(Runnable onReady) throws IOException {
     LOG.info("{} is starting, and waits for a majority of the servers", config);
-    CompletableFuture<Void> started = callOnMainLoop(node::start);
+    HostMarker hostMarker =
+        PrivateFiles.findStateDirectory()
+            .<HostMarker>map(
+                directory ->
+                    new HostMarkerFile(
+                        directory,
+                        config.address(),
+                        requireNonNull(config.tokens().get(Permission.NODE))))
+            .orElse(HostMarker.NONE);
+    CompletableFuture<Void> started = callOnMainLoop(() -> node.start(hostMarker));
     NodeJvm.setSuspectReporter(this::reportSuspects);
     HeapRecovery.setEvictor(node.getEvictor());
     registerProcessMetrics();

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -89,6 +90,7 @@ class FormerVolumeTest {
 
   @ParameterizedTest
   @MethodSource("listArrivals")
+  @CsvSource("STARTS_LATE, 0, false")
   void theVolumeOfAServerThatNeverRanOnItsCopyStopsNoServer(
       Arrival arrival, int abandonedRestartCount, boolean hasPositions) {
     job.deployJob(Map.of());

@@ -64,7 +64,16 @@ class VolumeLimitTest {
   @KnownIssue(
       title = "status counts unread bad sectors as intact",
       failurePattern = "read after the tolerated failure.*did not complete")
+  void acknowledgedRecordSurvivesTheReportedToleranceBeforeTheNextScrub() {
+    checkToleranceAfterSectorsFail(Duration.ZERO);
+  }
+
+  @Test
   void acknowledgedRecordSurvivesTheReportedToleranceAfterSectorsFail() {
+    checkToleranceAfterSectorsFail(PROGRESS_TIMEOUT);
+  }
+
+  private void checkToleranceAfterSectorsFail(Duration statusDelay) {
     SimulatedNode owner = job.findOwner();
     job.sendLines(List.of("second" + " ".repeat(LARGE_RECORD_BYTES)));
     simulator.runFor(Duration.ofSeconds(3));
@@ -76,7 +85,7 @@ class VolumeLimitTest {
               write ->
                   disk.markSectorUnreadable(write.path(), write.position() + write.length() / 2));
     }
-    simulator.runFor(PROGRESS_TIMEOUT);
+    simulator.runFor(statusDelay);
 
     if (job.awaitResult(job.admin.getStatus()).tolerance().present() > 0) {
       job.cluster.destroyMachines(List.of(owner));

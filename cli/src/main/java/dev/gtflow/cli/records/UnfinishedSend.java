@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.system.DurableFiles;
+import dev.gtflow.protocol.system.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,15 +38,12 @@ final class UnfinishedSend implements Closeable {
 
   /** Returns the user's state directory, or a temporary one for a user without a writable home. */
   static Path findStateDirectory() {
-    String stateHome = System.getenv().getOrDefault("XDG_STATE_HOME", "");
-    Path home = Path.of(System.getenv().getOrDefault("HOME", System.getProperty("user.home")));
-    if (!stateHome.isEmpty()) {
-      return Path.of(stateHome, "gtflow");
-    }
-    return Files.isWritable(home)
-        ? home.resolve(".local/state/gtflow")
-        : Path.of(
-            System.getProperty("java.io.tmpdir"), "gtflow-" + System.getProperty("user.name"));
+    return PrivateFiles.findStateDirectory()
+        .orElseGet(
+            () ->
+                Path.of(
+                    System.getProperty("java.io.tmpdir"),
+                    "gtflow-" + System.getProperty("user.name")));
   }
 
   /**

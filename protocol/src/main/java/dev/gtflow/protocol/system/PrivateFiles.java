@@ -8,6 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
 import java.util.Set;
 
 /** Creates files and directories that only their owner can access, whatever the umask. */
@@ -16,6 +17,18 @@ public final class PrivateFiles {
   private static final String FILE_PERMISSIONS = "rw-------";
 
   private PrivateFiles() {}
+
+  /** Returns the user's state directory; empty without XDG_STATE_HOME and a writable home. */
+  public static Optional<Path> findStateDirectory() {
+    String stateHome = System.getenv().getOrDefault("XDG_STATE_HOME", "");
+    if (!stateHome.isEmpty()) {
+      return Optional.of(Path.of(stateHome, "gtflow"));
+    }
+    return Optional.of(
+            Path.of(System.getenv().getOrDefault("HOME", System.getProperty("user.home"))))
+        .filter(Files::isWritable)
+        .map(home -> home.resolve(".local/state/gtflow"));
+  }
 
   /** Creates {@code directory} and its missing parents. Existing ones keep their permissions. */
   public static Path createDirectories(Path directory) throws IOException {

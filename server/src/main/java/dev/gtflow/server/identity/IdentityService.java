@@ -125,12 +125,12 @@ public final class IdentityService implements ServerDirectory {
   }
 
   /** Completes once the server is registered and serves shards. */
-  public CompletableFuture<Void> startServer(Storage storage) {
+  public CompletableFuture<Void> startServer(Storage storage, HostMarker hostMarker) {
     ServerStartup startup =
         new ServerStartup(
             environment, messenger, identity, witness, control, storage, abandonedData);
     serverStartup = Optional.of(startup);
-    return monitorStart(startup.startServer(configuredServers, diskLoop))
+    return monitorStart(startup.startServer(configuredServers, hostMarker, diskLoop))
         .thenRun(new SuccessorSearch(environment, messenger, control)::probeAtIntervals);
   }
 

@@ -53,6 +53,8 @@ final class ServerStartup {
   private final String nodeId;
   private @Nullable StartupCheck check;
   private Metadata storedMetadata = Metadata.createEmpty();
+  private boolean hasLostObservations;
+  private boolean isHostMarked;
   private Optional<String> suspicion = Optional.empty();
 
   ServerStartup(
@@ -75,7 +77,17 @@ final class ServerStartup {
   }
 
   /** Completes once the server is registered, votes or may be made a voter, and serves shards. */
-  CompletableFuture<Void> startServer(List<ServerAddress> configuredServers, Executor diskLoop) {
+  CompletableFuture<Void> startServer(
+      List<ServerAddress> configuredServers, HostMarker hostMarker, Executor diskLoop) {
+    CompletableFuture<Optional<String>> hostMarkerPath =
+        CompletableFuture.supplyAsync(hostMarker::findPath, diskLoop);
+    identity.addMembershipListener(
+        () -> {
+          if (identity.getMembership().isEstablished() && !isHostMarked) {
+            isHostMarked = true;
+            diskLoop.execute(hostMarker::saveMarker);
+          }
+        });
     CompletableFuture<Optional<StoredIdentity>> stored = identity.readFile();
     CompletableFuture<WitnessFile.Loaded> positions =
         CompletableFuture.supplyAsync(() -> WitnessFile.readFrom(environment.getDisk()), diskLoop);
@@ -86,7 +98,7 @@ final class ServerStartup {
     CompletableFuture<Boolean> isMarked =
         CompletableFuture.supplyAsync(abandonedData::isDiskMarked, diskLoop);
     abandonedData.monitorArchives();
-    return CompletableFuture.allOf(stored, positions, metadata, isMarked)
+    return CompletableFuture.allOf(stored, positions, metadata, isMarked, hostMarkerPath)
         .thenRunAsync(
             () -> {
               metadata.join().ifPresent(committed -> storedMetadata = committed);
@@ -96,7 +108,11 @@ final class ServerStartup {
         .thenCompose(unused -> journals)
         .thenCompose(
             journalState ->
-                verifyAndJoin(new DiskState(raft.join(), journalState), isMarked.join(), diskLoop));
+                verifyAndJoin(
+                    new DiskState(raft.join(), journalState),
+                    isMarked.join(),
+                    hostMarkerPath.join(),
+                    diskLoop));
   }
 
   void handleCaller(ProcessIdentity caller) {
@@ -157,6 +173,7 @@ final class ServerStartup {
     boolean hasObservations =
         clusterId != 0
             && (positions.original().isPresent() || positions.content().clusterId() == clusterId);
+    hasLostObservations = clusterId != 0 && !hasObservations;
     witness.deferRefusals();
     witness.startRecording(hasObservations ? positions.content().observations() : Map.of());
     identity.restoreIdentity(resolved);
@@ -191,11 +208,14 @@ final class ServerStartup {
   }
 
   private CompletableFuture<Void> verifyAndJoin(
-      DiskState disk, boolean isMarkedAbandoned, Executor diskLoop) {
+      DiskState disk,
+      boolean isMarkedAbandoned,
+      Optional<String> hostMarkerPath,
+      Executor diskLoop) {
     // Not earlier: peers that wait for this server need its journals as well as its observations.
     witness.startAnswering(this::getRegistration, this::describeHistory);
     return requireNonNull(check)
-        .verifyDisk(disk, isMarkedAbandoned)
+        .verifyDisk(disk, isMarkedAbandoned, hostMarkerPath)
         .thenCompose(decision -> joinCluster(disk, decision, diskLoop));
   }
 
@@ -238,9 +258,12 @@ final class ServerStartup {
               .thenCompose(unused -> commitClaim(admitted, admitted))
               .thenRun(() -> startVoter(proposed));
     }
-    return joined.thenCompose(
-        unused ->
-            storage.startServing(new Member(nodeId, proposed.journal()), identity.getClusterId()));
+    return joined
+        .thenCompose(unused -> checkMarks())
+        .thenCompose(
+            unused ->
+                storage.startServing(
+                    new Member(nodeId, proposed.journal()), identity.getClusterId()));
   }
 
   /** Completes if the journals are of the cluster's history, and otherwise restarts the node. */
@@ -262,6 +285,26 @@ final class ServerStartup {
                     ? abandonedData.archiveStores(incarnation)
                     : JournalHistoryCheck.checkJournals(
                         environment, diskLoop, historyId -> false, incarnation));
+  }
+
+  /**
+   * Without observations, only the journals' marks can show that the others were restored from
+   * copies after which the metadata had not changed.
+   */
+  private CompletableFuture<Void> checkMarks() {
+    long storedHistoryId = storedMetadata.getLineage().historyId();
+    storedMetadata = Metadata.createEmpty();
+    if (hasLostObservations
+        && requireNonNull(check).hasController()
+        && storedHistoryId != control.getClusterView().getHistoryId()
+        && storage.hasDurableEntriesBeyondTakeover()) {
+      abandonedData.markDisk(
+          new SupersededException(
+              "the journals have durable entries that the cluster may have replaced, and journal/positions is missing",
+              /* isRestartable= */ true));
+      return new CompletableFuture<>();
+    }
+    return CompletableFuture.completedFuture(null);
   }
 
   /** Makes a claim durable here, and then at every reachable witness. */

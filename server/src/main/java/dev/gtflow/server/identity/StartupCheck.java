@@ -60,6 +60,7 @@ final class StartupCheck {
   private List<ServerAddress> witnesses = List.of();
   private @Nullable DiskState disk;
   private boolean isMarkedAbandoned;
+  private Optional<String> hostMarkerPath = Optional.empty();
   private boolean isReplacedCopy;
   private boolean isAbandoned;
   private boolean mayHoldLostEntries;
@@ -89,7 +90,9 @@ final class StartupCheck {
     loop.schedule(MISSING_WITNESS_TIMEOUT_NANOS, this::advanceCheck);
   }
 
-  CompletableFuture<Decision> verifyDisk(DiskState state, boolean isMarkedAbandoned) {
+  CompletableFuture<Decision> verifyDisk(
+      DiskState state, boolean isMarkedAbandoned, Optional<String> hostMarkerPath) {
+    this.hostMarkerPath = hostMarkerPath;
     this.isMarkedAbandoned = isMarkedAbandoned;
     disk = state;
     advanceCheck();
@@ -266,6 +269,10 @@ final class StartupCheck {
         || (witnesses.isEmpty() && !hasElapsed(SOLE_VOTER_BOOTSTRAP_DELAY_NANOS))) {
       return deferDecision(
           "waiting for a majority of the configured servers; " + describeMissingWitnesses());
+    } else if (hostMarkerPath.isPresent() && !listMissingWitnesses().isEmpty()) {
+      return deferDecision(
+          "the data directory is empty, but this server has belonged to a cluster that may still exist; %s; mount this server's volume or, to found a new cluster without them, delete %s and start it again"
+              .formatted(describeMissingWitnesses(), hostMarkerPath.get()));
     }
     return Optional.of(BOOTSTRAP_VOTER);
   }

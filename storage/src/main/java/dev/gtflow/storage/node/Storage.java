@@ -83,6 +83,11 @@ public final class Storage {
     return shardServer.findDiskFault();
   }
 
+  /** See {@link ShardServer#hasDurableEntriesBeyondTakeover}. */
+  public boolean hasDurableEntriesBeyondTakeover() {
+    return shardServer.hasDurableEntriesBeyondTakeover();
+  }
+
   public StripedLogService getLogService() {
     return logService;
   }

@@ -129,6 +129,18 @@ public final class ShardServer {
         journals.get(LogId.Kind.OUTPUT.ordinal()).getPosition());
   }
 
+  /** Returns whether an epoch unknown to the journals starts below one of their durable indexes. */
+  public boolean hasDurableEntriesBeyondTakeover() {
+    return catalog.getSegmentLists().values().stream()
+        .flatMap(segmentList -> segmentList.segments().stream())
+        .anyMatch(
+            segment -> {
+              LogMarks marks = getJournal(segment.id()).getMarks(segment.id().log());
+              return segment.id().epoch() > marks.epoch()
+                  && segment.firstIndex() < marks.durableIndex();
+            });
+  }
+
   /** Returns the damage that the journals found at start-up, if any. */
   public Optional<String> findDamage() {
     return journals.stream().flatMap(journal -> journal.findDamage().stream()).findFirst();
