@@ -9,6 +9,6 @@
 **Fix.** The receiver stores each key's sender, and a record from another one is an exception (`KeySenders`). Records are checked before they enter a backlog, which has no senders.
 
 **Cost.** One small value for each key of such a stage. Until `cluster finalize` it is only in memory, so two spellings that never meet within one epoch pass.
-Where explicit partition counts merge the source's partitions first, one sender has several origins, and its strict check stays.
+Where explicit partition counts merge the source's partitions first, one sender has several origins, and stores that of each key too (`KeyOrigins`); a sender without checkpoints keeps them only in memory.
 
-**Test.** `FusionTest.aKeyThatChangesOneToOnePassesAnUnfusedArrivalOrder`, `UnfinalizedJobTest.onlyASecondSpellingOfAKeySuspendsTheJob` and `EarlierReleaseJobTest.mixedVersionsCarryNoRecordPastTheCheckOfItsSender`.
+**Test.** `FusionTest.aKeyThatChangesOneToOnePassesAnUnfusedArrivalOrder` and `twoSpellingsFailBehindMergedPartitions`, `UnfinalizedJobTest.onlyASecondSpellingOfAKeySuspendsTheJob` and `EarlierReleaseJobTest.mixedVersionsCarryNoRecordPastTheCheckOfItsSender`.

@@ -101,7 +101,30 @@ class FusionTest {
   }
 
   @Test
-  void aKeyThatChangesOneToOnePassesAnUnfusedArrivalOrder() {
+  void twoSpellingsFailBehindMergedPartitions() {
+    Job job =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("in", KEY, ',', 1)
+                .map("parse", ITEMS.codec(), Item::parseLine)
+                .keyBy(KEY, Item::key)
+                .commitArrivalOrder("commit")
+                .deduplicate("forward", Item::value)
+                .writeTo("out", BY_KEY);
+    PlanOptions options = new PlanOptions(2, Map.of("in", 16, "parse", 1), false, 0);
+    // Some seeds restart the sender between the two records.
+    for (int seed = 0; seed < 12; seed++) {
+      JobTester tester = new JobTester(Jobs.build(job, Map.of()), options, seed);
+      sendValues(tester, 2);
+
+      assertThatThrownBy(() -> sendValues(tester, 1))
+          .hasMessageContaining("key a does not belong to partition");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 2, 1})
+  void aKeyThatChangesOneToOnePassesAnUnfusedArrivalOrder(int parserCount) {
     Job job =
         (pipeline, parameters) ->
             pipeline
@@ -111,7 +134,8 @@ class FusionTest {
                 .commitArrivalOrder("commit")
                 .deduplicate("forward", Item::value)
                 .writeTo("out", BY_KEY);
-    JobTester tester = new JobTester(Jobs.build(job, Map.of()), PlanOptions.of(3, false), 0);
+    PlanOptions options = new PlanOptions(3, Map.of("in", 3, "parse", parserCount), false, 0);
+    JobTester tester = new JobTester(Jobs.build(job, Map.of()), options, 0);
 
     LongStream.range(0, 20).forEach(index -> tester.sendLines("in", Long.toString(index)));
     tester.flush();

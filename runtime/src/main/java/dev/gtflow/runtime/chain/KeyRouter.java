@@ -7,6 +7,7 @@ import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.graph.Channel;
 import dev.gtflow.api.internal.graph.Stage;
+import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.api.internal.plan.OrderOrigins;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes records by the key of the receiving stage. A record without a valid key is that stage's
@@ -39,13 +41,17 @@ final class KeyRouter implements ToIntFunction<Object> {
    */
   private final boolean hasOtherOriginForm;
 
+  /** Null if each key must select its origin, and otherwise it must only keep it. */
+  private final @Nullable KeyOrigins keyOrigins;
+
   KeyRouter(
       ExecutionPlan plan,
       LoadedJob job,
-      Channel channel,
+      ChannelPlan outbound,
       int senderPartition,
       IntSupplier originGetter,
       Invocation invocation) {
+    Channel channel = outbound.channel();
     this.originGetter = originGetter;
     this.senderPartition = senderPartition;
     this.invocation = invocation;
@@ -59,6 +65,14 @@ final class KeyRouter implements ToIntFunction<Object> {
         OrderOrigins.isCheckedBySender(plan, channel)
             ? OrderOrigins.countOrigins(plan, channel)
             : 0;
+    keyOrigins =
+        originCount > 0 && receiver.kind().commitsArrivalOrder()
+            ? new KeyOrigins(
+                invocation.store,
+                plan.graph().getStableChannelName(outbound.id()),
+                originCount,
+                plan.getChain(outbound.fromGroupId()).checkpointed())
+            : null;
     hasOtherOriginForm =
         originCount > 0 && hashesLength(origin, job) != hashesLength(receiver, job);
   }
@@ -73,9 +87,7 @@ final class KeyRouter implements ToIntFunction<Object> {
       return routeInvalidRecord(record, e, senderPartition % receiverCount, true);
     }
     int partition = Partitioner.selectPartition(hash, receiverCount);
-    if (originCount == 0
-        || computeOrigin(record, hash) == originGetter.getAsInt()
-        || invocation.isKeyObsolete()) {
+    if (originCount == 0 || hasValidOrigin(record, hash) || invocation.isKeyObsolete()) {
       return partition;
     }
     // Only a receiver that does not own the key notices the fault.
@@ -93,6 +105,13 @@ final class KeyRouter implements ToIntFunction<Object> {
       invocation.recordFailure(receiver.name(), record, cause);
     }
     return partition;
+  }
+
+  private boolean hasValidOrigin(Object record, int hash) {
+    return keyOrigins == null
+        ? computeOrigin(record, hash) == originGetter.getAsInt()
+        : keyOrigins.tryAcceptKey(
+            keyCodec.encode(keySelector.apply(record)), originGetter.getAsInt());
   }
 
   private int computeOrigin(Object record, int hash) {

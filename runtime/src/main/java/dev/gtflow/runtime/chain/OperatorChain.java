@@ -529,7 +529,7 @@ public final class OperatorChain {
     int receiverCount = plan.findChain(outbound.toGroupId()).orElseThrow().partitionCount();
     return switch (outbound.routing()) {
       case HASH ->
-          new KeyRouter(plan, job, channel, partition, createOriginGetter(channel), invocation);
+          new KeyRouter(plan, job, outbound, partition, createOriginGetter(channel), invocation);
       case FORWARD -> record -> partition % receiverCount;
       case ANY, BROADCAST -> record -> ChainOutput.ANY_PARTITION;
     };

@@ -25,7 +25,7 @@ public final class OrderOrigins {
             || plan.getChainOf(channel.toStage()).partitionCount() < countOrigins(plan, channel));
   }
 
-  /** Returns whether the sender of an unfused channel checks that each key selects its origin. */
+  /** Returns whether the sender of an unfused channel checks the origin of each key. */
   public static boolean isCheckedBySender(ExecutionPlan plan, Channel channel) {
     JobGraph graph = plan.graph();
     Stage receiver = graph.getStage(channel.toStage());
@@ -37,14 +37,15 @@ public final class OrderOrigins {
   }
 
   /**
-   * Returns whether the receiver checks instead that each key has one sender. That costs state, but
-   * accepts a key that changes one to one, as earlier releases did on these channels.
+   * Returns whether the receiver checks that each key has one sender. That costs state, but accepts
+   * a key that changes one to one, as earlier releases did on these channels.
    */
   public static boolean isCheckedByReceiver(ExecutionPlan plan, Channel channel) {
     return plan.graph().needsKeyOrder(channel)
         && Routing.of(plan.graph(), channel) == Routing.HASH
         && plan.getChainOf(channel.fromStage()).partitionCount() > 1
-        && !isCheckedBySender(plan, channel);
+        && (plan.graph().getStage(channel.toStage()).kind().commitsArrivalOrder()
+            || !isCheckedBySender(plan, channel));
   }
 
   /** Returns whether one sender of an ordered channel has records of several origins. */
