@@ -3,14 +3,21 @@ package dev.gtflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.client.backup.BackupClient;
 import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +25,8 @@ import org.junit.jupiter.api.Test;
 class BackupSuccessionTest {
   private final Simulator simulator = new Simulator(1);
   private final CopyJobDriver job = new CopyJobDriver(simulator, "");
-  private final BackupRepository repository = new BackupRepository(new MemoryStore());
+  private final MemoryStore store = new MemoryStore();
+  private final BackupRepository repository = new BackupRepository(store);
 
   @BeforeEach
   void deployJob() {
@@ -51,6 +59,33 @@ class BackupSuccessionTest {
     job.restoreJob(repository, false);
     CopyJobDriver.createLines("jar-", 3).forEach(this::upgradeJob);
     job.sendLines(List.of("line"));
+
+    assertThat(job.readLines()).containsExactly("line");
+  }
+
+  @Test
+  void aDelayedRestoreDoesNotDeleteTheJobThatARepeatHasStarted() {
+    job.backUpJob(repository);
+    job.changeJob(ChangeJob.Action.DELETE);
+    SimulatedProcess client = job.cluster.startClient(Permission.ADMIN);
+    BooleanSupplier hasJob =
+        () -> job.cluster.getServers().get(0).getView().findJob(CopyJobDriver.JOB).isPresent();
+    assertThat(simulator.runUntil(() -> !hasJob.getAsBoolean(), Duration.ofMinutes(1))).isTrue();
+    CompletableFuture<?> delayed =
+        new BackupClient(
+                client,
+                new Messenger(client),
+                job.cluster.getServers().stream().map(SimulatedNode::getAddress).toList(),
+                repository,
+                call -> client.getMainLoop().schedule(Duration.ofMinutes(1).toNanos(), call))
+            .restoreJob(Optional.empty(), CopyJobDriver.JOB, false);
+    assertThat(simulator.runUntil(hasJob, Duration.ofMinutes(2))).isTrue();
+    job.restoreJob(repository, false);
+    job.sendLines(List.of("line"));
+    store.listObjects("chunks").keySet().forEach(name -> store.deleteObject("chunks", name));
+
+    assertThatThrownBy(() -> simulator.await(delayed, Duration.ofMinutes(10)))
+        .hasMessageContaining("is missing");
 
     assertThat(job.readLines()).containsExactly("line");
   }

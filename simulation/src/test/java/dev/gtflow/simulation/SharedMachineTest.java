@@ -1,6 +1,5 @@
 package dev.gtflow.simulation;
 
-import dev.gtflow.storage.StorageSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.control.ControlSettings;
@@ -9,6 +8,7 @@ import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

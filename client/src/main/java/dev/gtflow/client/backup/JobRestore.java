@@ -67,7 +67,9 @@ final class JobRestore {
         failure.getCause() instanceof DamagedBackupException
             ? completeOperation(
                 new ChangeJob(
-                    operationId, new FindJob.JobVersion(jobId, 0, 0), ChangeJob.Action.DELETE))
+                    operationId,
+                    FindJob.JobVersion.ofUnfinishedRestore(jobId),
+                    ChangeJob.Action.DELETE))
             : CompletableFuture.completedFuture(null);
     return deleted.thenCompose(unused -> CompletableFuture.failedFuture(failure));
   }

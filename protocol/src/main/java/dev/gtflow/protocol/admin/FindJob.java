@@ -7,5 +7,10 @@ import dev.gtflow.protocol.net.MessageType;
 @MessageType(id = 504)
 public record FindJob(String name) implements Message {
   /** The response. */
-  public record JobVersion(long jobId, long version, int definitionChecksum) {}
+  public record JobVersion(long jobId, long version, int definitionChecksum) {
+    /** Stands for a job only until its restore has started it. */
+    public static JobVersion ofUnfinishedRestore(long jobId) {
+      return new JobVersion(jobId, 0, 0);
+    }
+  }
 }

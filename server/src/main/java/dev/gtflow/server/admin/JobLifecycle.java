@@ -25,7 +25,9 @@ final class JobLifecycle {
   CompletableFuture<Void> changeJob(ChangeJob request, BooleanSupplier isActive) {
     long jobId = request.job().jobId();
     if (request.action() == ChangeJob.Action.DELETE) {
-      return context.getJobCatalog().deleteJob(jobId);
+      return request.job().equals(FindJob.JobVersion.ofUnfinishedRestore(jobId))
+          ? new JobRestoration(context).abandonRestore(request, isActive)
+          : context.getJobCatalog().deleteJob(jobId);
     }
     if (request.action() == ChangeJob.Action.ABORT) {
       return context.retryConflicts(isActive, () -> abortChange(request)).thenRun(() -> {});

@@ -3,6 +3,7 @@ package dev.gtflow.server.admin;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.JobOrigin;
 import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.Names;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.backup.BackupMessages;
@@ -13,6 +14,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -21,6 +23,8 @@ import java.util.function.BooleanSupplier;
  * groups, and the client writes their logs.
  */
 final class JobRestoration {
+  private static final String ABANDONED = "restore_abandoned";
+
   private final AdminContext context;
 
   JobRestoration(AdminContext context) {
@@ -54,6 +58,42 @@ final class JobRestoration {
                             isUnfinished(job)
                                 ? finishRestore(request, isActive)
                                 : CompletableFuture.completedFuture(null)));
+  }
+
+  /**
+   * Deletes the job, unless another restore has started it. A deletion is no compare-and-set, so
+   * one first marks the job, which then cannot start.
+   */
+  CompletableFuture<Void> abandonRestore(ChangeJob request, BooleanSupplier isActive) {
+    long jobId = request.job().jobId();
+    return context
+        .retryConflicts(isActive, () -> markAbandoned(context.getJob(jobId), request.operationId()))
+        .thenCompose(
+            job ->
+                job.state() == JobState.DEPLOYING
+                    ? context.getJobCatalog().deleteJob(jobId)
+                    : CompletableFuture.completedFuture(null))
+        .exceptionally(
+            cause -> {
+              RequestException failure = RequestException.from(cause);
+              if (!failure.getCode().equals(AdminErrors.UNKNOWN_JOB)) {
+                throw failure;
+              }
+              return null;
+            });
+  }
+
+  private CompletableFuture<JobInfo> markAbandoned(JobInfo job, long operationId) {
+    if (job.state() != JobState.DEPLOYING) {
+      return CompletableFuture.completedFuture(job);
+    }
+    JobDefinition marked =
+        JobDefinitions.decodeDefinition(job)
+            .finishReconfiguration(operationId, ABANDONED, Optional.empty());
+    return context
+        .getJobCatalog()
+        .updateJob(
+            job.withContent(job.state(), job.groups(), context.encodeDefinition(marked)), false);
   }
 
   private CompletableFuture<JobInfo> reserveName(BackupMessages.BeginRestore request) {
@@ -111,6 +151,15 @@ final class JobRestoration {
     JobInfo job = context.getJob(request.jobId());
     if (!isUnfinished(job)) {
       return CompletableFuture.completedFuture(job);
+    }
+    if (JobDefinitions.decodeDefinition(job)
+        .reconfiguration()
+        .filter(change -> change.failureCode().equals(ABANDONED))
+        .isPresent()) {
+      throw new RequestException(
+          AdminErrors.CONCURRENT_CHANGE,
+          "another restore of job \"%s\" has found its backup damaged; delete the job, and restore it again"
+              .formatted(job.name()));
     }
     if (job.state().isReconfiguring()) {
       throw AdminContext.createConcurrentChangeError(job);
