@@ -50,7 +50,8 @@ final class RecentNodeFailures {
     for (NodeInfo node : cluster.getNodes()) {
       if (node.isRunning()) {
         runningNodeIds.add(node.id());
-      } else if (runningNodeIds.remove(node.id())) {
+      } else if (runningNodeIds.remove(node.id()) && !node.id().equals(cluster.getLocalNodeId())) {
+        // This node learns of its own pause only after that has ended.
         failureTimesNanos.add(nowNanos);
       }
     }
