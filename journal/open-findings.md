@@ -4,7 +4,5 @@ Independent model testers and the authors of the fixes reported these. Each need
 
 | Finding | Evidence |
 |---|---|
-| `kafka-source` can duplicate records if two names feed one topic to one source, and one loses its state topic | By reading |
-| `read` and the connectors show a length byte on custom-codec records of 1b45a35 | Remainder of a reproduced find |
 | A full restart with many tasks took 23 to over 35 s on an overloaded machine, and 13 to 16 s on a less busy one | One series each; not explained beyond the load |
 | A restored task exceeded its memory bound in seed 8002069, before efd156c5 | Not replayed with that fix |

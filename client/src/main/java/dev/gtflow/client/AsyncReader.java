@@ -233,6 +233,10 @@ public final class AsyncReader {
     }
     try {
       JobEndpoints.Endpoint current = routes.getSink(sinkName);
+      if (sink != null && !sink.generations().get(0).equals(current.generations().get(0))) {
+        throw new RequestException(
+            ReadRequest.UNKNOWN_SINK, "sink \"" + sinkName + "\" was removed and added again");
+      }
       Optional<CompletableFuture<Cursor>> translation =
           options
               .cursor()

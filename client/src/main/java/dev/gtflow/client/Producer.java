@@ -19,6 +19,7 @@ import dev.gtflow.protocol.net.RequestException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -202,13 +203,36 @@ public final class Producer implements AutoCloseable {
    *     more records
    */
   public void flush() {
+    handOverBuffer();
+    bridge.await(loop, producer::flush);
+  }
+
+  /**
+   * Like {@link #flush}, but does not wait for acknowledgments. Call it when you hold input back
+   * until they arrive, so that idle timers wait too.
+   */
+  public CompletableFuture<?> startFlush() {
+    handOverBuffer();
+    return bridge.submit(loop, producer::flush);
+  }
+
+  /**
+   * Throws like {@link #flush} if an earlier instance sent more, but waits for no acknowledgment.
+   */
+  public void requireCompleteRepeat() {
+    handOverBuffer();
+    if (bridge.compute(loop, producer::getOverlapCount) > 0) {
+      flush();
+    }
+  }
+
+  private void handOverBuffer() {
     synchronized (lock) {
       if (buffer.getRecordCount() > 0) {
         loop.execute(this::requestHandover);
         waitForHandover();
       }
     }
-    bridge.await(loop, producer::flush);
   }
 
   /** Throws the producer's permanent failure, if any, for a caller that has nothing to send. */

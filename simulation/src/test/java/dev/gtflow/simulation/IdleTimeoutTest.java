@@ -173,6 +173,28 @@ class IdleTimeoutTest {
     assertThat(job.readSink("out", Codecs.LONG)).containsExactly(1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {300, 5_000})
+  void aWindowStaysOpenWhileItsProducerWaitsForAFlush(long timeoutMillis) {
+    DeployedJob job = deployJobThatFailsOnOneKey(Duration.ofMillis(timeoutMillis));
+    AsyncProducer producer = job.openProducer("in");
+    for (int round = 0; round < 4; round++) {
+      isFailing = round == 2;
+      producer.append(
+          "abcdefgh".chars().mapToObj(Character::toString).map(Bytes::encodeUtf8).toList());
+      CompletableFuture<Void> flushed = producer.flush();
+      if (isFailing) {
+        simulator.runFor(IDLE_TIMEOUT.multipliedBy(4));
+        isFailing = false;
+        job.startChange(ChangeJob.Action.RESUME);
+      }
+      simulator.await(flushed, DeployedJob.TIMEOUT);
+    }
+    simulator.runFor(IDLE_TIMEOUT.multipliedBy(3));
+
+    assertThat(job.readSink("out", Codecs.LONG)).hasSize(8).containsOnly(4L);
+  }
+
   @Test
   void aShortTimeoutWaitsForTheReportOfABlockedProducer() {
     DeployedJob job = deployJobThatFailsOnOneKey(Duration.ofMillis(300));

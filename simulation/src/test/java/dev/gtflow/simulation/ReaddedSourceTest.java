@@ -1,14 +1,22 @@
 package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.AsyncReader;
+import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.NumberedRecords;
 import dev.gtflow.server.relay.RelayClient;
+import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +50,25 @@ class ReaddedSourceTest {
       waitFor(job.startUpgradeWithDataLoss(Map.of("source", "in")));
       waitFor(job.startChange(ChangeJob.Action.RESUME));
     }
+  }
+
+  @Test
+  void clientsThatMissTheRemovalFail() {
+    waitFor(job.startRepartition(Optional.of(3), Map.of()));
+    SimulatedProcess client = job.getCluster().startClient(Permission.ADMIN);
+    ClusterConnection connection = job.getCluster().connect(client);
+    AsyncReader reader =
+        new AsyncReader(connection, "job", "in-out", new ReaderOptions(true, Optional.empty()));
+    AsyncProducer producer = new AsyncProducer(connection, "job", "in", ProducerOptions.DEFAULT);
+    waitFor(CompletableFuture.allOf(reader.whenOpen(), producer.whenOpen()));
+
+    client.pause();
+    waitFor(job.startUpgradeWithDataLoss(Map.of("source", "other")));
+    waitFor(job.startUpgradeWithDataLoss(Map.of("source", "in")));
+    client.resume();
+
+    assertThatThrownBy(() -> waitFor(reader.readNext())).hasMessageContaining("added again");
+    assertThatThrownBy(() -> waitFor(producer.whenClosed())).hasMessageContaining("added again");
   }
 
   private void waitFor(CompletableFuture<?> operation) {

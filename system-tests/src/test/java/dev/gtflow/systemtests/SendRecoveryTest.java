@@ -2,11 +2,17 @@ package dev.gtflow.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.api.Guarantee;
+import dev.gtflow.api.Job;
+import dev.gtflow.api.JobParameters;
+import dev.gtflow.api.Key;
+import dev.gtflow.api.Pipeline;
 import dev.gtflow.cli.Main;
 import dev.gtflow.cli.records.SendExit;
 import dev.gtflow.client.ClientConfig;
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.SinkBatch;
+import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -17,8 +23,12 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -61,6 +71,17 @@ class SendRecoveryTest {
         command.start();
         new Semaphore(0).acquireUninterruptibly();
       }
+    }
+  }
+
+  /** Suspends the partition of the line "invalid". */
+  public static final class FailingJob implements Job {
+    @Override
+    public void define(Pipeline pipeline, JobParameters parameters) {
+      pipeline
+          .readLines("lines", Key.ofString("key"), ',', 0)
+          .filter("parse", line -> Integer.parseInt(line.toString()) >= 0)
+          .writeTo("numbers", Guarantee.unordered().exactlyOnce());
     }
   }
 
@@ -129,6 +150,37 @@ class SendRecoveryTest {
     runCommand("send fleet telemetry input");
     scenario.job.flushJob(Scenario.PROGRESS_LIMIT);
     assertThat(countArchivedLines()).as("after a repeat of a successful run").isEqualTo(6);
+  }
+
+  @Test
+  void followerThatStartsBesideASuspendedPartitionFeedsTheOthers() throws Exception {
+    scenario.startCluster(1);
+    scenario
+        .job
+        .getAdmin()
+        .deployJob(
+            "failing",
+            JobJars.buildJar(FailingJob.class),
+            new DeployOptions(Map.of(), Optional.of(2), Map.of(), true, Map.of()))
+        .join();
+    List<String> numbers = IntStream.range(0, 20).mapToObj(Integer::toString).toList();
+    Path file = Files.writeString(directory.resolve("input"), "invalid\n");
+    Files.write(file, numbers, StandardOpenOption.APPEND);
+    LongSupplier outputCount =
+        () ->
+            scenario.readSink("failing", "numbers").stream()
+                .mapToLong(SinkBatch::recordCount)
+                .sum();
+    startCommand("send failing lines input --follow");
+    scenario.waitUntil(
+        "the first lines", Scenario.PROGRESS_LIMIT, () -> outputCount.getAsLong() > 0);
+
+    for (int round = 0; round < numbers.size(); round++) {
+      Files.write(file, numbers, StandardOpenOption.APPEND);
+    }
+
+    scenario.waitUntil(
+        "appended lines", Scenario.PROGRESS_LIMIT, () -> outputCount.getAsLong() > numbers.size());
   }
 
   @Test

@@ -186,7 +186,7 @@ public final class SendCommand implements Callable<Integer> {
         followed.runAtFirstEnd(
             () -> {
               records.requireAllRepeated();
-              producer.flush();
+              producer.requireCompleteRepeat();
             });
         followed.runWhileWaiting(producer::throwIfFailed);
       }

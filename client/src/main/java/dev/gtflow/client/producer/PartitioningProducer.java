@@ -10,6 +10,7 @@ import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.ScheduleRules;
 import dev.gtflow.protocol.net.Futures;
@@ -23,6 +24,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +38,7 @@ public abstract class PartitioningProducer {
 
   private static final long RELEASE_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-  private record Flush(long recordCount, CompletableFuture<Void> future) {}
+  private record Flush(long recordCount, long startNanos, CompletableFuture<Void> future) {}
 
   private final ProducerSettings settings;
   private final EventLoop loop;
@@ -164,7 +166,8 @@ public abstract class PartitioningProducer {
     if (sequence.getOverlapCount() > 0) {
       return CompletableFuture.failedFuture(createShortInputError());
     }
-    Flush flush = new Flush(sequence.getAppendedCount(), new CompletableFuture<>());
+    Flush flush =
+        new Flush(sequence.getAppendedCount(), loop.nowNanos(), new CompletableFuture<>());
     flushes.add(flush);
     if (senders != null) {
       sequence
@@ -241,6 +244,11 @@ public abstract class PartitioningProducer {
       return;
     }
     JobEndpoints.Endpoint current = routes.getSource(session.sourceName);
+    if (source != null && !source.generations().get(0).equals(current.generations().get(0))) {
+      throw new RequestException(
+          ProducerErrors.UNKNOWN_SOURCE,
+          "source \"" + session.sourceName + "\" was removed and added again");
+    }
     if (source == null || !source.generations().equals(current.generations())) {
       settings.startCheck().accept(routes);
       source = current;
@@ -311,6 +319,8 @@ public abstract class PartitioningProducer {
     while (!flushes.isEmpty() && sequence.getOverlapCount() > 0) {
       flushes.remove().future().completeExceptionally(createShortInputError());
     }
+    session.flushStartNanos =
+        flushes.isEmpty() ? OptionalLong.empty() : OptionalLong.of(flushes.element().startNanos());
   }
 
   private RequestException createShortInputError() {

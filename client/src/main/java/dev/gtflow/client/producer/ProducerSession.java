@@ -5,6 +5,7 @@ import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.ingest.ProduceBatch;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.ProducerRequest.Action;
@@ -20,6 +21,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The identity of one producer instance, and the handshake by which it takes an epoch. */
 final class ProducerSession {
+  /** A report delays idle timers by seconds, which an ordinary flush should not. */
+  private static final long MIN_STALLED_FLUSH_NANOS = ProduceBatch.BLOCK_REPORT_DELAY.toNanos();
+
   final RouteWatcher routes;
   final ClusterConnection connection;
   final String sourceName;
@@ -44,6 +48,9 @@ final class ProducerSession {
   /** When the buffer became full, unless it has capacity. */
   private OptionalLong blockStartNanos = OptionalLong.empty();
 
+  /** When the oldest pending flush began. */
+  OptionalLong flushStartNanos = OptionalLong.empty();
+
   ProducerSession(
       RouteWatcher routes,
       String sourceName,
@@ -67,10 +74,13 @@ final class ProducerSession {
     }
   }
 
-  /** Returns how long the buffer has been full without a break, or 0. */
+  /** Returns how long the buffer has been full without a break or a flush has stalled, or 0. */
   long getBlockedNanos() {
     long nowNanos = connection.getLoop().nowNanos();
-    return nowNanos - blockStartNanos.orElse(nowNanos);
+    long flushNanos = nowNanos - flushStartNanos.orElse(nowNanos);
+    return Math.max(
+        nowNanos - blockStartNanos.orElse(nowNanos),
+        flushNanos < MIN_STALLED_FLUSH_NANOS ? 0 : flushNanos);
   }
 
   /**

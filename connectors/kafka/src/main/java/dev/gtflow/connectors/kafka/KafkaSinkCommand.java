@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
     description =
         "Copies a sink's records to a Kafka topic as JSON, exactly once for read_committed consumers.")
 final class KafkaSinkCommand extends SinkCommand {
-  private static final String CURSOR_KEY = "cursor";
+  static final String CURSOR_KEY = "cursor";
 
   private final KafkaInstance instance = new KafkaInstance();
 
@@ -54,7 +54,13 @@ final class KafkaSinkCommand extends SinkCommand {
     instance.runSession(
         kafka,
         connectorName,
-        (topic, state) -> checkStart(client, findPosition(state), formatTarget(topic)),
+        (topic, state) -> {
+          if (SourceHistory.hasPositions(state) && !state.containsKey(CURSOR_KEY)) {
+            throw new ConnectorException(
+                "\"" + connectorName + "\" is a kafka-source; choose a new --name");
+          }
+          checkStart(client, findPosition(state), formatTarget(topic));
+        },
         session -> writeTopic(client, session));
   }
 

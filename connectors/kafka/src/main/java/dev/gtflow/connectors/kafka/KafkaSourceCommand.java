@@ -98,7 +98,14 @@ final class KafkaSourceCommand extends ConnectorCommand {
     instance.runSession(
         kafka,
         connectorName,
-        history::requireRelatedJob,
+        (topic, state) -> {
+          if (state.containsKey(KafkaSinkCommand.CURSOR_KEY)
+              && !SourceHistory.hasPositions(state)) {
+            throw new ConnectorException(
+                "\"" + connectorName + "\" is a kafka-sink; choose a new --name");
+          }
+          history.requireRelatedJob(topic, state);
+        },
         session -> readTopic(client, session, history));
   }
 
@@ -113,6 +120,10 @@ final class KafkaSourceCommand extends ConnectorCommand {
                     "the job lacks records of this connector's earlier topic with id "
                         + topicId
                         + "; if that topic exists, copy it first with --topic and --until-end"));
+    if (history.isTopicRecreatedSinceBackup(session)) {
+      acceptLoss(
+          "the topic was created again since the job's backup, so its earlier records after the cut are gone");
+    }
     TopicState topic = history.loadTopicState(session, Optional.ofNullable(previousName));
     try (KafkaConsumer<String, byte[]> consumer =
             kafka.createConsumer(IsolationLevel.READ_COMMITTED);
@@ -128,7 +139,9 @@ final class KafkaSourceCommand extends ConnectorCommand {
         boolean isFull =
             forwarders.values().stream().mapToLong(PartitionForwarder::countPendingRecords).sum()
                 >= MAX_PENDING_RECORD_COUNT;
-        if (!isFull) {
+        if (isFull) {
+          forwarders.values().forEach(PartitionForwarder::reportWaitingInput);
+        } else {
           prepareRecords(session, consumer);
         }
         resolveSkippedReplays(consumer);

@@ -58,6 +58,7 @@ final class PartitionForwarder {
   /** The position before the first bookmark, for a backup that has none. */
   private @Nullable String initialPosition;
 
+  private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(null);
   private boolean skipsReplay;
   private Producer producer;
   private long acknowledgedCount;
@@ -284,6 +285,13 @@ final class PartitionForwarder {
       }
     }
     preparedRecords.clear();
+  }
+
+  /** Tells the job that input waits for acknowledgments, so that no key looks idle. */
+  void reportWaitingInput() {
+    if (lastFlush.isDone() && countPendingRecords() > 0) {
+      lastFlush = producer.startFlush();
+    }
   }
 
   void flushRecords() {

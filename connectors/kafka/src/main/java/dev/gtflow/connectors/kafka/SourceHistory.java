@@ -6,10 +6,12 @@ import dev.gtflow.client.ResumeToken;
 import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.RequestException;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +23,9 @@ import org.apache.kafka.clients.admin.TopicDescription;
 final class SourceHistory {
   /** No connector's name contains a colon. */
   private static final String BOOKMARK_ID_PREFIX = "kafka-source:";
+
+  /** Starts the state key of a topic id's name, and the bookmark id of a topic name's id. */
+  private static final String TOPIC_PREFIX = "topic:";
 
   private final GtflowClient client;
   private final String jobName;
@@ -138,12 +143,25 @@ final class SourceHistory {
                             inferTopicState(positions.stream().map(SavedPosition::key).toList())));
     return createTopicState(
         saved.map(TopicState::producerName).orElse(connectorName),
-        saved.map(TopicState::initialPartitionCount).orElse(topic.partitions().size()));
+        saved
+            .map(TopicState::initialPartitionCount)
+            .orElse(hasReadDeletedTopic(session) ? 0 : topic.partitions().size()));
   }
 
   /** Saves {@code state} in Kafka, and returns the future of its copy in the job. */
   CompletableFuture<?> saveTopicState(KafkaSession session, TopicState state) {
-    session.commitState(Map.of(formatTopicKey(connectorName, session.getTopic()), state.encode()));
+    session.commitState(
+        Map.of(
+            formatTopicKey(connectorName, session.getTopic()),
+            state.encode(),
+            TOPIC_PREFIX + session.getTopic().topicId(),
+            session.getTopic().name()));
+    CompletableFuture<?> savedId =
+        client.saveBookmark(
+            jobName,
+            sourceName,
+            formatTopicNameBookmarkId(session),
+            session.getTopic().topicId() + " " + jobIds.get(0));
     CompletableFuture<?> saved =
         CompletableFuture.allOf(
             Stream.of(
@@ -157,7 +175,36 @@ final class SourceHistory {
     if (!state.producerName().equals(connectorName)) {
       StallReporter.reportIfSlow("a checkpoint of job \"" + jobName + "\"", saved::join);
     }
-    return saved;
+    return CompletableFuture.allOf(saved, savedId);
+  }
+
+  /** A name with positions finds that out exactly, by {@link #findIncompleteTopics}. */
+  boolean isTopicRecreatedSinceBackup(KafkaSession session) {
+    return jobIds.size() > 1
+        && !hasPositions(session.getState())
+        && client
+            .findBookmark(jobName, sourceName, formatTopicNameBookmarkId(session))
+            .filter(ids -> !ids.startsWith(session.getTopic().topicId() + " "))
+            .filter(ids -> !ids.endsWith(" " + jobIds.get(0)))
+            .isPresent();
+  }
+
+  static boolean hasPositions(Map<String, String> state) {
+    return !listPositions(state).isEmpty();
+  }
+
+  /** Returns whether the connector has a position in an earlier topic of this name. */
+  private static boolean hasReadDeletedTopic(KafkaSession session) {
+    return listPositions(session.getState()).stream()
+        .filter(saved -> !saved.key().isOfTopic(session.getTopic()))
+        .flatMap(saved -> session.findState(TOPIC_PREFIX + saved.key().topicId()).stream())
+        .anyMatch(session.getTopic().name()::equals);
+  }
+
+  /** A topic's name may be too long for an id. */
+  private static String formatTopicNameBookmarkId(KafkaSession session) {
+    return TOPIC_PREFIX
+        + UUID.nameUUIDFromBytes(session.getTopic().name().getBytes(StandardCharsets.UTF_8));
   }
 
   /** Throws if a connector with another name has taken over the producer ids of {@code state}. */

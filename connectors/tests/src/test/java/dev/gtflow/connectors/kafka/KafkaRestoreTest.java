@@ -1,6 +1,7 @@
 package dev.gtflow.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
@@ -110,6 +111,41 @@ class KafkaRestoreTest extends KafkaTestBase {
     assertThat(runSource("readded", "readded", "", 1)).contains("removed and added again");
     runSource("readded", "readded", "readded2", "", 0);
     assertEachWordOnce("readded", "a");
+  }
+
+  @Test
+  void recreatedTopicHidesNoDeletedRecord() throws Exception {
+    deployJob("recreated");
+    createTopic("recreated", 1);
+    sendValues("recreated", 0, "a");
+    runSource("recreated", "recreated", "", 0);
+    cloneJob("recreated", "recreated2");
+    recreateTopic("recreated");
+    sendValues("recreated", 0, "b", "c");
+    deleteRecords("recreated", 0, 1);
+
+    assertAll(
+        () -> assertThat(runSource("recreated", "recreated", "", 1)).contains("offsets 0 to 0"),
+        () ->
+            assertThat(runSource("recreated2", "recreated", "recreated2", "", 1))
+                .contains("since the job's backup"));
+    runSource("recreated2", "recreated", "recreated2", "--skip-deleted", 0);
+    runSource("recreated2", "recreated", "recreated2", "", 0);
+    assertEachWordOnce("recreated2", "a", "c");
+  }
+
+  @Test
+  void nameOfTheOtherKindOfConnectorIsRefused() throws Exception {
+    createTopic("input", 1);
+    runSource("words", "input", "", 0);
+    createTopic("output", 1);
+    commitState("output", "cursor", "");
+
+    assertThat(
+            startConnector("kafka-sink words counts --until-end --topic=output --name=input")
+                .awaitExit(1))
+        .contains("is a kafka-source");
+    assertThat(runSource("words", "output", "", 1)).contains("is a kafka-sink");
   }
 
   @Test
