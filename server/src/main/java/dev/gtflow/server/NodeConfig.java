@@ -83,7 +83,7 @@ public record NodeConfig(
             file.findChoice("hot.standbys", List.of(true, false)).orElse(false),
             file.findInteger("checkpoint.interval.ms", 1, MAX_DURATION_MILLIS)
                 .map(Duration::ofMillis),
-            file.findInteger("max.fault.tolerance", 0, StripeGroups.MAX_TOLERANCE));
+            file.findInteger("max.fault.tolerance", 0, StripeGroups.MAX_TOLERANCE_SETTING));
     file.rejectUnknownKeys();
     return config;
   }

@@ -126,7 +126,7 @@ final class SimulatedNode {
             .control()
             .withProfile(
                 new NodeProfile(
-                    old.zone(), old.maxTolerance(), old.stateLimitBytes(), formatLevel)));
+                    old.zone(), old.getToleranceSetting(), old.stateLimitBytes(), formatLevel)));
   }
 
   /** Sets the machine label and the profile that later processes announce. */

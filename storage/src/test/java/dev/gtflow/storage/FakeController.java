@@ -35,7 +35,7 @@ final class FakeController {
   private final Set<TaskId> deletedTasks = new TreeSet<>();
   private final Map<String, FakeReplica> replicas = new TreeMap<>();
   private Snapshot snapshot = new Snapshot(0, nodes, assignments, segmentLists, deletedTasks);
-  private StripeGroups stripeGroups = new StripeGroups(StripeGroups.MAX_TOLERANCE, List.of());
+  private StripeGroups stripeGroups = new StripeGroups(StripeGroups.BASE_MAX_TOLERANCE, List.of());
   private LongSupplier delayNanos = () -> 1_000_000;
 
   StripeGroups getStripeGroups() {

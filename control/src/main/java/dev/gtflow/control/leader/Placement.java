@@ -215,7 +215,7 @@ final class Placement {
             .filter(
                 node ->
                     isFailover
-                        && loads.size() > StripeGroups.MAX_WIDTH
+                        && loads.size() > StripeGroups.BASE_MAX_WIDTH
                         && metadata.getStripeGroups().groups().size() > 1)
             .map(node -> Set.copyOf(metadata.getStripeGroups().findGroup(node.id())))
             .orElse(Set.of());

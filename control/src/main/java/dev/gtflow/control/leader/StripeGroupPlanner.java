@@ -6,6 +6,7 @@ import dev.gtflow.protocol.cluster.MachineQuota;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.StripeGroups;
+import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,23 +48,27 @@ final class StripeGroupPlanner {
   /** Returns groups equal to {@code current} if those suit {@code servers}. */
   static StripeGroups planGroups(
       StripeGroups current, List<NodeInfo> servers, int featureLevel, long seed) {
-    int maxTolerance = chooseMaxTolerance(servers);
+    int maxTolerance = chooseMaxTolerance(servers, featureLevel);
     MachineQuota quota = MachineQuota.computeQuota(servers, maxTolerance, featureLevel);
     return new StripeGroupPlanner(quota.selectServers(servers), maxTolerance, seed)
         .adaptGroups(current.groups());
   }
 
   /** Takes the highest setting of at least a majority, so that no minority can weaken stripes. */
-  private static int chooseMaxTolerance(List<NodeInfo> servers) {
+  private static int chooseMaxTolerance(List<NodeInfo> servers, int featureLevel) {
     List<Integer> settings =
         servers.stream()
             .map(NodeInfo::profile)
             .filter(profile -> !profile.equals(NodeProfile.UNKNOWN))
-            .map(NodeProfile::maxTolerance)
+            .map(
+                profile ->
+                    featureLevel >= FormatLevel.V3
+                        ? profile.getToleranceSetting()
+                        : profile.maxTolerance())
             .toList();
     return settings.size() > servers.size() / 2
         ? Collections.max(settings)
-        : StripeGroups.MAX_TOLERANCE;
+        : StripeGroups.BASE_MAX_TOLERANCE;
   }
 
   private StripeGroups adaptGroups(List<List<String>> currentGroups) {

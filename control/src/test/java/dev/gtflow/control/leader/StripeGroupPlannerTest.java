@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StripeGroupPlannerTest {
@@ -98,13 +99,29 @@ class StripeGroupPlannerTest {
     assertThat(planGroups(StripeGroups.EMPTY, servers, 1).computeTolerance(5)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"90, 176, 44, 64", "91, 176, 45, 66", "354, 176, 176, 256", "1000, 499, 499, 726"})
+  void stripesWidenWithTheClusterFromFormatLevel3(
+      int serverCount, int setting, int expectedTolerance, int expectedWidth) {
+    List<NodeInfo> servers = createServers(serverCount, 1, setting);
+    StripeGroups before =
+        StripeGroupPlanner.planGroups(StripeGroups.EMPTY, servers, FormatLevel.V2, 1);
+    StripeGroups after = planGroups(before, servers, 2);
+
+    assertThat(servers.get(0).profile().maxTolerance()).isEqualTo(44);
+    assertThat(before.maxTolerance()).isEqualTo(44);
+    assertThat(after.computeTolerance(serverCount)).isEqualTo(expectedTolerance);
+    assertThat(after.groups()).extracting(List::size).containsOnly(expectedWidth);
+    assertThat(after.groups().stream().flatMap(List::stream).distinct()).hasSize(serverCount);
+  }
+
   /** The members of a group hold all shards of its segments. */
   @Test
   @KnownIssue(
-      title = "Above 90 machines, not every minority may fail",
+      title = "Above 354 machines, not every minority may fail",
       failurePattern = "surviving members of a stripe group")
   void everyGroupKeepsAMemberAfterTheLossOfAnyMinority() {
-    List<NodeInfo> servers = createServers(1000, 1);
+    List<NodeInfo> servers = createServers(1000, 1, StripeGroups.MAX_TOLERANCE);
     int minorityCount = (servers.size() - 1) / 2;
 
     for (List<String> group : planGroups(StripeGroups.EMPTY, servers, 1).groups()) {
@@ -127,6 +144,10 @@ class StripeGroupPlannerTest {
   }
 
   private static List<NodeInfo> createServers(int serverCount, int zoneCount) {
+    return createServers(serverCount, zoneCount, StripeGroups.BASE_MAX_TOLERANCE);
+  }
+
+  private static List<NodeInfo> createServers(int serverCount, int zoneCount, int maxTolerance) {
     return IntStream.range(0, serverCount)
         .mapToObj(
             index ->
@@ -143,9 +164,7 @@ class StripeGroupPlannerTest {
                         "")
                     .withProfile(
                         new NodeProfile(
-                            "zone-" + index * zoneCount / serverCount,
-                            StripeGroups.MAX_TOLERANCE,
-                            0)))
+                            "zone-" + index * zoneCount / serverCount, maxTolerance, 0)))
         .toList();
   }
 }

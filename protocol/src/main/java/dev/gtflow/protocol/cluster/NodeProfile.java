@@ -1,16 +1,23 @@
 package dev.gtflow.protocol.cluster;
 
 import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
 
 /**
  * The settings of one run of a node that the controller needs.
  *
  * @param zone a failure domain of many machines, or empty
- * @param maxTolerance the node's {@code max.fault.tolerance}
+ * @param maxTolerance the node's {@code max.fault.tolerance}, up to the limit of format level 2
  * @param stateLimitBytes the memory for the keyed state of all its tasks
  * @param formatLevel the highest {@link FormatLevel} of the node's release
+ * @param extraTolerance the part of {@code max.fault.tolerance} above {@code maxTolerance}
  */
-public record NodeProfile(String zone, int maxTolerance, long stateLimitBytes, int formatLevel) {
+public record NodeProfile(
+    String zone,
+    int maxTolerance,
+    long stateLimitBytes,
+    int formatLevel,
+    @Since(FormatLevel.V3) int extraTolerance) {
   public static final NodeProfile DEFAULT =
       new NodeProfile("", StripeGroups.MAX_TOLERANCE, Long.MAX_VALUE);
 
@@ -19,5 +26,20 @@ public record NodeProfile(String zone, int maxTolerance, long stateLimitBytes, i
 
   public NodeProfile(String zone, int maxTolerance, long stateLimitBytes) {
     this(zone, maxTolerance, stateLimitBytes, FormatLevel.CURRENT);
+  }
+
+  /** Splits {@code toleranceSetting}, so that a leader of an earlier release gets a valid value. */
+  public NodeProfile(String zone, int toleranceSetting, long stateLimitBytes, int formatLevel) {
+    this(
+        zone,
+        Math.min(toleranceSetting, StripeGroups.BASE_MAX_TOLERANCE),
+        stateLimitBytes,
+        formatLevel,
+        Math.max(0, toleranceSetting - StripeGroups.BASE_MAX_TOLERANCE));
+  }
+
+  /** Returns {@code max.fault.tolerance}. A registration below format level 3 limits it. */
+  public int getToleranceSetting() {
+    return maxTolerance + extraTolerance;
   }
 }

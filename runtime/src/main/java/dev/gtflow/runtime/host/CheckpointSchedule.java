@@ -21,6 +21,8 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
   /** Above this many shards per server and tick, wide stripes double the source interval. */
   private static final int MAX_UNSCALED_SHARD_COUNT = 64;
 
+  private static final int MEMBERS_PER_BASE_INTERVAL = 128;
+
   private static final long BURST_NANOS_PER_MEMBER = MILLISECONDS.toNanos(4);
 
   static CheckpointSchedule computeSchedule(
@@ -36,9 +38,11 @@ record CheckpointSchedule(long sourceNanos, long downstreamNanos, long phaseNano
             stripeWidth * BURST_NANOS_PER_MEMBER,
             settings.downstreamCheckpointInterval().toNanos());
     long downstreamNanos = baseNanos / Math.max(2, Long.highestOneBit(baseNanos / minNanos));
+    // Bounds the frames that one task sends and receives in a second.
+    long wideNanos = baseNanos * Integer.highestOneBit(stripeWidth / MEMBERS_PER_BASE_INTERVAL);
     return new CheckpointSchedule(
-        sourceNanos,
-        downstreamNanos,
+        Math.max(sourceNanos, Math.min(wideNanos, 2 * baseNanos)),
+        Math.max(downstreamNanos, wideNanos),
         (taskCount > ScheduleRules.MAX_NARROW_FAN_OUT ? 2 : 1) * baseNanos / 5);
   }
 }

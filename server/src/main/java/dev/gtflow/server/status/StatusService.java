@@ -14,6 +14,7 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.MachineQuota;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.ServerAddress;
@@ -207,13 +208,19 @@ public final class StatusService {
 
   private Optional<String> findIgnoredSetting() {
     int maxTolerance = services.cluster().getStripeGroups().maxTolerance();
+    // A registration below format level 3 reports any higher setting as BASE_MAX_TOLERANCE.
+    int minSetting = Math.min(maxTolerance, StripeGroups.BASE_MAX_TOLERANCE);
     return services.cluster().getServers().stream()
-        .filter(node -> node.isRunning() && node.profile().maxTolerance() != maxTolerance)
+        .filter(
+            node ->
+                node.isRunning()
+                    && node.profile().getToleranceSetting()
+                        < (node.profile().extraTolerance() > 0 ? maxTolerance : minSetting))
         .findFirst()
         .map(
             node ->
                 "%s: max.fault.tolerance is %d, but the cluster uses %d, the highest value of any server"
-                    .formatted(node.id(), node.profile().maxTolerance(), maxTolerance));
+                    .formatted(node.id(), node.profile().getToleranceSetting(), maxTolerance));
   }
 
   private Optional<String> findSharedMachine() {

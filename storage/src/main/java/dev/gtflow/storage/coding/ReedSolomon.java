@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * A systematic erasure code: any {@code dataShardCount} of the {@code shardCount} shards rebuild an
@@ -12,10 +13,14 @@ import java.util.NavigableMap;
  *
  * <p>The parity rows form a Cauchy matrix, scaled so that its first row and column are ones. With
  * one data shard every shard is therefore the entry itself.
+ *
+ * <p>GF(256) has 256 rows, so wider stripes repeat them. With up to r shards for each row, any k
+ * shards cover at least k / r rows, rounded up, and the entry is split into that many parts.
  */
 public record ReedSolomon(int dataShardCount, int shardCount) {
-  /** The widest stripe: each shard index is an element of GF(256). */
-  public static final int MAX_SHARD_COUNT = 256;
+  public static final int MAX_SHARD_COUNT = 768;
+
+  private static final int MAX_ROW_COUNT = 256;
 
   public ReedSolomon {
     if (dataShardCount < 1 || dataShardCount > shardCount || shardCount > MAX_SHARD_COUNT) {
@@ -27,25 +32,29 @@ public record ReedSolomon(int dataShardCount, int shardCount) {
 
   /** Returns all shards. Data shards are views of {@code entry}, without their zero padding. */
   public List<Bytes> encodeEntry(Bytes entry) {
-    if (dataShardCount == 1) {
+    int partCount = computePartCount();
+    if (partCount == 1) {
       return Collections.nCopies(shardCount, entry);
     }
     int shardLength = computeShardLength(entry.length());
     List<Bytes> shards = new ArrayList<>(shardCount);
-    for (int index = 0; index < dataShardCount; index++) {
+    for (int index = 0; index < partCount; index++) {
       int start = Math.min(entry.length(), index * shardLength);
       shards.add(entry.slice(start, Math.min(shardLength, entry.length() - start)));
     }
-    int[][] matrix = new int[shardCount - dataShardCount][];
+    int[][] matrix = new int[Math.min(shardCount, MAX_ROW_COUNT) - partCount][];
     for (int row = 0; row < matrix.length; row++) {
-      matrix[row] = computeRow(dataShardCount + row);
+      matrix[row] = computeRow(partCount + row);
       shards.add(Bytes.wrap(new byte[shardLength]));
     }
     BlockMultiplier.multiplyShards(
         matrix,
-        shards.subList(0, dataShardCount),
-        shards.subList(dataShardCount, shardCount),
+        shards.subList(0, partCount),
+        shards.subList(partCount, shards.size()),
         shardLength);
+    while (shards.size() < shardCount) {
+      shards.add(shards.get(shards.size() % MAX_ROW_COUNT));
+    }
     return shards;
   }
 
@@ -55,22 +64,25 @@ public record ReedSolomon(int dataShardCount, int shardCount) {
       throw new IllegalArgumentException(
           "decoding needs " + dataShardCount + " shards, got " + shardsByIndex.keySet());
     }
-    List<Bytes> inputs = shardsByIndex.values().stream().limit(dataShardCount).toList();
-    if (dataShardCount == 1) {
+    int partCount = computePartCount();
+    NavigableMap<Integer, Bytes> shardsByRow = new TreeMap<>();
+    shardsByIndex.forEach((index, shard) -> shardsByRow.put(index % MAX_ROW_COUNT, shard));
+    List<Bytes> inputs = shardsByRow.values().stream().limit(partCount).toList();
+    if (partCount == 1) {
       return inputs.get(0);
     }
     int[][] inverse =
         GaloisField.invertMatrix(
-            shardsByIndex.keySet().stream()
-                .limit(dataShardCount)
+            shardsByRow.keySet().stream()
+                .limit(partCount)
                 .map(this::computeRow)
                 .toArray(int[][]::new));
     int shardLength = computeShardLength(entryLength);
-    byte[] entry = new byte[dataShardCount * shardLength];
+    byte[] entry = new byte[partCount * shardLength];
     List<int[]> missingRows = new ArrayList<>();
     List<Bytes> missingShards = new ArrayList<>();
-    for (int index = 0; index < dataShardCount; index++) {
-      Bytes shard = shardsByIndex.get(index);
+    for (int index = 0; index < partCount; index++) {
+      Bytes shard = shardsByRow.get(index);
       if (shard == null) {
         missingRows.add(inverse[index]);
         missingShards.add(new Bytes(entry, index * shardLength, shardLength));
@@ -85,22 +97,28 @@ public record ReedSolomon(int dataShardCount, int shardCount) {
     return new Bytes(entry, 0, entryLength);
   }
 
+  private int computePartCount() {
+    int shardsPerRow = (shardCount + MAX_ROW_COUNT - 1) / MAX_ROW_COUNT;
+    return (dataShardCount + shardsPerRow - 1) / shardsPerRow;
+  }
+
   private int computeShardLength(int entryLength) {
-    int stripeBytes = dataShardCount * Long.BYTES;
+    int stripeBytes = computePartCount() * Long.BYTES;
     return (entryLength + stripeBytes - 1) / stripeBytes * Long.BYTES;
   }
 
   private int[] computeRow(int shardIndex) {
-    int[] row = new int[dataShardCount];
-    if (shardIndex < dataShardCount) {
+    int partCount = computePartCount();
+    int[] row = new int[partCount];
+    if (shardIndex < partCount) {
       row[shardIndex] = 1;
       return row;
     }
-    for (int column = 0; column < dataShardCount; column++) {
+    for (int column = 0; column < partCount; column++) {
       row[column] =
           GaloisField.divide(
-              GaloisField.multiply(shardIndex, dataShardCount ^ column),
-              GaloisField.multiply(shardIndex ^ column, dataShardCount));
+              GaloisField.multiply(shardIndex, partCount ^ column),
+              GaloisField.multiply(shardIndex ^ column, partCount));
     }
     return row;
   }

@@ -6,6 +6,7 @@ import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.Segment;
+import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -32,6 +33,7 @@ record LogContext(
     PositionWitness witness,
     MemberSelector selector,
     RepairScheduler repairs,
+    DialLimiter dials,
     StorageSettings settings) {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -57,6 +59,13 @@ record LogContext(
     return awaited.stream().allMatch(this::isCongested)
         && 2 * segment.members().stream().filter(this::isCongested).count()
             >= segment.members().size();
+  }
+
+  /** Returns false if the caller must skip {@code member} until its next retry. */
+  boolean tryContact(Segment segment, Member member) {
+    return segment.members().size() <= StripeGroups.BASE_MAX_WIDTH
+        || isConnected(member)
+        || dials.tryDial(member);
   }
 
   boolean isConnected(Member member) {

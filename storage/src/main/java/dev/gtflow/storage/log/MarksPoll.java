@@ -74,7 +74,7 @@ final class MarksPoll {
   private void sendRequests() {
     for (int index = 0; index < segment.members().size(); index++) {
       int memberIndex = index;
-      if (!hasReplied(index)) {
+      if (!hasReplied(index) && context.tryContact(segment, segment.members().get(index))) {
         context.callMember(
             segment.members().get(index),
             request,

@@ -218,7 +218,9 @@ final class SegmentWriter {
       long maxQueuedBytes =
           entry.sentMask.get(index) ? MAX_QUEUED_BYTES_FOR_RETRANSMISSION : MAX_QUEUED_BYTES;
       Peer address = context.findAddress(member).orElse(null);
-      if (address != null && context.messenger().getQueuedBytes(address) < maxQueuedBytes) {
+      if (address != null
+          && context.tryContact(segment, member)
+          && context.messenger().getQueuedBytes(address) < maxQueuedBytes) {
         entry.sentMask.set(index);
         entry.retransmissionMask.clear(index);
         Shard shard = new Shard(index, entry.length, entry.shards.get(index));

@@ -336,7 +336,8 @@ final class StripedLog implements Log, SegmentWriter.Listener {
             isRetry);
     // The probe opens the connection, for which each stalled stage would otherwise wait in turn.
     members.stream()
-        .filter(member -> !context.isConnected(member))
+        .filter(
+            member -> !context.isConnected(member) && context.tryContact(next.getSegment(), member))
         .forEach(member -> context.failures().reportUnresponsive(member.nodeId()));
     writer = next;
     rewriteEndIndex = getEndIndex();

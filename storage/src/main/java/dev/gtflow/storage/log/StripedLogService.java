@@ -44,7 +44,16 @@ public final class StripedLogService implements LogService {
     RepairScheduler repairs = new RepairScheduler(loop);
     context =
         new LogContext(
-            loop, messenger, metrics, view, catalog, failures, witness, selector, repairs,
+            loop,
+            messenger,
+            metrics,
+            view,
+            catalog,
+            failures,
+            witness,
+            selector,
+            repairs,
+            new DialLimiter(loop, failures, view.getLocalStartId()),
             settings);
     messenger.subscribe(
         AppendResults.class, Permission.NODE, (peer, results) -> handleResults(results));

@@ -20,7 +20,9 @@ class ReedSolomonTest {
   private final Random random = new Random(1);
 
   @ParameterizedTest
-  @CsvSource({"1,1", "1,3", "2,2", "2,5", "4,9", "12,25", "16,64", "29,64"})
+  @CsvSource({
+    "1,1", "1,3", "2,2", "2,5", "4,9", "12,25", "16,64", "29,64", "8,256", "9,257", "10,726"
+  })
   void decodesFromAnyDataShardCountOfShards(int dataShardCount, int shardCount) {
     ReedSolomon code = new ReedSolomon(dataShardCount, shardCount);
     List<Integer> indexes = new ArrayList<>(IntStream.range(0, shardCount).boxed().toList());
@@ -56,6 +58,19 @@ class ReedSolomonTest {
       }
       assertThat(shards.get(row)).isEqualTo(Bytes.wrap(expected));
     }
+  }
+
+  @Test
+  void decodesFromShardsThatRepeatTheFewestRows() {
+    ReedSolomon code = new ReedSolomon(182, 726);
+    Bytes entry = createEntry(100_000);
+    List<Bytes> shards = code.encodeEntry(entry);
+    NavigableMap<Integer, Bytes> survivors = new TreeMap<>();
+    IntStream.range(0, 182)
+        .map(rank -> 100 + rank / 3 + rank % 3 * 256)
+        .forEach(index -> survivors.put(index, shards.get(index)));
+
+    assertThat(code.decodeEntry(survivors, entry.length())).isEqualTo(entry);
   }
 
   @Test
