@@ -12,7 +12,7 @@ unsent in the kernel, where urgent frames cannot overtake. Limiting concurrent r
 
 In one run each, the `send` then took 14.5 s and 0.8 GB, and the restart 22 s and 0.4 GB, without a failover. The cost: a congested node that falls silent still counts as congested for 1.5 s.
 
-**What remains.** At 50 Mbit/s the `send` takes 25 to 34 s, but 2 of 6 runs still had one failover or evacuation, whose cause is not known.
+At 50 Mbit/s the `send` took 25 to 34 s, but 2 of 6 runs still had [one failover or evacuation](bug-moves-after-a-common-overload.md).
 
 At first, a shard that a closed connection had lost also waited those 15 s, and `ConnectionLossTest` missed its 5 s in one of five runs. An entry is now retransmitted if a member has
 connected since it was sent. Retransmitting every entry that had waited 2 s without congestion was tried and dropped: no test showed a gain, and its one run had two such events.

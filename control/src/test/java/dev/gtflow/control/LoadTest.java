@@ -113,6 +113,45 @@ class LoadTest {
   }
 
   @Test
+  void lastNodeToFinishACommonBacklogKeepsItsTasks() {
+    TestNode last = cluster.listFollowers().get(0);
+    reportLoads(cluster, owner -> createCommitLoad(owner, 3000));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    reportLoads(
+        cluster, owner -> createCommitLoad(owner, owner.nodeId().equals(last.id) ? 8000 : 10));
+    cluster.simulator.runFor(Duration.ofSeconds(8));
+
+    assertThat(cluster.listEpochs(job)).containsOnly(1L);
+    assertThat(cluster.waitUntilOwned(job, cluster.listNodesExcept(last)))
+        .isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void onlyAContinuousStallMovesTasksWhileMostCommitsAreSlow() {
+    TestNode stalled = cluster.listFollowers().get(0);
+    reportLoads(cluster, owner -> createCommitLoad(owner, 3000));
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    reportStalls(stalled, 20, Duration.ofSeconds(3));
+    assertThat(cluster.listEpochs(job)).containsOnly(1L);
+
+    reportStalls(stalled, 16, Duration.ofSeconds(1));
+    assertThat(stalled.getView().getLocalAssignments()).isEmpty();
+  }
+
+  private void reportStalls(TestNode node, int reportCount, Duration interval) {
+    TaskAssignment owner = node.getView().getLocalAssignments().iterator().next();
+    for (int index = 0; index < reportCount; index++) {
+      node.getControl().getFailureReporter().reportCommitStall(owner.task(), owner.epoch());
+      cluster.simulator.runFor(interval);
+    }
+  }
+
+  private static TaskLoad createCommitLoad(TaskAssignment owner, long commitMillis) {
+    return new TaskLoad(owner.task(), owner.epoch(), 300, MEBIBYTE, commitMillis, 100, 0);
+  }
+
+  @Test
   void pausesDuringALongRestoreDoNotRestartIt() {
     reportLoads(cluster, owner -> createLoad(owner, 300, 100, 2000 * MEBIBYTE));
     cluster.simulator.runFor(Duration.ofSeconds(20));

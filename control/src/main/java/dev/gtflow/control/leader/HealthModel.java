@@ -83,10 +83,7 @@ final class HealthModel {
   /** Confirms a recorded symptom that has lasted {@code extraDelayNanos} longer than it must. */
   boolean tryConfirm(String nodeId, Symptom symptom, long extraDelayNanos) {
     Observation observation = requireNonNull(getHealth(nodeId).symptoms.get(symptom));
-    long delayNanos =
-        toNanos(symptom.confirmationTimeouts)
-            + extraDelayNanos
-            + (symptom.isCausedByConnecting() ? timeouts.getConnectNanos(nodes.size()) : 0);
+    long delayNanos = getConfirmationNanos(symptom) + extraDelayNanos;
     if (observation.isConfirmed
         || observation.lastNanos - observation.firstNanos < delayNanos
         || isCommon(symptom)
@@ -128,6 +125,12 @@ final class HealthModel {
   /** Forgets {@code symptom} without a penalty. */
   void clearSymptom(String nodeId, Symptom symptom) {
     getHealth(nodeId).symptoms.remove(symptom);
+  }
+
+  /** Returns for how long {@code symptom} must last at least to be confirmed. */
+  long getConfirmationNanos(Symptom symptom) {
+    return toNanos(symptom.confirmationTimeouts)
+        + (symptom.isCausedByConnecting() ? timeouts.getConnectNanos(nodes.size()) : 0);
   }
 
   long getExpiryNanos() {

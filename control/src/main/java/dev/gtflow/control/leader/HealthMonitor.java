@@ -34,6 +34,7 @@ final class HealthMonitor {
   private final LoadTable loads = new LoadTable();
   private final BrokenLinkTable brokenLinks = new BrokenLinkTable();
   private final ClientLinkTable clientLinks;
+  private final CommitStallTable commitStalls;
   private final SlowNodeTracker slowNodes;
   private final FailureDetector detector;
 
@@ -52,6 +53,7 @@ final class HealthMonitor {
     replica = context.replica();
     model = new HealthModel(context, loads);
     clientLinks = new ClientLinkTable(context.getLoop(), model.getExpiryNanos());
+    commitStalls = new CommitStallTable(context.timeouts().getFailureNanos());
     slowNodes = new SlowNodeTracker(context, model, loads);
     detector = new FailureDetector(context, raft, prober, model, loads, proposer);
   }
@@ -112,19 +114,21 @@ final class HealthMonitor {
   boolean addCommitStall(TaskAssignment owner) {
     long now = context.getLoop().nowNanos();
     model.recordSymptom(owner.nodeId(), Symptom.COMMIT_STALL, now, now);
-    // While all disks are overloaded, stalls end by themselves.
-    return model.tryConfirm(
-        owner.nodeId(),
-        Symptom.COMMIT_STALL,
-        loads.areMostCommitsSlowExcept(owner.nodeId()) ? Tuning.RECOVERY_NANOS : 0);
+    long stallNanos = now - commitStalls.addReport(owner, now);
+    checkQuorum();
+    // While all disks or links are overloaded, many tasks stall in turn and recover by themselves.
+    boolean isOverloaded =
+        slowNodes.hasRecentCommonDelay() || loads.areMostCommitsSlowExcept(owner.nodeId());
+    return (!isOverloaded
+            || stallNanos
+                >= model.getConfirmationNanos(Symptom.COMMIT_STALL) + Tuning.RECOVERY_NANOS)
+        && model.tryConfirm(owner.nodeId(), Symptom.COMMIT_STALL, 0);
   }
 
   /** Returns whether {@code report} has made moves due. */
   boolean addLoad(LeaderInput.Load report) {
     loads.addReport(report, context.getLoop().nowNanos());
-    if (!hasResponsiveMajority()) {
-      slowNodes.recordQuorumLoss();
-    }
+    checkQuorum();
     return slowNodes.addReport(report);
   }
 
@@ -138,6 +142,9 @@ final class HealthMonitor {
     List<TaskId> retiredTasks = listRetiredTasks(draft);
     loads.removeTasks(retiredTasks);
     loads.updateMedians(draft);
+    if (loads.areMostCommitsStalled()) {
+      slowNodes.recordCommonDelay();
+    }
     clientLinks.removeExpiredReports();
     slowNodes.publishChanges(draft, batch);
     Map<TaskId, Long> stateBytes = loads.listChangedStateBytes(draft.getHealthTable());
@@ -226,9 +233,11 @@ final class HealthMonitor {
         .toList();
   }
 
-  private boolean hasResponsiveMajority() {
-    return context.getLoop().nowNanos() - raft.getQuorumResponseNanos()
-        < context.timeouts().getSuspicionNanos();
+  private void checkQuorum() {
+    if (context.getLoop().nowNanos() - raft.getQuorumResponseNanos()
+        >= context.timeouts().getSuspicionNanos()) {
+      slowNodes.recordCommonDelay();
+    }
   }
 
   private boolean isSilent(NodeInfo node) {

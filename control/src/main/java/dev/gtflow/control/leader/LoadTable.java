@@ -25,6 +25,8 @@ final class LoadTable {
   /** A smaller change of a state's size, or one under 5%, is not worth a metadata write. */
   private static final long MIN_STATE_CHANGE_BYTES = 1 << 20;
 
+  private static final long STALL_MILLIS = 1000;
+
   /** The medians over the active tasks of one group. */
   private record GroupLoad(long inputLagMillis, long inputBytesPerSecond, long commitMillis) {
     static GroupLoad of(List<TaskLoad> loads) {
@@ -123,6 +125,18 @@ final class LoadTable {
             tasks.values().stream().filter(task -> !task.nodeId().equals(nodeId)).toList(),
             task -> task.load().commitMillis())
         > LoadReporter.NOTICEABLE_DELAY_MILLIS;
+  }
+
+  /** Returns whether most nodes with tasks, and at least two, report a commit of over a second. */
+  boolean areMostCommitsStalled() {
+    List<LeaderInput.Load> reports =
+        nodeLoads.values().stream().filter(report -> !report.tasks().isEmpty()).toList();
+    return reports.stream()
+            .filter(
+                report ->
+                    report.tasks().stream().anyMatch(load -> load.commitMillis() > STALL_MILLIS))
+            .count()
+        > Math.max(1, reports.size() / 2);
   }
 
   boolean isLongPause(long pauseMillis) {

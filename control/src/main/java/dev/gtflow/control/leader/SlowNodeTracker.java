@@ -39,7 +39,7 @@ final class SlowNodeTracker {
   private final Map<String, Double> capacities = new HashMap<>();
   private final Set<String> testedNodeIds = new HashSet<>();
   private final Map<String, String> pendingCauses = new TreeMap<>();
-  private long quorumRecoveryEndNanos = Long.MIN_VALUE;
+  private long commonDelayEndNanos = Long.MIN_VALUE;
 
   SlowNodeTracker(ControlContext context, HealthModel health, LoadTable loads) {
     this.context = context;
@@ -55,9 +55,16 @@ final class SlowNodeTracker {
     return capacities.getOrDefault(nodeId, 1.0);
   }
 
-  /** Commits and input that have waited for a quorum are no evidence against their owner. */
-  void recordQuorumLoss() {
-    quorumRecoveryEndNanos = loop.nowNanos() + Tuning.RECOVERY_NANOS;
+  /**
+   * Commits and input that have waited for a quorum, or in an overload of most nodes, are no
+   * evidence against their owner.
+   */
+  void recordCommonDelay() {
+    commonDelayEndNanos = loop.nowNanos() + Tuning.RECOVERY_NANOS;
+  }
+
+  boolean hasRecentCommonDelay() {
+    return loop.nowNanos() < commonDelayEndNanos;
   }
 
   /** Returns whether {@code report} confirms that its node is slow. */
@@ -66,7 +73,7 @@ final class SlowNodeTracker {
     long now = loop.nowNanos();
     List<TaskLoad> lateTasks =
         report.tasks().stream()
-            .filter(load -> now >= quorumRecoveryEndNanos && loads.isLateAfterRecovery(load, now))
+            .filter(load -> !hasRecentCommonDelay() && loads.isLateAfterRecovery(load, now))
             .toList();
     updateCapacity(report, !lateTasks.isEmpty());
     Optional<String> cause = findCause(report, lateTasks);
