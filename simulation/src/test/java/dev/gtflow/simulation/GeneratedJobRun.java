@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs a {@link GeneratedJob} through random commands and crashes, and checks every sink. */
 final class GeneratedJobRun {
@@ -237,7 +238,8 @@ final class GeneratedJobRun {
     return upgrade.exceptionally(
         cause -> {
           RequestException failure = RequestException.from(cause);
-          if (!String.valueOf(failure.getMessage()).contains("deploy the jar as a new job")) {
+          if (Stream.of("deploy the jar as a new job", "has already applied these renames")
+              .noneMatch(String.valueOf(failure.getMessage())::contains)) {
             throw failure;
           }
           commandLog.add("refused: " + failure.getMessage());

@@ -3,19 +3,26 @@ package dev.gtflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.client.backup.BackupClient;
 import dev.gtflow.client.backup.BackupManifest;
 import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.backup.JobCut;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.JobState;
+import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.JobDefinitions;
+import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +87,36 @@ class RestoredRetentionTest {
     restored.restoreJob(repository, false);
 
     assertThat(restored.readLinesAfter(restored.findCursor(timeMillis))).containsExactly("newer");
+  }
+
+  @Test
+  void aRepeatContinuesARestoreThatWasInterruptedWhileEstimatingTheAges() {
+    original.deployJob(Map.of());
+    original.sendLines(List.of("line"));
+    rewriteManifest(original.backUpJob(repository), FormatLevel.V2);
+    CopyJobDriver restored = new CopyJobDriver(simulator, "target-");
+    SimulatedProcess client = restored.cluster.startClient(Permission.ADMIN);
+    new BackupClient(
+            client,
+            new Messenger(client),
+            restored.cluster.getServers().stream().map(SimulatedNode::getAddress).toList(),
+            repository,
+            client.getMainLoop()::execute)
+        .restoreJob(Optional.empty(), CopyJobDriver.JOB, false);
+    BooleanSupplier isStopped =
+        () ->
+            restored.cluster.getServers().stream()
+                .flatMap(server -> server.getView().findJob(CopyJobDriver.JOB).stream())
+                .anyMatch(job -> job.state() == JobState.STOPPED);
+    assertThat(simulator.runUntil(isStopped, Duration.ofMinutes(1))).isTrue();
+    client.kill();
+    restored.restartServers();
+    assertThat(isStopped.getAsBoolean()).isTrue();
+
+    restored.restoreJob(repository, false);
+
+    restored.sendLines(List.of("added"));
+    assertThat(restored.readLines()).containsExactly("line", "added");
   }
 
   @Test

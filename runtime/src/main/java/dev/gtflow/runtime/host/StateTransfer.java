@@ -63,7 +63,16 @@ final class StateTransfer {
     long index = Math.max(request.fromIndex(), log.getFirstIndex());
     return index >= log.getDurableIndex()
         ? CompletableFuture.completedFuture(new CheckpointPage(index, List.of()))
-        : log.read(index, READ_BYTES).thenApply(entries -> new CheckpointPage(index, entries));
+        : log.read(index, READ_BYTES)
+            .thenApply(
+                entries -> {
+                  // A later epoch has trimmed them, and the reader would take an empty page for the
+                  // end.
+                  if (entries.isEmpty()) {
+                    throw TaskErrors.createUnavailableError(request.task(), "has a later epoch");
+                  }
+                  return new CheckpointPage(index, entries);
+                });
   }
 
   /** Repeats {@code request} at the task's present owner for as long as {@code isActive}. */

@@ -2,10 +2,12 @@ package dev.gtflow.server.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.gtflow.api.graph.JobRejectedException;
 import dev.gtflow.api.internal.evolution.MigrationRules;
 import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.JobDefinition;
+import dev.gtflow.api.internal.plan.Migration;
 import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.protocol.admin.AdminErrors;
 import dev.gtflow.protocol.admin.UpgradeJob;
@@ -251,6 +253,7 @@ final class Upgrade {
   }
 
   private UpgradePlanner.Result createPlan(JobGraph graph) {
+    refuseRepeatedRenames(graph);
     UpgradePlanner.Result result =
         UpgradePlanner.planUpgrade(
             oldDefinition, graph, new MigrationRules(options.renames(), options.defaults()));
@@ -259,6 +262,20 @@ final class Upgrade {
     result.migration().ifPresent(unused -> retiredPlans.add(oldDefinition.plan()));
     TaskLimit.checkDefinitionSize(result.plan(), retiredPlans, parameters, AdminErrors.INVALID_JOB);
     return result;
+  }
+
+  /** A rename whose old name still exists would convert the values a second time. */
+  private void refuseRepeatedRenames(JobGraph graph) {
+    List<Migration> migrations = oldDefinition.migrations();
+    if (!options.renames().isEmpty()
+        && !migrations.isEmpty()
+        && migrations.get(migrations.size() - 1).rules().renames().equals(options.renames())
+        && graph.implementsGraph(oldDefinition.plan().graph())) {
+      throw new JobRejectedException(
+          List.of(
+              "the job's last migration has already applied these renames, and the schemas are unchanged; omit --rename and --default. To convert the values again, add --rename %1$s=%1$s"
+                  .formatted(graph.stages().get(0).name())));
+    }
   }
 
   private Map<String, Long> selectRetention(UpgradePlanner.Result result) {

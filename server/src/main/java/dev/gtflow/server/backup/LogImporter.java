@@ -4,11 +4,13 @@ import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.protocol.admin.Retries;
 import dev.gtflow.protocol.backup.BackupMessages;
 import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.LogCatalog;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,11 +46,20 @@ final class LogImporter {
 
   CompletableFuture<BackupMessages.LogEnd> writeEntries(BackupMessages.WriteLog request) {
     LogId id = request.log();
+    if (cluster.findJob(id.task().jobId()).filter(LogImporter::awaitsClockOffset).isPresent()) {
+      return CompletableFuture.completedFuture(new BackupMessages.LogEnd(Long.MAX_VALUE));
+    }
     TaskAssignment assignment =
         findImportingAssignment(id.task())
             .orElseThrow(() -> Retries.createUnavailable("this node is not restoring log " + id));
     return openLog(id, assignment, request.firstIndex())
         .thenCompose(opened -> appendMissingEntries(logs.getLog(id), request));
+  }
+
+  /** Returns whether a restore has written all logs, and lacks only its last step. */
+  private static boolean awaitsClockOffset(JobInfo job) {
+    return job.state() == JobState.STOPPED
+        && !JobDefinitions.decodeDefinition(job).sinkClock().isOffsetKnown();
   }
 
   private static CompletableFuture<BackupMessages.LogEnd> appendMissingEntries(

@@ -196,6 +196,19 @@ class ReconfigurationTest {
     cluster.awaitResult(upgrade);
   }
 
+  @Test
+  void abortFailsAfterARetentionChangeThatFollowsAFailedUpgrade() {
+    deployAndSend(Map.of());
+    assertThatThrownBy(() -> cluster.awaitResult(cluster.upgradeJob(Map.of("version", "0"))))
+        .hasMessageContaining("continues with its old code");
+    cluster.awaitResult(
+        cluster.admin.upgradeJob(
+            JOB, new UpgradeOptions(Map.of(), Map.of("out", 60_000L), false).withDataLoss()));
+
+    assertThatThrownBy(() -> changeJob(ChangeJob.Action.ABORT))
+        .hasMessageContaining("has no unfinished upgrade");
+  }
+
   private void upgradeToVersion1() {
     cluster.awaitResult(
         cluster.admin.upgradeJob(JOB, new UpgradeOptions(Map.of("version", "1"), Map.of(), false)));

@@ -254,6 +254,23 @@ class SchemaChangeTest {
   }
 
   @Test
+  void refusesToRepeatAMigration() {
+    deployJob(createSinkJob(V1.Invoice.class, INVOICE));
+    UpgradeOptions exchange =
+        UpgradeOptions.DEFAULT.withRules(
+            Map.of("Invoice.net", "gross", "Invoice.gross", "net"), Map.of());
+    cluster.awaitResult(cluster.admin.upgradeJob(AdminCluster.JOB, exchange));
+
+    assertThatThrownBy(
+            () -> cluster.awaitResult(cluster.admin.upgradeJob(AdminCluster.JOB, exchange)))
+        .hasMessageContaining("has already applied these renames");
+
+    assertThat(cluster.readSink("out", V1.Invoice.class))
+        .extracting(V1.Invoice::net)
+        .containsExactly(INVOICE.gross());
+  }
+
+  @Test
   void listsAShortenedRetentionBesideOtherLosses() {
     record NetInvoice(long net) {}
     deployJob(createSinkJob(V1.Invoice.class, INVOICE));
