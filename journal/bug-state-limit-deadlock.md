@@ -8,11 +8,11 @@
 
 **Fix.** From 15/16 of the limit on, `CellSpiller` moves values and map buckets of at least 128 bytes to the task's spill file, so input continues. Expiring during the pause would
 delete live state, and letting a mark overtake records would close windows early. A spilled entry costs a file read at each access, and every access one more comparison.
-Hot standbys are now discarded at 7/8 of the limit, before they make an owner spill. A repartitioning does not spill, and is still rolled back if a new task does not fit.
+Hot standbys are now discarded at 7/8 of the limit, before they make an owner spill.
 
 The first fix also spilled before `cluster finalize`: a reviewer stored 400 MB and rolled back, and two of three servers exhausted their heaps. Spilling now waits for feature
 level 3, at which a paused task writes a checkpoint to spill (`KeyedStoreTest.valuesAndMapsSpillOnlyAfterTheUpgradeIsFinalized`).
 
-**What remains.** Keys, rows, timers and small values stay in memory. If they fill the limit, or the disk is full, the task still pauses until it gets more memory. That needs a key table on disk.
+[A later fix](bug-keys-fill-state-limit.md) spills keys too.
 
-**Test.** `StateLimitTest`, whose second case shows what remains; `KeyedStoreTest.valuesAndMapsBeyondTheLimitStayOnDiskAlsoInARestore` and that class's properties.
+**Test.** `StateLimitTest`; `KeyedStoreTest.valuesAndMapsBeyondTheLimitStayOnDiskAlsoInARestore` and that class's properties.

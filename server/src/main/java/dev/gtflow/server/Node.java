@@ -16,7 +16,6 @@ import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.FormatVersions;
-import dev.gtflow.runtime.guard.HeapRecovery;
 import dev.gtflow.runtime.host.TaskHost;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
@@ -228,8 +227,8 @@ public final class Node {
     return new StateService(services, codeCache, adminService::refreshView);
   }
 
-  HeapRecovery.Evictor getEvictor() {
-    return taskHost.getEvictor();
+  public TaskHost getTaskHost() {
+    return taskHost;
   }
 
   public Storage getStorage() {

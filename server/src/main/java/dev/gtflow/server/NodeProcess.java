@@ -16,7 +16,9 @@ import dev.gtflow.protocol.transport.NetworkSettings;
 import dev.gtflow.protocol.transport.TlsSettings;
 import dev.gtflow.runtime.guard.ExitSuspects;
 import dev.gtflow.runtime.guard.HeapRecovery;
+import dev.gtflow.runtime.guard.HeapWatchdog;
 import dev.gtflow.runtime.spec.TaskSettings;
+import dev.gtflow.runtime.state.StateMemory;
 import dev.gtflow.server.artifact.JobClassLoader;
 import dev.gtflow.server.http.DashboardFiles;
 import dev.gtflow.server.http.HttpRoute;
@@ -108,7 +110,10 @@ public final class NodeProcess {
             .orElse(HostMarker.NONE);
     CompletableFuture<Void> started = callOnMainLoop(() -> node.start(hostMarker));
     NodeJvm.setSuspectReporter(this::reportSuspects);
-    HeapRecovery.setEvictor(node.getEvictor());
+    HeapRecovery.setEvictor(node.getTaskHost().getEvictor());
+    StateMemory state = node.getTaskHost().getStateMemory();
+    // State grows far beyond its limit only in a call that does not return.
+    HeapWatchdog.setStateBytesSource(() -> Math.min(state.getUsedBytes(), state.getLimitBytes()));
     registerProcessMetrics();
     try (HttpServer http = createHttpServer()) {
       http.bind(new Peer(config.listenHost(), config.httpPort()), environment.getSocketLoop());

@@ -68,7 +68,8 @@ public final class ChainInput {
    */
   public boolean isBlockedByState() {
     StateMemory memory = invocation.store.getNodeMemory();
-    return usedReserveBytes > memory.getLimitBytes() / STATE_RESERVE_DIVISOR
+    return Math.min(usedReserveBytes, invocation.store.getSpillPolicy().getGrowthBytes())
+            > memory.getLimitBytes() / STATE_RESERVE_DIVISOR
         && memory.isShareExhausted();
   }
 

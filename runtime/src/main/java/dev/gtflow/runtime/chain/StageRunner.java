@@ -24,6 +24,7 @@ import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.runtime.state.CountColumn;
+import dev.gtflow.runtime.state.KeyScan;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.TimerColumn;
 import java.lang.invoke.MethodHandles;
@@ -67,8 +68,10 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   private long eventTimeMillis = Long.MIN_VALUE;
   private final @Nullable RestoreHandler restoreHandler;
 
-  /** Where the handler's pass over the keys continues, or -1 after its end. */
-  private int nextUpdateSlot;
+  /** The handler's latest pass over the keys. */
+  private @Nullable KeyScan updateScan;
+
+  private boolean isUpdateComplete;
 
   /** Whether internal state was writable when that pass began. */
   private boolean wasFinalized;
@@ -188,18 +191,18 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
     if (!hasRestoreUpdates()) {
       return false;
     }
-    if (wasFinalized != mayWriteInternalState()) {
-      wasFinalized = !wasFinalized;
-      nextUpdateSlot = 0;
+    if (updateScan == null || wasFinalized != mayWriteInternalState()) {
+      Optional.ofNullable(updateScan).ifPresent(KeyScan::close);
+      wasFinalized = mayWriteInternalState();
+      updateScan = new KeyScan(invocation.store);
     }
     RestoreHandler handler = Objects.requireNonNull(restoreHandler);
     KeyedStore store = invocation.store;
     for (int count = 0; count < KEYS_PER_UPDATE_STEP; count++) {
-      nextUpdateSlot = store.selectNextKey(nextUpdateSlot);
-      if (nextUpdateSlot < 0) {
+      isUpdateComplete = !updateScan.trySelectNextKey();
+      if (isUpdateComplete) {
         return false;
       }
-      nextUpdateSlot++;
       byte[] key = store.copyCurrentKey();
       if (handler.needsUpdate(key)) {
         store.selectKey(key, 0, key.length);
@@ -210,8 +213,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   }
 
   private boolean hasRestoreUpdates() {
-    return restoreHandler != null
-        && (nextUpdateSlot >= 0 || wasFinalized != mayWriteInternalState());
+    return restoreHandler != null && (!isUpdateComplete || wasFinalized != mayWriteInternalState());
   }
 
   boolean tryResume() {
@@ -287,9 +289,10 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   Optional<String> findChangedWindow() {
     if (operator instanceof EventWindowOperator<?, ?, ?, ?> windows) {
       KeyedStore store = invocation.store;
-      for (int slot = store.selectNextKey(0); slot >= 0; slot = store.selectNextKey(slot + 1)) {
+      for (KeyScan scan = new KeyScan(store); scan.trySelectNextKey(); ) {
         Optional<Window> changed = windows.findChangedWindow();
         if (changed.isPresent()) {
+          scan.close();
           return Optional.of(
               "stage \"%s\" has an open window from %s to %s, whose records now get other windows"
                   .formatted(

@@ -14,6 +14,7 @@ import dev.gtflow.api.internal.graph.StateSpec;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.runtime.state.InternalColumns;
+import dev.gtflow.runtime.state.KeyScan;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.StateAccessor;
 import java.util.ArrayList;
@@ -116,7 +117,7 @@ public final class StateMigration {
   public void convertState(Runnable memoryCheck) {
     source.finishReplay();
     int keyCount = 0;
-    for (int slot = source.selectNextKey(0); slot >= 0; slot = source.selectNextKey(slot + 1)) {
+    for (KeyScan scan = new KeyScan(source); scan.trySelectNextKey(); ) {
       byte[] key = source.copyCurrentKey();
       target.selectKey(key, 0, key.length);
       Runnable limitChanges =

@@ -27,7 +27,7 @@ public final class CheckpointReplay {
   /** Applies the rest of {@code source}. Another source of the same log may then continue. */
   public CompletableFuture<Void> replaySource(RestoreSource source) {
     CompletableFuture<Void> result = new CompletableFuture<>();
-    awaitPage(source, source.readPage(nextIndex), result);
+    awaitPage(source, awaitCapacity().thenCompose(ignored -> source.readPage(nextIndex)), result);
     return result;
   }
 
@@ -57,13 +57,20 @@ public final class CheckpointReplay {
               nextIndex = page.get().getNextIndex();
               CompletableFuture<Optional<CheckpointPage>> nextRead = source.readPage(nextIndex);
               page.get().entries().forEach(decoder::decodeEntry);
-              awaitPage(source, nextRead, result);
+              awaitPage(source, awaitCapacity().thenCompose(ignored -> nextRead), result);
             })
         .exceptionally(
             failure -> {
               result.completeExceptionally(failure);
               return null;
             });
+  }
+
+  private CompletableFuture<Void> awaitCapacity() {
+    return CompletableFuture.allOf(
+        consumers.values().stream()
+            .map(SectionConsumer::awaitCapacity)
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private void applySection(String name, Bytes section) {

@@ -1,6 +1,7 @@
 package dev.gtflow.runtime.checkpoint;
 
 import dev.gtflow.protocol.wire.Bytes;
+import java.util.concurrent.CompletableFuture;
 
 /** Receives the checkpoint sections of one name. */
 @FunctionalInterface
@@ -13,4 +14,9 @@ public interface SectionConsumer {
    * @param section immutable, but retaining it keeps the whole entry in memory
    */
   void restoreSection(Bytes section);
+
+  /** Completes when there is memory for further sections. */
+  default CompletableFuture<Void> awaitCapacity() {
+    return CompletableFuture.completedFuture(null);
+  }
 }

@@ -73,6 +73,12 @@ public final class HeapRecovery {
 
   private static void recoverHeap()
       throws ExecutionException, InterruptedException, TimeoutException {
+    // An aborted call frees its memory by itself, and its failure names the record.
+    for (int waitedMillis = 0;
+        JobThread.abortCount > 0 && waitedMillis < THREAD_EXIT_TIMEOUT.toMillis();
+        waitedMillis++) {
+      Thread.sleep(1);
+    }
     // The JVM also releases the reserve for its age, or before it refuses one oversized array.
     long usedBytes = getUsedBytes() <= MAX_USED_BYTES ? 0 : measureLiveBytes();
     if (usedBytes <= MAX_USED_BYTES) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import javax.management.Notification;
 import javax.management.NotificationEmitter;
@@ -26,13 +27,18 @@ public final class HeapWatchdog {
   private static final double MAX_DEFINITION_FRACTION = 0.5;
   private static final double EXHAUSTED_FRACTION = 0.97;
 
-  /** The heap in use and the thread's allocated bytes, at the first collection during a call. */
-  private record Baseline(long callId, long usedBytes, long allocatedBytes) {}
+  /** The heap in use, its keyed state, and the thread's allocated bytes, early in a call. */
+  private record Baseline(long callId, long usedBytes, long stateBytes, long allocatedBytes) {}
+
+  private static volatile LongSupplier stateBytesSource = () -> 0;
 
   private final long maxHeapBytes;
   private final ToLongFunction<Thread> allocatedBytesOf;
   private Map<JobThread, Baseline> baselines = Map.of();
   private long collectionCount;
+
+  /** Notifications of earlier collections may precede that of a requested one. */
+  private boolean isCollectionPending;
 
   HeapWatchdog(long maxHeapBytes, ToLongFunction<Thread> allocatedBytesOf) {
     this.maxHeapBytes = maxHeapBytes;
@@ -63,6 +69,10 @@ public final class HeapWatchdog {
     }
   }
 
+  public static void setStateBytesSource(LongSupplier source) {
+    stateBytesSource = source;
+  }
+
   @SuppressWarnings("deprecation") // Thread.threadId needs Java 19.
   static long getAllocatedBytes(Thread thread) {
     return ((ThreadMXBean) ManagementFactory.getThreadMXBean())
@@ -70,9 +80,14 @@ public final class HeapWatchdog {
   }
 
   /**
-   * A thread is blamed only for growth that its own allocations during the same call can explain.
+   * A thread is blamed only for growth that its own allocations during the same call can explain,
+   * and keyed state cannot. Since a call may allocate only garbage, a full collection must also
+   * leave over half of the heap in use.
+   *
+   * @return whether a full collection is needed to decide
    */
-  void checkThreads(long usedBytes) {
+  boolean checkThreads(long usedBytes, long stateBytes, boolean isFullCollection) {
+    boolean needsFullCollection = false;
     Map<JobThread, Baseline> current = new HashMap<>();
     for (JobThread thread : JobThread.listThreads()) {
       if (usedBytes < maxHeapBytes / 2) {
@@ -86,15 +101,19 @@ public final class HeapWatchdog {
       long allocatedBytes = allocatedBytesOf.applyAsLong(thread.getThread());
       Baseline baseline = baselines.get(thread);
       if (baseline == null || baseline.callId() != callId || usedBytes < baseline.usedBytes()) {
-        baseline = new Baseline(callId, usedBytes, allocatedBytes);
+        baseline = new Baseline(callId, usedBytes, stateBytes, allocatedBytes);
       }
       current.put(thread, baseline);
-      long retainedBytes =
-          Math.min(usedBytes - baseline.usedBytes(), allocatedBytes - baseline.allocatedBytes());
+      long growthBytes =
+          usedBytes - baseline.usedBytes() - Math.max(0, stateBytes - baseline.stateBytes());
+      long retainedBytes = Math.min(growthBytes, allocatedBytes - baseline.allocatedBytes());
       // Old garbage counts as used, so the free part alone can be arbitrarily small.
       long freeBytes = Math.max(maxHeapBytes - baseline.usedBytes(), maxHeapBytes / 2);
       double maxFraction = thread.isDefiningJob ? MAX_DEFINITION_FRACTION : MAX_RETAINED_FRACTION;
-      if (retainedBytes > maxFraction * (double) freeBytes) {
+      boolean isSuspected =
+          retainedBytes > maxFraction * (double) freeBytes && usedBytes >= maxHeapBytes / 2;
+      needsFullCollection |= isSuspected && !isFullCollection && thread.findAbortReason().isEmpty();
+      if (isSuspected && isFullCollection) {
         thread.abortCall(
             callId,
             "job code has filled %d MiB of the heap of %d MiB without returning"
@@ -102,6 +121,7 @@ public final class HeapWatchdog {
       }
     }
     baselines = current;
+    return needsFullCollection;
   }
 
   /**
@@ -131,8 +151,13 @@ public final class HeapWatchdog {
     }
     if (usedBytes > 0) {
       // The pauses of a concurrent collector report no usage.
-      checkThreads(usedBytes);
       publishLimit(usedBytes, isFullCollection);
+      isCollectionPending &= !isFullCollection;
+      if (checkThreads(usedBytes, stateBytesSource.getAsLong(), isFullCollection)
+          && !isCollectionPending) {
+        isCollectionPending = true;
+        System.gc();
+      }
     }
     recovery.requestIfNeeded();
   }

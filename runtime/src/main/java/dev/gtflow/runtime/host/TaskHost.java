@@ -104,6 +104,10 @@ public final class TaskHost {
     standbys.close();
   }
 
+  public StateMemory getStateMemory() {
+    return stateMemory;
+  }
+
   public HeapRecovery.Evictor getEvictor() {
     return evictor;
   }

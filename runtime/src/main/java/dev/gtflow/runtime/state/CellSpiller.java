@@ -68,6 +68,20 @@ final class CellSpiller {
     sweptBytes = store.getUsedBytes();
   }
 
+  /** Returns false after a sweep that has spilled all it could. */
+  boolean mayHaveCells() {
+    return sweptBytes == 0;
+  }
+
+  void permitSweep() {
+    sweptBytes = 0;
+  }
+
+  /** No scan may refer to the block. */
+  void freeBlock(Block block) {
+    store.spillFile.freeBlock(block.position(), block.length());
+  }
+
   /** Returns null if {@code content} is too small, or the disk cannot take it. */
   @Nullable Block writeBlock(Bytes content) {
     long position = content.length() < MIN_BLOCK_BYTES ? -1 : store.spillFile.writeBlock(content);
@@ -85,7 +99,7 @@ final class CellSpiller {
 
   /** No invocation may be running. */
   void freeReleasedBlocks() {
-    releasedBlocks.forEach(block -> store.spillFile.freeBlock(block.position(), block.length()));
+    releasedBlocks.forEach(this::freeBlock);
     releasedBlocks.clear();
     isSpillDeferred = !isSpillAllowed() && store.getNodeMemory().isShareNearlyExhausted();
   }

@@ -132,6 +132,17 @@ final class ChunkedList {
     }
   }
 
+  /** Also spills the last chunk, and those that were sealed while memory was plentiful. */
+  void spillChunks() {
+    for (ListChunk chunk : chunks.values()) {
+      if (store.spiller.isSpillNeeded()) {
+        chunk.spill();
+      }
+    }
+    // The head's decoder refers to the bytes of its chunk.
+    moveHead(headIndex);
+  }
+
   void visitRange(long fromIndex, long toIndex, Consumer<Text> visitor) {
     long index = fromIndex;
     while (index < toIndex) {
@@ -172,14 +183,15 @@ final class ChunkedList {
   /** Adds to {@code chunk}, or to a new one after it, and returns the one used. */
   private ListChunk addElement(@Nullable ListChunk chunk, long index, Text element) {
     ListChunk target = chunk;
-    if (target == null
-        || target.isSpilled()
-        || target.getLength() + element.getLength() + 2 > CHUNK_BYTES) {
+    if (target == null || target.getLength() + element.getLength() + 2 > CHUNK_BYTES) {
       sealChunk(target);
       target =
           new ListChunk(
               store, index, chunks.size() < MIN_PREALLOCATING_CHUNK_COUNT ? 0 : CHUNK_BYTES);
       chunks.put(index, target);
+    } else if (target.isSpilled()) {
+      // Loads the chunk, since a new one for each element would take more memory than it spills.
+      target.truncate(index);
     }
     target.append(element);
     return target;

@@ -24,6 +24,9 @@ interface Column {
     discard(slot);
   }
 
+  /** Adds {@code sign} times the slot's entries to a total that must include spilled keys. */
+  default void addToTotal(int slot, int sign) {}
+
   /** Drops the slot's content, without counting that as a change. */
   void discard(int slot);
 }

@@ -60,6 +60,10 @@ final class ColumnSet {
       throw new IllegalStateException(
           "the checkpoint has state \"" + name + "\", but the job declares only " + names);
     }
+    return getColumn(index);
+  }
+
+  Column getColumn(int index) {
     return index < rowColumns.size()
         ? rowColumns.get(index)
         : cellColumns.get(index - rowColumns.size());

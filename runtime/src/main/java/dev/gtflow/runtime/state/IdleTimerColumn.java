@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
  * A timer that every record postpones. The deadline is a field of the key's row, so postponing it
  * is one store. The queue keeps an earlier deadline, and learns the true one when that has passed.
  */
-public final class IdleTimerColumn implements IdleTimer, TimerQueue {
+public final class IdleTimerColumn implements IdleTimer, TimerQueue, KeySpiller.Timer {
   /** The deadline is 0 if the timer is not set. */
   enum Field {
     DEADLINE_MILLIS
@@ -18,6 +18,7 @@ public final class IdleTimerColumn implements IdleTimer, TimerQueue {
   private final DeadlineQueue queue;
   private final long timeoutMillis;
   private final LongSupplier clock;
+  private final int timerIndex;
 
   IdleTimerColumn(KeyedStore store, RowColumn<Field> row, long timeoutMillis, LongSupplier clock) {
     this.store = store;
@@ -25,6 +26,7 @@ public final class IdleTimerColumn implements IdleTimer, TimerQueue {
     this.timeoutMillis = timeoutMillis;
     this.clock = clock;
     queue = new DeadlineQueue(store.account);
+    timerIndex = store.keySpiller.addTimer(this);
   }
 
   public long getTimeoutMillis() {
@@ -63,13 +65,34 @@ public final class IdleTimerColumn implements IdleTimer, TimerQueue {
 
   @Override
   public long getNextDeadline() {
-    return queue.getFirstDeadline();
+    return Math.min(queue.getFirstDeadline(), store.keySpiller.index.getFirstDeadline(timerIndex));
+  }
+
+  @Override
+  public long getDeadline(int slot) {
+    long deadline = row.getField(slot, Field.DEADLINE_MILLIS);
+    return deadline == 0 ? Long.MAX_VALUE : deadline;
+  }
+
+  @Override
+  public void updateQueue(int slot) {
+    queue.remove(slot);
+    enqueueSlot(slot);
   }
 
   /**
    * Returns whether a key is due at {@code timeMillis}, and requeues the postponed ones before it.
    */
   public boolean hasDueKey(long timeMillis) {
+    boolean isDue = hasDueSlot(timeMillis);
+    if (store.keySpiller.index.getFirstDeadline(timerIndex) > timeMillis) {
+      return isDue;
+    }
+    store.keySpiller.loadEarlierKey(timerIndex, queue.getFirstDeadline());
+    return hasDueSlot(timeMillis);
+  }
+
+  private boolean hasDueSlot(long timeMillis) {
     while (queue.getFirstDeadline() <= timeMillis) {
       int slot = queue.getFirstSlot();
       long deadline = row.getField(slot, Field.DEADLINE_MILLIS);

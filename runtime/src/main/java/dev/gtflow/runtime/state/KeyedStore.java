@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -44,6 +45,8 @@ public final class KeyedStore implements CheckpointParticipant {
   final StringCache strings;
   final CellSpiller spiller = new CellSpiller(this);
 
+  final KeySpiller keySpiller;
+
   /** The table's rows and the selected key's position in them, which columns read directly. */
   long[] rows = new long[0];
 
@@ -52,6 +55,7 @@ public final class KeyedStore implements CheckpointParticipant {
 
   private final StateMemory memory;
   private final UncommittedChanges changes;
+  private final SpillPolicy spillPolicy;
   private final long hashSeed;
   private final int snapshotSliceBytes;
   private final ColumnSet columns = new ColumnSet();
@@ -66,6 +70,8 @@ public final class KeyedStore implements CheckpointParticipant {
   private int rowLength = KeyTable.KEY_WORD_COUNT;
   private Supplier<@Nullable String> stringKeySource = () -> null;
   private IntSupplier formatLevelSource = () -> FormatLevel.BASE;
+  private Supplier<CompletableFuture<Void>> restoreGate =
+      () -> CompletableFuture.completedFuture(null);
   private KeyTable table;
   private SectionWriter writer;
   private SectionReader reader;
@@ -85,6 +91,8 @@ public final class KeyedStore implements CheckpointParticipant {
     changes = new UncommittedChanges(memory);
     account = new MemoryAccount(memory);
     strings = new StringCache(this, hashSeed);
+    keySpiller = new KeySpiller(this, columns);
+    spillPolicy = new SpillPolicy(this, memory, columns);
     createTable();
   }
 
@@ -191,18 +199,6 @@ public final class KeyedStore implements CheckpointParticipant {
     return Objects.requireNonNull(accessorsByName.get(name), name);
   }
 
-  /** Selects the first key from {@code firstSlot} on, only for reading. Returns its slot, or -1. */
-  public int selectNextKey(int firstSlot) {
-    for (int slot = firstSlot; slot < table.getSlotLimit(); slot++) {
-      if (table.isOccupied(slot)) {
-        currentSlot = slot;
-        currentRow = getRowOffset(slot);
-        return slot;
-      }
-    }
-    return -1;
-  }
-
   /** Fixes the row layout, after all states have been created. */
   public void open() {
     rowLength = columns.assignWords(KeyTable.KEY_WORD_COUNT);
@@ -275,6 +271,20 @@ public final class KeyedStore implements CheckpointParticipant {
     return memory;
   }
 
+  public SpillPolicy getSpillPolicy() {
+    return spillPolicy;
+  }
+
+  /** A restore continues only when the future of {@code gate} has completed. */
+  public void setRestoreGate(Supplier<CompletableFuture<Void>> gate) {
+    restoreGate = gate;
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitCapacity() {
+    return restoreGate.get();
+  }
+
   public long getUsedBytes() {
     return account.getUsedBytes();
   }
@@ -285,7 +295,7 @@ public final class KeyedStore implements CheckpointParticipant {
   }
 
   public int getKeyCount() {
-    return table.getKeyCount();
+    return Math.toIntExact(table.getKeyCount() + keySpiller.index.getEntryCount());
   }
 
   /** Returns the element count of each list state, over all keys. Any thread may call this. */
@@ -302,7 +312,9 @@ public final class KeyedStore implements CheckpointParticipant {
   @Override
   public boolean hasChanges() {
     // A task paused at the state limit changes nothing, but spills only in writeSection.
-    return writer.hasChanges() || (spiller.isDeferredSpillDue() && reader.isReplayFinished());
+    return writer.hasChanges()
+        || changes.getChangedBytes() > 0
+        || (spiller.isDeferredSpillDue() && reader.isReplayFinished());
   }
 
   @Override
@@ -314,15 +326,19 @@ public final class KeyedStore implements CheckpointParticipant {
     Bytes section = writer.writeSection(snapshotSliceBytes, formatLevelSource.getAsInt());
     // Hundreds of tasks must not each keep a buffer that is larger than their state.
     writer.trimBuffer(account.isNodeUnderPressure() ? account.getUsedBytes() / 4 : Long.MAX_VALUE);
-    spillCells();
+    spillPolicy.spillState();
     return new CheckpointSection(section, changes.finishSection());
   }
 
   @Override
   public void restoreSection(Bytes section) {
-    table.reserveSlots(reader.readSection(section, /* isImport= */ false, key -> true));
+    int slotCount = reader.readSection(section, /* isImport= */ false, key -> true);
+    if ((long) (slotCount - table.getSlotLimit()) * rowLength * Long.BYTES
+        < -memory.getExcessBytes()) {
+      table.reserveSlots(slotCount);
+    }
     rows = table.rows;
-    spillCells();
+    spillPolicy.spillState();
   }
 
   /**
@@ -338,6 +354,7 @@ public final class KeyedStore implements CheckpointParticipant {
                 || isLocalHash.test(
                     Partitioner.computeRoutingHash(
                         key.getArray(), key.getOffset(), key.getLength())));
+    spillPolicy.spillState();
   }
 
   /** Makes {@link #importSection} skip a state whose stage moves to another task. */
@@ -385,8 +402,9 @@ public final class KeyedStore implements CheckpointParticipant {
 
   /** Returns the memory to the node, and deletes the spill file. */
   public void close() {
-    account.addBytes(-account.getUsedBytes());
+    account.close();
     changes.close();
+    spillPolicy.close();
     spillFile.delete();
   }
 
@@ -395,8 +413,36 @@ public final class KeyedStore implements CheckpointParticipant {
     int slot = table.findOrInsert(key, offset, length);
     if (slot < 0) {
       rows = table.rows;
+      if (keySpiller.hasKeys() && keySpiller.tryLoadKey(Text.wrap(key, offset, length))) {
+        return ~slot;
+      }
     }
     return slot;
+  }
+
+  int insertLoadedKey(Text key) {
+    int slot = table.findOrInsert(key.getArray(), key.getOffset(), key.getLength());
+    rows = table.rows;
+    return slot < 0 ? ~slot : slot;
+  }
+
+  /** Returns false if the slot is free. */
+  boolean trySelectForReading(int slot) {
+    currentSlot = slot;
+    currentRow = getRowOffset(slot);
+    return table.isOccupied(slot);
+  }
+
+  KeyTable getTable() {
+    return table;
+  }
+
+  SectionWriter getWriter() {
+    return writer;
+  }
+
+  SectionReader getReader() {
+    return reader;
   }
 
   @Nullable String findStringKey() {
@@ -460,16 +506,12 @@ public final class KeyedStore implements CheckpointParticipant {
         KeyTable.computeSecondWord(bytes.getArray(), bytes.getOffset(), bytes.getLength()));
   }
 
-  private void spillCells() {
-    spiller.spillCells(columns.cellColumns, table.getSlotLimit());
-  }
-
   private void createTable() {
     SplittableRandom random = new SplittableRandom(hashSeed);
     table = new KeyTable(rowLength, account, random);
     prefetcher = new KeyPrefetcher(this, table, columns);
 
-    writer = new SectionWriter(table, columns, new RowDeltas(table), random.nextLong());
+    writer = new SectionWriter(table, columns, new RowDeltas(table), keySpiller, random.nextLong());
     reader = new SectionReader(this, table, columns);
   }
 

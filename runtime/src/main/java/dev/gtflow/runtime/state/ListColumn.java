@@ -128,6 +128,23 @@ final class ListColumn<T> extends CellColumn<Object> implements ListState<T> {
     markWritten(slot);
   }
 
+  @Override
+  boolean canSpillKey(int slot) {
+    return !(cells.get(slot) instanceof ChunkedCell);
+  }
+
+  @Override
+  public void addToTotal(int slot, int sign) {
+    addToTotalSize(sign * getSize(cells.get(slot)));
+  }
+
+  @Override
+  void spillCell(int slot) {
+    if (cells.get(slot) instanceof ChunkedCell large) {
+      large.elements.spillChunks();
+    }
+  }
+
   private void writeChunks(int slot, ChunkedCell cell, boolean isFull, Encoder encoder) {
     ChunkedList elements = cell.elements;
     long headIndex = elements.getHeadIndex();

@@ -103,6 +103,16 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
   }
 
   @Override
+  boolean canSpillKey(int slot) {
+    return !(cells.get(slot) instanceof BucketTable);
+  }
+
+  @Override
+  public void addToTotal(int slot, int sign) {
+    totalSize.setOpaque(totalSize.getPlain() + sign * countEntries(cells.get(slot)));
+  }
+
+  @Override
   void spillCell(int slot) {
     if (cells.contains(slot)) {
       Object cell = takeCell(slot);
@@ -154,7 +164,10 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
   public void readUpdate(int slot, Decoder decoder) {
     for (int remaining = decoder.readLength(); remaining > 0; remaining--) {
       putEntry(slot, Codecs.TEXT.read(decoder), readOptionalBytes(decoder), /* isChange= */ false);
-      store.spiller.freeReleasedBlocks();
+      // A key that an invocation loads has no table.
+      if (cells.get(slot) instanceof BucketTable) {
+        store.spiller.freeReleasedBlocks();
+      }
     }
     if (countEntries(cells.get(slot)) == 0) {
       discard(slot);

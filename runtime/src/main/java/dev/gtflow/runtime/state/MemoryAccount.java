@@ -4,11 +4,12 @@ package dev.gtflow.runtime.state;
  * One task's share of the {@link StateMemory}, reported in steps to keep atomics off each record.
  */
 final class MemoryAccount {
-  private static final long REPORT_STEP_BYTES = 16 << 10;
+  static final long REPORT_STEP_BYTES = 16 << 10;
 
   private final StateMemory memory;
   private long usedBytes;
   private long reportedBytes;
+  private long largestValueBytes;
 
   MemoryAccount(StateMemory memory) {
     this.memory = memory;
@@ -20,6 +21,22 @@ final class MemoryAccount {
 
   boolean isNodeUnderPressure() {
     return memory.getUsedBytes() > memory.getLimitBytes() / 4;
+  }
+
+  /** Returns whether the node has room for the copies that a checkpoint makes of such a value. */
+  boolean tryReserveLargeValue(int byteCount) {
+    if (byteCount > largestValueBytes
+        && byteCount <= StateCodec.MAX_VALUE_LIMIT_BYTES
+        && memory.tryAddLargeValueBytes(byteCount - largestValueBytes)) {
+      largestValueBytes = byteCount;
+    }
+    return byteCount <= largestValueBytes;
+  }
+
+  void close() {
+    addBytes(-usedBytes);
+    memory.removeLargeValueBytes(largestValueBytes);
+    largestValueBytes = 0;
   }
 
   void addBytes(long byteCount) {

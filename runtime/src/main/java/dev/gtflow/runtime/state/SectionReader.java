@@ -25,6 +25,7 @@ final class SectionReader {
   private final Map<String, Column> skippedColumnsByName = new HashMap<>();
   private SlotBindings bindings = new SlotBindings();
   private long writerId;
+  private int detachedCount;
 
   SectionReader(KeyedStore store, KeyTable table, ColumnSet columns) {
     this.store = store;
@@ -70,6 +71,37 @@ final class SectionReader {
     return bindings.isUnused();
   }
 
+  /** Keeps the binding of a key that is being spilled, and returns a tag to store with it. */
+  long detachSlot(int slot, int hash) {
+    int writerSlot = bindings.findWriterSlot(slot);
+    if (writerSlot == SlotBindings.NO_SLOT) {
+      return 0;
+    }
+    detachedCount = Math.max(1, detachedCount + 1);
+    bindings.bindSpilledKey(writerSlot, packInts(hash, detachedCount));
+    return packInts(writerSlot, detachedCount);
+  }
+
+  /** Restores the binding of a loaded key, unless it has been replaced. */
+  void attachSlot(int slot, int hash, long tag) {
+    int writerSlot = (int) (tag >> Integer.SIZE);
+    if (tag != 0 && bindings.findSpilledKey(writerSlot) == packInts(hash, (int) tag)) {
+      bindings.bindSlots(writerSlot, slot);
+    }
+  }
+
+  private int findOrLoadSlot(int writerSlot) {
+    long key = bindings.findSpilledKey(writerSlot);
+    return key == 0
+        ? bindings.findLocalSlot(writerSlot)
+        : store.keySpiller.loadBoundKey(
+            (int) (key >> Integer.SIZE), packInts(writerSlot, (int) key));
+  }
+
+  private static long packInts(int high, int low) {
+    return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
+  }
+
   /** An upgrade in place may have removed an internal column, but no declared one. */
   private Column getRestoredColumn(String name) {
     return store.getInternalColumns().createSkippingColumn(name) == null
@@ -107,7 +139,7 @@ final class SectionReader {
     for (long distance = decoder.readUnsigned(); distance != 0; distance = decoder.readUnsigned()) {
       writerSlot += (int) distance;
       deltaCount++;
-      int slot = bindings.findLocalSlot(writerSlot);
+      int slot = findOrLoadSlot(writerSlot);
       int endCount =
           RowDeltas.readDelta(
               decoder, table.getRowOffset(slot), wordIndexes, positions, differences, count);

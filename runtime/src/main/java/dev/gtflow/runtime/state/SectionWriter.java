@@ -35,6 +35,7 @@ final class SectionWriter {
   private final KeyTable table;
   private final ColumnSet columns;
   private final RowDeltas rowDeltas;
+  private final KeySpiller keySpiller;
   private final long writerId;
   private final List<Runnable> continuations = new ArrayList<>();
 
@@ -45,16 +46,29 @@ final class SectionWriter {
   private final BitSet updatedSlots = new BitSet();
 
   private final SlotSet boundSlots = new SlotSet();
+
+  /** The keys that have left the spill file before the snapshot reached them. */
+  private final BitSet loadedSlots = new BitSet();
+
   private Encoder encoder = new Encoder();
   private boolean isSnapshotComplete = true;
   private boolean writesClears;
   private int snapshotSlot;
   private int snapshotSlotLimit;
 
+  /** Spilled keys follow the slots, in the order of their hashes. */
+  private long snapshotHash = SpilledKeyIndex.END_HASH;
+
   @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from removal.
   private long loadedBits;
 
-  SectionWriter(KeyTable table, ColumnSet columns, RowDeltas rowDeltas, long writerId) {
+  SectionWriter(
+      KeyTable table,
+      ColumnSet columns,
+      RowDeltas rowDeltas,
+      KeySpiller keySpiller,
+      long writerId) {
+    this.keySpiller = keySpiller;
     this.table = table;
     this.columns = columns;
     this.rowDeltas = rowDeltas;
@@ -71,6 +85,24 @@ final class SectionWriter {
     updatedSlots.set(slot);
   }
 
+  boolean isSelected(int slot) {
+    return selectedSlots.get(slot);
+  }
+
+  /** Follows the filling of a free slot with a spilled key. */
+  void markLoaded(int slot, int hash) {
+    rowDeltas.markCheckpointed(slot);
+    if (hash >= snapshotHash) {
+      loadedSlots.set(slot);
+    }
+  }
+
+  /** Follows the emptying of a slot whose key is spilled. */
+  void markSpilled(int slot) {
+    rowDeltas.markCheckpointed(slot);
+    boundSlots.remove(slot);
+  }
+
   boolean hasChanges() {
     return !selectedSlots.isEmpty();
   }
@@ -79,6 +111,7 @@ final class SectionWriter {
   void beginSnapshot() {
     isSnapshotComplete = false;
     snapshotSlot = 0;
+    snapshotHash = Long.MIN_VALUE;
     snapshotSlotLimit = table.getSlotLimit();
   }
 
@@ -117,6 +150,8 @@ final class SectionWriter {
     updatedSlots.clear();
     rowDeltas.trim();
     if (!isSnapshotComplete) {
+      loadedSlots.stream().filter(table::isOccupied).forEach(slot -> writeKeyUpdate(slot, true));
+      loadedSlots.clear();
       // A slice at least as large as the changes bounds the log's growth during a pass.
       writeSnapshotSlice((long) encoder.getLength() + Math.max(sliceBytes, encoder.getLength()));
     }
@@ -175,7 +210,12 @@ final class SectionWriter {
       }
       snapshotSlot++;
     }
-    isSnapshotComplete = snapshotSlot == snapshotSlotLimit && continuations.isEmpty();
+    while (snapshotSlot == snapshotSlotLimit
+        && snapshotHash != SpilledKeyIndex.END_HASH
+        && (encoder.getLength() < lengthLimit || !keySpiller.hasKeys())) {
+      snapshotHash = keySpiller.writeKeyUpdates(snapshotHash, encoder);
+    }
+    isSnapshotComplete = snapshotHash == SpilledKeyIndex.END_HASH && continuations.isEmpty();
   }
 
   private void writeKeyUpdate(int slot, boolean isFull) {

@@ -11,6 +11,9 @@ final class SlotBindings {
   private int[] localSlots = new int[0];
   private int[] writerSlots = new int[0];
 
+  /** For each slot of the writer, a nonzero reference to its key if that is spilled. */
+  private long[] spilledKeys = new long[0];
+
   boolean isUnused() {
     return localSlots.length == 0;
   }
@@ -19,12 +22,31 @@ final class SlotBindings {
     return getSlot(localSlots, writerSlot);
   }
 
+  int findWriterSlot(int localSlot) {
+    return getSlot(writerSlots, localSlot);
+  }
+
+  long findSpilledKey(int writerSlot) {
+    return writerSlot < spilledKeys.length ? spilledKeys[writerSlot] : 0;
+  }
+
   boolean isBound(int localSlot) {
-    return getSlot(writerSlots, localSlot) != NO_SLOT;
+    return findWriterSlot(localSlot) != NO_SLOT;
+  }
+
+  void bindSpilledKey(int writerSlot, long reference) {
+    bindSlots(writerSlot, NO_SLOT);
+    if (writerSlot >= spilledKeys.length) {
+      spilledKeys = Arrays.copyOf(spilledKeys, localSlots.length);
+    }
+    spilledKeys[writerSlot] = reference;
   }
 
   /** Replaces the bindings of both slots. {@code localSlot} may be {@link #NO_SLOT}. */
   void bindSlots(int writerSlot, int localSlot) {
+    if (writerSlot < spilledKeys.length) {
+      spilledKeys[writerSlot] = 0;
+    }
     writerSlots = setSlot(writerSlots, findLocalSlot(writerSlot), NO_SLOT);
     localSlots = setSlot(localSlots, getSlot(writerSlots, localSlot), NO_SLOT);
     localSlots = setSlot(localSlots, writerSlot, localSlot);

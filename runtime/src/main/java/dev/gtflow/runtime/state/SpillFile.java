@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Scratch space for one task's long lists, created on first use. It is never synced or recovered:
+ * Scratch space for one task's keyed state, created on first use. It is never synced or recovered:
  * the checkpoint log holds the same data. Blocks have power-of-two sizes, and freed ones are
  * reused.
  */
@@ -36,6 +36,7 @@ public final class SpillFile {
   private long blockCount;
   private volatile boolean isAccessingDisk;
   private volatile boolean hasFailedWrite;
+  private boolean isFull;
 
   public SpillFile(Disk disk, String path) {
     this.disk = disk;
@@ -47,7 +48,25 @@ public final class SpillFile {
     return isAccessingDisk;
   }
 
-  /** Returns whether the disk refused the last block. Any thread may ask. */
+  long getSize() {
+    return endPosition;
+  }
+
+  /** Returns false if the last write failed, or the disk had no room for the file to grow. */
+  boolean isWritable() {
+    return !hasFailedWrite && !isFull;
+  }
+
+  void checkDisk() {
+    try {
+      isFull = disk.getFreeBytes() < RESERVED_DISK_BYTES;
+      hasFailedWrite = false;
+    } catch (IOException e) {
+      hasFailedWrite = true;
+    }
+  }
+
+  /** Returns whether the last write had an I/O error. Any thread may ask. */
   public boolean hasFailedWrite() {
     return hasFailedWrite;
   }
@@ -64,7 +83,7 @@ public final class SpillFile {
         file.write(position, content.asByteBuffer());
         blockCount++;
       }
-      hasFailedWrite = position < 0;
+      hasFailedWrite = false;
       return position;
     } catch (IOException e) {
       hasFailedWrite = true;
@@ -122,7 +141,8 @@ public final class SpillFile {
       return freePosition;
     }
     if (endPosition >= permittedSize) {
-      if (disk.getFreeBytes() < RESERVED_DISK_BYTES) {
+      isFull = disk.getFreeBytes() < RESERVED_DISK_BYTES;
+      if (isFull) {
         return -1;
       }
       permittedSize = endPosition + GROWTH_STEP_BYTES;

@@ -14,9 +14,10 @@ final class StateCodec<T> {
   private static final int STATE_LIMIT_DIVISOR = 16;
 
   private static final int MIN_VALUE_LIMIT_BYTES = 4 << 20;
-  private static final int MAX_VALUE_LIMIT_BYTES = 512 << 20;
+  static final int MAX_VALUE_LIMIT_BYTES = 512 << 20;
 
   private final Codec<T> codec;
+  private final MemoryAccount account;
   private final long valueLimitBytes;
 
   private final Decoder decoder;
@@ -25,6 +26,7 @@ final class StateCodec<T> {
   StateCodec(KeyedStore store, Codec<T> codec) {
     decoder = Decoder.createForState(store.strings);
     this.codec = codec;
+    account = store.account;
     valueLimitBytes =
         Math.max(
             MIN_VALUE_LIMIT_BYTES,
@@ -47,7 +49,8 @@ final class StateCodec<T> {
   }
 
   boolean exceedsLimit(Text encoded) {
-    return encoded.getLength() > valueLimitBytes;
+    return encoded.getLength() > valueLimitBytes
+        && !account.tryReserveLargeValue(encoded.getLength());
   }
 
   /** Like {@link #encode} without the size limit, which restored state may already exceed. */
@@ -71,7 +74,7 @@ final class StateCodec<T> {
     int valueBytes = encoder.getLength();
     encoder = new Encoder();
     return new JobLimitError(
-        "a state value of %d bytes exceeds the limit of %d; store its parts in a MapState or ListState, or raise the heap size"
+        "a state value of %d bytes exceeds the limit of %d, and this node has no spare memory for it; store its parts in a MapState or ListState, or raise the heap size"
             .formatted(valueBytes, valueLimitBytes));
   }
 }

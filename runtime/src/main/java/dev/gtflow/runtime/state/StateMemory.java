@@ -1,7 +1,9 @@
 package dev.gtflow.runtime.state;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -14,32 +16,45 @@ public final class StateMemory {
 
   private static final int HEADROOM_DIVISOR = 16;
 
+  /** A value of 13% of the heap has filled it. */
+  private static final int COPIES_PER_LARGE_VALUE = 8;
+
+  /** Those of the stores that can be asked to spill. */
+  final Set<SpillPolicy> spillPolicies;
+
   private final long limitBytes;
   private final AtomicLong usedBytes;
   private final AtomicLong uncommittedBytes;
+  private final AtomicLong spilledBytes;
+  private final AtomicLong largeValueBytes;
   private final Map<String, Long> bytesByJob;
   private final String jobName;
 
   public StateMemory(long limitBytes) {
-    this(limitBytes, new AtomicLong(), new AtomicLong(), new ConcurrentSkipListMap<>(), "");
+    this.limitBytes = limitBytes;
+    usedBytes = new AtomicLong();
+    uncommittedBytes = new AtomicLong();
+    spilledBytes = new AtomicLong();
+    largeValueBytes = new AtomicLong();
+    spillPolicies = new CopyOnWriteArraySet<>();
+    bytesByJob = new ConcurrentSkipListMap<>();
+    jobName = "";
   }
 
-  private StateMemory(
-      long limitBytes,
-      AtomicLong usedBytes,
-      AtomicLong uncommittedBytes,
-      Map<String, Long> bytesByJob,
-      String jobName) {
-    this.limitBytes = limitBytes;
-    this.usedBytes = usedBytes;
-    this.uncommittedBytes = uncommittedBytes;
-    this.bytesByJob = bytesByJob;
+  private StateMemory(StateMemory shared, String jobName) {
+    limitBytes = shared.limitBytes;
+    usedBytes = shared.usedBytes;
+    uncommittedBytes = shared.uncommittedBytes;
+    spilledBytes = shared.spilledBytes;
+    largeValueBytes = shared.largeValueBytes;
+    spillPolicies = shared.spillPolicies;
+    bytesByJob = shared.bytesByJob;
     this.jobName = jobName;
   }
 
   /** Returns a view of the same memory whose use counts toward the share of a job. */
   public StateMemory forJob(String name) {
-    return new StateMemory(limitBytes, usedBytes, uncommittedBytes, bytesByJob, name);
+    return new StateMemory(this, name);
   }
 
   public long getLimitBytes() {
@@ -74,6 +89,34 @@ public final class StateMemory {
   /** Leaves room for the changes of one checkpoint. */
   boolean isShareNearlyExhausted() {
     return exceedsShare(limitBytes - limitBytes / HEADROOM_DIVISOR);
+  }
+
+  /** Returns how far the node is above the size at which it spills; negative below that. */
+  long getExcessBytes() {
+    return usedBytes.get() - (limitBytes - limitBytes / HEADROOM_DIVISOR);
+  }
+
+  /** Returns the size of the node's spill files. */
+  public long getSpilledBytes() {
+    return spilledBytes.get();
+  }
+
+  /** State and the copies of each store's largest value may take 7/4 of the limit together. */
+  boolean tryAddLargeValueBytes(long byteCount) {
+    long copyBytes = COPIES_PER_LARGE_VALUE * largeValueBytes.addAndGet(byteCount);
+    boolean hasRoom = usedBytes.get() + copyBytes - limitBytes <= limitBytes / 4 * 3;
+    if (!hasRoom) {
+      removeLargeValueBytes(byteCount);
+    }
+    return hasRoom;
+  }
+
+  void removeLargeValueBytes(long byteCount) {
+    largeValueBytes.addAndGet(-byteCount);
+  }
+
+  void addSpilledBytes(long byteCount) {
+    spilledBytes.addAndGet(byteCount);
   }
 
   private boolean exceedsShare(long maxBytes) {

@@ -7,11 +7,15 @@ import dev.gtflow.api.operator.KeyedTimer;
 /** At most one deadline for each key, ordered across keys. */
 public final class TimerColumn extends UpdatedColumn implements KeyedTimer, TimerQueue {
   private final DeadlineQueue queue;
+  private final int timerIndex;
   private long maxDeadline;
 
   TimerColumn(KeyedStore store) {
     super(store);
     queue = new DeadlineQueue(store.account);
+    timerIndex =
+        store.keySpiller.addTimer(
+            slot -> queue.contains(slot) ? queue.getDeadline(slot) : Long.MAX_VALUE);
   }
 
   @Override
@@ -50,14 +54,15 @@ public final class TimerColumn extends UpdatedColumn implements KeyedTimer, Time
 
   @Override
   public long getNextDeadline() {
-    return queue.getFirstDeadline();
+    return Math.min(queue.getFirstDeadline(), store.keySpiller.index.getFirstDeadline(timerIndex));
   }
 
   @Override
   public boolean trySelectDueKey(long timeMillis) {
-    if (queue.getFirstDeadline() > timeMillis) {
+    if (getNextDeadline() > timeMillis) {
       return false;
     }
+    store.keySpiller.loadEarlierKey(timerIndex, queue.getFirstDeadline());
     store.selectSlot(queue.getFirstSlot());
     cancel();
     return true;
@@ -66,6 +71,11 @@ public final class TimerColumn extends UpdatedColumn implements KeyedTimer, Time
   @Override
   public boolean isEmpty(int slot) {
     return !queue.contains(slot);
+  }
+
+  @Override
+  boolean canSpillKey(int slot) {
+    return true;
   }
 
   @Override

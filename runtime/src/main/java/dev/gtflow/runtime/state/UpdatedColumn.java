@@ -44,6 +44,11 @@ abstract class UpdatedColumn implements Column {
   /** Moves the slot's content to the disk, if this column can; see {@link CellSpiller}. */
   void spillCell(int slot) {}
 
+  /** Returns whether one update holds all of the slot's content; see {@link KeySpiller}. */
+  boolean canSpillKey(int slot) {
+    return isEmpty(slot);
+  }
+
   final void markChanged(int slot) {
     activate();
     changedSlots.add(slot);

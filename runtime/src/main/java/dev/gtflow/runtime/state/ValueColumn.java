@@ -93,6 +93,11 @@ final class ValueColumn<T> extends CellColumn<Object> implements ValueState<T> {
   }
 
   @Override
+  boolean canSpillKey(int slot) {
+    return true;
+  }
+
+  @Override
   void spillCell(int slot) {
     CellSpiller.Block block =
         cells.get(slot) instanceof byte[] encoded

@@ -54,7 +54,7 @@ final class ChainDriver implements TaskComponent {
   private final JobGraph graph;
   private final EventLoop loop;
   private final ChainPorts ports;
-  private final StateMemory memory;
+  private final SpillDriver spills;
   private final KeyedStore store;
   private final OperatorChain chain;
 
@@ -78,10 +78,10 @@ final class ChainDriver implements TaskComponent {
       ChainPorts ports,
       StateMemory memory,
       SpillFile spillFile,
-      EventLoop loop,
+      TaskLoop loop,
+      HostPort host,
       NodeServices services) {
     this.loop = loop;
-    this.memory = memory;
     this.ports = ports;
     graph = code.graph();
 
@@ -92,6 +92,7 @@ final class ChainDriver implements TaskComponent {
             spillFile,
             services.environment().createRandom().nextLong(),
             snapshotSliceBytes);
+    spills = new SpillDriver(store, loop, host);
     chain =
         new OperatorChain(
             spec.plan(), spec.group().id(), spec.id().partition(), code, ports, store);
@@ -162,6 +163,7 @@ final class ChainDriver implements TaskComponent {
       return;
     }
     chain.checkOperatorMemory();
+    spills.spillIfDue(this::isBlockedByState);
     if (interruptions != null) {
       interruptions.resetIfUnused(ports.getCurrentTimeMillis());
       if (interruptions.tryBeginPoll(ports.getCurrentTimeMillis())) {
@@ -215,7 +217,9 @@ final class ChainDriver implements TaskComponent {
 
   @Override
   public Optional<String> getStallCause() {
-    return isBlockedByState() ? Optional.of(memory.describeLimit()) : Optional.empty();
+    return spills.isRestoreWaiting() || isBlockedByState()
+        ? Optional.of(spills.describeLimit())
+        : Optional.empty();
   }
 
   @Override

@@ -396,7 +396,7 @@ public final class Task implements TaskContext, ChannelContext {
           Thread.currentThread().setContextClassLoader(code.join().classLoader());
           ChainDriver driver =
               new ChainDriver(
-                  spec, phase, code.join(), ports, stateMemory, spillFile, loop, services);
+                  spec, phase, code.join(), ports, stateMemory, spillFile, loop, host, services);
           addComponent(driver);
           driver.getStore().setFormatLevelSource(this::getFeatureLevel);
           addParticipant(SectionNames.KEYED_STATE, driver.getStore());
@@ -472,11 +472,9 @@ public final class Task implements TaskContext, ChannelContext {
 
   private KeyedStore createMigrationStore() {
     long seed = services.environment().createRandom().nextLong();
-    migrationStore =
-        new KeyedStore(
-            stateMemory,
-            new SpillFile(services.environment().getDisk(), spec.getSpillPath(seed)),
-            seed);
+    SpillFile file = new SpillFile(services.environment().getDisk(), spec.getSpillPath(seed));
+    migrationStore = new KeyedStore(stateMemory, file, seed);
+    migrationStore.setFormatLevelSource(this::getFeatureLevel);
     return migrationStore;
   }
 

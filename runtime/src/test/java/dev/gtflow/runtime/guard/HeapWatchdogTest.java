@@ -20,7 +20,7 @@ class HeapWatchdogTest {
   @BeforeEach
   void startCall() {
     JobThread.enterJobCode();
-    watchdog.checkThreads(200 << 20);
+    watchdog.checkThreads(200 << 20, 0, /* isFullCollection= */ false);
   }
 
   @AfterEach
@@ -31,13 +31,23 @@ class HeapWatchdogTest {
   @Test
   void abortsOnlyTheCallThatFillsTheHeap() {
     allocatedBytes = 300 << 20;
-    watchdog.checkThreads(500 << 20);
+    watchdog.checkThreads(500 << 20, 0, /* isFullCollection= */ true);
 
     assertThatThrownBy(JobGuard::pollAbort).hasMessageContaining("filled 300 MiB");
     assertThat(CompletableFuture.runAsync(JobGuard::pollAbort))
         .succeedsWithin(Duration.ofSeconds(20));
     JobThread.leaveJobCode();
     assertThat(JobThread.abortCount).isZero();
+  }
+
+  @Test
+  void abortsNoCallForOldGarbageOrForRestoredState() {
+    allocatedBytes = 5000L << 20;
+
+    assertThat(watchdog.checkThreads(700 << 20, 0, /* isFullCollection= */ false)).isTrue();
+    assertThatCode(JobGuard::pollAbort).doesNotThrowAnyException();
+    watchdog.checkThreads(600 << 20, 380 << 20, /* isFullCollection= */ true);
+    assertThatCode(JobGuard::pollAbort).doesNotThrowAnyException();
   }
 
   /** The cases are garbage, another thread's growth, and growth over several calls. */
@@ -49,7 +59,7 @@ class HeapWatchdogTest {
       JobThread.enterJobCode();
     }
     allocatedBytes = allocatedMebibytes << 20;
-    watchdog.checkThreads(usedMebibytes << 20);
+    watchdog.checkThreads(usedMebibytes << 20, 0, /* isFullCollection= */ true);
 
     assertThatCode(JobGuard::pollAbort).doesNotThrowAnyException();
   }

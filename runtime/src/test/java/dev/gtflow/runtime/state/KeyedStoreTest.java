@@ -65,7 +65,11 @@ class KeyedStoreTest {
     }
 
     States(long seed, long limitBytes) {
-      memory = new StateMemory(limitBytes);
+      this(seed, new StateMemory(limitBytes));
+    }
+
+    States(long seed, StateMemory memory) {
+      this.memory = memory;
       store = new KeyedStore(memory, new SpillFile(disk, "spill"), seed, 300);
       value = store.createValueState("value", Codecs.STRING);
       row = store.createRowState("row", Field.class);
@@ -93,7 +97,10 @@ class KeyedStoreTest {
     List<Bytes> log = new ArrayList<>();
     States states = new States(seed);
     int passStart = -1;
+    int finalizeIndex = random.nextInt(-60, 120);
     for (int checkpoint = 0; checkpoint < 60; checkpoint++) {
+      int formatLevel = checkpoint < finalizeIndex ? FormatLevel.V2 : FormatLevel.V3;
+      states.formatLevel = formatLevel;
       for (int remaining = random.nextInt(10); remaining > 0; remaining--) {
         invokeRandomly(states, models, "k".repeat(random.nextInt(keyCount)), random);
       }
@@ -109,6 +116,7 @@ class KeyedStoreTest {
       if (random.nextInt(15) == 0 || checkpoint == 59) {
         assertMatches(states, models);
         states = new States(random.nextLong());
+        states.formatLevel = formatLevel;
         log.forEach(states.store::restoreSection);
         states.store.finishReplay();
         passStart = -1;
@@ -288,6 +296,44 @@ class KeyedStoreTest {
   }
 
   @Test
+  void shortListsOfManyKeysSpill() {
+    States states = new States(1, 400_000);
+    Map<String, Model> models = new TreeMap<>();
+    for (int index = 0; index < 20 * 600; index++) {
+      String key = "key-" + index % 600;
+      String text = index + "x".repeat(170);
+      states.selectKey(key);
+      states.list.add(text);
+      models.computeIfAbsent(key, unused -> new Model()).list().add(text);
+      if (index % 20 == 0) {
+        states.writeSection();
+        assertThat(states.memory.isExhausted()).isFalse();
+      }
+    }
+    assertMatches(states, models);
+  }
+
+  @Test
+  void anIdleStoreSpillsForItsNeighbor() {
+    States idle = new States(1, 1_000_000);
+    SpillPolicy policy = idle.store.getSpillPolicy();
+    policy.setRequestListener(policy::spillIfUnchanged);
+    for (int index = 0; index < 250; index++) {
+      idle.selectKey("key-" + index);
+      idle.value.set("x".repeat(4000));
+    }
+    idle.writeSection();
+
+    States active = new States(2, idle.memory);
+    for (int index = 0; index < 1000; index++) {
+      active.selectKey("key-" + index);
+      active.list.add("x".repeat(3000));
+      active.writeSection();
+      assertThat(idle.memory.isExhausted()).isFalse();
+    }
+  }
+
+  @Test
   void restoringASpilledMapReusesItsDiskBlocks() {
     States states = new States(1);
     States restored = new States(2);
@@ -326,7 +372,7 @@ class KeyedStoreTest {
     source.map.put(1L, stored);
     Bytes section = source.writeSection();
     // The first store spills the restored cells; the second keeps them in memory.
-    for (States states : List.of(new States(3), new States(3, 64 << 20))) {
+    for (States states : List.of(new States(3), new States(3, 16 << 20))) {
       states.store.restoreSection(section);
       states.store.finishReplay();
       states.selectKey("key");
@@ -345,6 +391,23 @@ class KeyedStoreTest {
       assertThat(states.value.get()).isEqualTo(replacement);
       assertThat(states.map.get(1L)).isEqualTo(replacement);
     }
+  }
+
+  @Test
+  void aValueGrowsBeyondTheSizeLimitWhileItsCopiesFit() {
+    States first = new States(1, 40 << 20);
+    States second = new States(2, first.memory);
+    first.selectKey("key");
+    second.selectKey("key");
+    String text = "x".repeat(6 << 20);
+
+    first.value.set(text);
+    first.value.set(text + "y");
+    assertThatThrownBy(() -> second.value.set(text)).isInstanceOf(JobLimitError.class);
+    first.store.close();
+    second.value.set(text);
+
+    assertThat(second.value.get()).isEqualTo(text);
   }
 
   @Test

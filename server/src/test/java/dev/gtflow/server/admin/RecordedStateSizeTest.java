@@ -10,6 +10,7 @@ import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.runtime.spec.TaskSettings;
 import java.time.Duration;
@@ -50,7 +51,7 @@ class RecordedStateSizeTest {
   }
 
   @Test
-  void stoppedJobReservesNoMemoryAndResumesOnlyIfItFits() {
+  void stoppedJobReservesNoMemoryAndMustFitOnlyIfItCannotSpill() {
     storeKeys(450);
     cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.STOP));
     assertThat(cluster.getStatus().tolerance().present()).isEqualTo(1);
@@ -59,12 +60,10 @@ class RecordedStateSizeTest {
     cluster.simulator.runFor(SETTLE_TIME);
     cluster.getProcess("c").kill();
     assertThat(cluster.readTotals("sums")).hasSize(450);
-    assertThatThrownBy(
-            () -> cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.RESUME)))
+    ClusterView view = cluster.getNode("a").getControl().getClusterView();
+    assertThatThrownBy(() -> TaskLimit.checkResumedState(view, view.findJob(JOB).orElseThrow()))
         .hasMessageContaining("resuming the job would bring the keyed state");
 
-    List.of("a", "c").forEach(nodeId -> cluster.restartNode(nodeId, NodeProfile.DEFAULT));
-    cluster.simulator.runFor(Duration.ofMinutes(2));
     cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.RESUME));
     cluster.awaitResult(cluster.sendLines("last"));
     assertThat(cluster.flushAndReadTotals()).hasSize(451);

@@ -11,7 +11,6 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.library.StateExpiry;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.runtime.spec.TaskSettings;
-import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,9 +32,6 @@ class StateLimitTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "Keys that fill the state limit stop their task",
-      failurePattern = "above the limit")
   void manySmallKeysExpireAndTheTaskContinues() {
     assertBurstIsProcessed(100_000, 1);
   }

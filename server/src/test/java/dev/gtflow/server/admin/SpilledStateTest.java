@@ -1,0 +1,86 @@
+package dev.gtflow.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.runtime.spec.TaskSettings;
+import dev.gtflow.simulator.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Sums for several times as many keys as the state limit of each node holds. */
+class SpilledStateTest {
+  private static final int KEY_COUNT = 15_000;
+
+  private final AdminCluster cluster =
+      new AdminCluster(1, /* hasHotStandbys= */ true, TaskSettings.DEFAULT.limitToHeap(1 << 20));
+
+  SpilledStateTest() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    cluster.awaitResult(sendAmounts());
+    cluster.flushAndReadTotals();
+  }
+
+  @Test
+  void survivesARepartitioningAMigrationAndAFailover() {
+    cluster.awaitResult(cluster.admin.repartitionJob(AdminCluster.JOB, Optional.of(2), Map.of()));
+    cluster.awaitResult(
+        cluster.admin.upgradeJob(
+            AdminCluster.JOB,
+            AdminCluster.JAR,
+            new UpgradeOptions(
+                Map.of("stage", "total"),
+                Map.of(),
+                false,
+                false,
+                false,
+                false,
+                Map.of("sum", "total"),
+                Map.of())));
+    cluster.getProcess("a").kill();
+
+    cluster.awaitResult(sendAmounts());
+    assertTotals();
+  }
+
+  @Test
+  void restoreWaitsForDiskSpaceInsteadOfFillingTheHeap() {
+    setDiskCapacity(200 << 20);
+    cluster.getProcess("a").kill();
+    CompletableFuture<Void> sent = sendAmounts();
+    cluster.simulator.runFor(Duration.ofSeconds(25));
+
+    assertThat(cluster.getJob().tasks())
+        .anyMatch(
+            task ->
+                task.state().equals("restoring") && task.toString().contains("free disk space"));
+
+    setDiskCapacity(10L << 30);
+    assertThat(cluster.simulator.runUntil(sent::isDone, Duration.ofMinutes(2)))
+        .as("%s", cluster.getJob().tasks())
+        .isTrue();
+    assertTotals();
+  }
+
+  private void setDiskCapacity(long capacityBytes) {
+    for (String nodeId : List.of("a", "b", "c")) {
+      ((SimulatedDisk) cluster.getProcess(nodeId).getDisk()).setCapacityBytes(capacityBytes);
+    }
+  }
+
+  private CompletableFuture<Void> sendAmounts() {
+    return cluster.sendLines(
+        IntStream.range(0, KEY_COUNT)
+            .mapToObj(index -> "k".repeat(40) + index + ",1")
+            .toArray(String[]::new));
+  }
+
+  private void assertTotals() {
+    assertThat(cluster.flushAndReadTotals().values()).hasSize(KEY_COUNT).containsOnly(2L);
+  }
+}
