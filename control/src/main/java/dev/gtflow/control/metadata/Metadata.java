@@ -1,5 +1,6 @@
 package dev.gtflow.control.metadata;
 
+import dev.gtflow.protocol.cluster.ClockSteps;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.MachineQuota;
 import dev.gtflow.protocol.cluster.NodeCatalog;
@@ -36,7 +37,8 @@ public final class Metadata {
       @Since(FormatLevel.V2) VoterSummary voters,
       @Since(FormatLevel.V2) HealthTable.Snapshot health,
       @Since(FormatLevel.V2) Lineage lineage,
-      @Since(FormatLevel.V2) int featureLevel) {
+      @Since(FormatLevel.V2) int featureLevel,
+      @Since(FormatLevel.V3) ClockSteps clockSteps) {
     static final Snapshot EMPTY =
         new Snapshot(
             0,
@@ -56,7 +58,8 @@ public final class Metadata {
             VoterSummary.EMPTY,
             HealthTable.Snapshot.EMPTY,
             Lineage.EMPTY,
-            FormatLevel.BASE);
+            FormatLevel.BASE,
+            ClockSteps.EMPTY);
   }
 
   private final NodeTable nodes;
@@ -72,6 +75,7 @@ public final class Metadata {
   private VoterSummary voters;
   private Lineage lineage;
   private int featureLevel;
+  private ClockSteps clockSteps;
 
   Metadata(Snapshot snapshot) {
     this(snapshot, new JobTable(snapshot.jobs()));
@@ -92,6 +96,7 @@ public final class Metadata {
     stripeGroups = Objects.requireNonNullElse(snapshot.stripeGroups(), StripeGroups.EMPTY);
     voters = Objects.requireNonNullElse(snapshot.voters(), VoterSummary.EMPTY);
     lineage = Objects.requireNonNullElse(snapshot.lineage(), Lineage.EMPTY);
+    clockSteps = Objects.requireNonNullElse(snapshot.clockSteps(), ClockSteps.EMPTY);
   }
 
   public static Metadata createEmpty() {
@@ -121,7 +126,8 @@ public final class Metadata {
         voters,
         health.toSnapshot(),
         lineage,
-        featureLevel);
+        featureLevel,
+        clockSteps);
   }
 
   /** Returns a random number that identifies this bootstrap of the cluster, or 0 before it. */
@@ -151,6 +157,10 @@ public final class Metadata {
   /** Returns the {@link FormatLevel} that every node reads, and therefore writes. */
   public int getFeatureLevel() {
     return featureLevel;
+  }
+
+  public ClockSteps getClockSteps() {
+    return clockSteps;
   }
 
   public NodeTable getNodeTable() {
@@ -322,6 +332,10 @@ public final class Metadata {
     } else if (change instanceof Change.RaiseFeatureLevel raise) {
       return raiseFeatureLevel(raise.level());
     } else if (change instanceof Change.RecordTime time) {
+      if (featureLevel >= FormatLevel.V3) {
+        clockSteps =
+            clockSteps.withStep(jobs.findRecordedTime().orElse(time.reading()), time.reading());
+      }
       return jobs.recordTime(time);
     }
     return nodes.drainNode((Change.DrainNode) change);

@@ -1,5 +1,6 @@
 package dev.gtflow.control.metadata;
 
+import dev.gtflow.protocol.cluster.ClockSteps;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.MachineQuota;
@@ -259,6 +260,11 @@ public final class Replica implements ClusterView {
   @Override
   public StripeGroups getStripeGroups() {
     return metadata.getStripeGroups();
+  }
+
+  @Override
+  public ClockSteps getClockSteps() {
+    return metadata.getClockSteps();
   }
 
   @Override

@@ -61,6 +61,7 @@ final class ClockAuthority {
     long timeMillis = baseMillis + offsetMillis;
     long steadyMillis =
         recorded.map(last -> continueSteadyTime(last, timeMillis)).orElse(timeMillis);
+    clock.setMaxLagMillis(range.highMillis() - offsetMillis);
     clock.setProvisional(range.getWidthMillis() > ClockService.MAX_CLOCK_ERROR_MILLIS);
     clock.setReading(new ClockReading(timeMillis, steadyMillis));
     clearDisagreement();
@@ -83,6 +84,7 @@ final class ClockAuthority {
       clock.setOffsetMillis(offsetMillis);
       clearDisagreement();
     }
+    clock.setMaxLagMillis(Math.max(0, range.highMillis() - clock.getOffsetMillis()));
     recordTimeIfDue();
   }
 

@@ -54,7 +54,9 @@ public final class ClockService {
       implements Message {}
 
   record TimeResponse(
-      Optional<ClockReading> reading, @Since(FormatLevel.V3) boolean isProvisional) {}
+      Optional<ClockReading> reading,
+      @Since(FormatLevel.V3) boolean isProvisional,
+      @Since(FormatLevel.V3) long maxLagMillis) {}
 
   /** One caller's offsets, relative to the local steady time. */
   private record Report(long receiveNanos, Map<String, Long> wallOffsetsMillis) {}
@@ -132,7 +134,9 @@ public final class ClockService {
       Futures.reportFailure(exchangeTime(peer, Map.of()));
     }
     return new TimeResponse(
-        hasTime ? Optional.of(clock.getReading()) : Optional.empty(), clock.isProvisional());
+        hasTime ? Optional.of(clock.getReading()) : Optional.empty(),
+        clock.isProvisional(),
+        clock.getMaxLagMillis());
   }
 
   private void pollTime(boolean hasParentFailed) {
@@ -195,18 +199,19 @@ public final class ClockService {
             response ->
                 response
                     .reading()
-                    .ifPresent(
-                        reading -> adoptReading(reading, response.isProvisional(), sendNanos)));
+                    .ifPresent(reading -> adoptReading(reading, response, sendNanos)));
   }
 
-  private void adoptReading(ClockReading reading, boolean isProvisional, long sendNanos) {
+  private void adoptReading(ClockReading reading, TimeResponse response, long sendNanos) {
     long roundTripNanos = loop.nowNanos() - sendNanos;
     if (timeKnown.isDone()) {
       clock.followReading(reading, NANOSECONDS.toMillis(roundTripNanos));
-      clock.setProvisional(isProvisional);
+      clock.setMaxLagMillis(response.maxLagMillis());
+      clock.setProvisional(response.isProvisional());
     } else if (roundTripNanos <= POLL_INTERVAL_NANOS) {
       clock.setReading(reading);
-      clock.setProvisional(isProvisional);
+      clock.setMaxLagMillis(response.maxLagMillis());
+      clock.setProvisional(response.isProvisional());
       publishTime();
     }
   }

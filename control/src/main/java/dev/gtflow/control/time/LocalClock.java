@@ -17,6 +17,7 @@ final class LocalClock implements ClusterClock {
   private volatile ClockReading origin;
 
   private volatile boolean isProvisional;
+  private volatile long maxLagMillis;
 
   LocalClock(EventLoop loop, long wallClockMillis) {
     this.loop = loop;
@@ -41,6 +42,15 @@ final class LocalClock implements ClusterClock {
 
   void setProvisional(boolean isProvisional) {
     this.isProvisional = isProvisional;
+  }
+
+  @Override
+  public long getMaxLagMillis() {
+    return isProvisional ? maxLagMillis : 0;
+  }
+
+  void setMaxLagMillis(long maxLagMillis) {
+    this.maxLagMillis = maxLagMillis;
   }
 
   @Override

@@ -68,6 +68,10 @@ public interface ClusterView {
     return StripeGroups.EMPTY;
   }
 
+  default ClockSteps getClockSteps() {
+    return ClockSteps.EMPTY;
+  }
+
   default MachineQuota getMachineQuota() {
     return MachineQuota.UNLIMITED;
   }

@@ -26,4 +26,9 @@ public interface ClusterClock {
   default boolean isProvisional() {
     return false;
   }
+
+  /** Returns by how much a provisional time of day may be behind the correct one; otherwise 0. */
+  default long getMaxLagMillis() {
+    return 0;
+  }
 }

@@ -44,7 +44,9 @@ final class RetentionSchedule {
     updateJobs(trimmer);
   }
 
-  /** Converts a time of day to the time of the job's {@link SinkClock}. */
+  /**
+   * Converts a time of day to the earliest time of the job's {@link SinkClock} that it may mean.
+   */
   long convertTime(long jobId, long timeMillis) {
     long offsetMillis =
         services
@@ -52,9 +54,12 @@ final class RetentionSchedule {
             .findJob(jobId)
             .map(job -> JobDefinitions.decodeDefinition(job).sinkClock().offsetMillis())
             .orElse(0L);
-    return timeMillis
-        + services.clock().getSteadyMillis()
-        - services.clock().getTimeMillis()
+    long maxClockOffsetMillis =
+        services.clock().getOffsetMillis() + services.clock().getMaxLagMillis();
+    return services
+            .cluster()
+            .getClockSteps()
+            .toEarliestSteadyMillis(timeMillis, maxClockOffsetMillis)
         + offsetMillis;
   }
 

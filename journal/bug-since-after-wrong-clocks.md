@@ -1,0 +1,13 @@
+# read --since omitted records after a restart with wrong clocks
+
+**Found by** an independent model tester of the core.
+
+**Symptom.** `read --since T` returned none of 100 records that were committed after T, and exited with 0. Either all servers had restarted with clocks
+30 minutes ahead, which were then corrected; or two of three had restarted, one of them with a clock 25 s behind.
+
+**Cause.** T was converted to the steady time with the present offset. The correction had lowered that offset after the commit, and the provisional time of the second case was that of the slow clock.
+
+**Fix.** From format level 3 on, the metadata keeps the backward steps of the time of day, and T means its first occurrence. While the time is provisional, T is also moved back by
+the distance to the latest clock that no majority contradicts. The cost: after a backward step, a time that occurred twice returns the records since its first occurrence.
+
+**Test.** `TimeCursorTest`.

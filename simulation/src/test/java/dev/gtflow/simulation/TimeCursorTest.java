@@ -1,0 +1,63 @@
+package dev.gtflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gtflow.simulator.Simulator;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cursor of a time of day, after the cluster has started with wrong clocks. */
+class TimeCursorTest {
+  private final Simulator simulator = new Simulator(1);
+  private final CopyJobDriver job = new CopyJobDriver(simulator, "");
+  private final List<SimulatedNode> servers = job.cluster.getServers();
+
+  @BeforeEach
+  void storeOldRecord() {
+    job.deployJob(Map.of());
+    job.sendLines(List.of("old"));
+    simulator.runFor(Duration.ofSeconds(40));
+  }
+
+  @Test
+  void includesLaterRecordsAfterFastClocksAreCorrected() {
+    long timeMillis = sendNewRecord();
+    servers.forEach(server -> server.setClockOffset(Duration.ofMinutes(30)));
+    job.restartServers();
+    simulator.runFor(Duration.ofSeconds(5));
+    servers.forEach(server -> server.setClockOffset(Duration.ZERO));
+    simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(job.readLinesAfter(job.findCursor(timeMillis))).containsExactly("new");
+    job.restartServers();
+    assertThat(job.readLinesAfter(job.findCursor(timeMillis))).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void includesLaterRecordsWhileTheTimeIsThatOfOneSlowClock(int slowIndex) {
+    servers.forEach(server -> server.getProcess().kill());
+    simulator.runFor(Duration.ofSeconds(20));
+    servers.get(slowIndex).setClockOffset(Duration.ofSeconds(-25));
+    servers.get(slowIndex).ensureRunning();
+    servers.get((slowIndex + 1) % servers.size()).ensureRunning();
+    simulator.runFor(Duration.ofSeconds(30));
+
+    long timeMillis = sendNewRecord();
+
+    assertThat(job.readLinesAfter(job.findCursor(timeMillis))).containsExactly("new");
+  }
+
+  /** Returns a correct time of day, 3 s before the record's commit. */
+  private long sendNewRecord() {
+    long timeMillis = simulator.getWallClockMillis();
+    simulator.runFor(Duration.ofSeconds(3));
+    job.sendLines(List.of("new"));
+    return timeMillis;
+  }
+}
