@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -82,6 +81,7 @@ class FormerVolumeTest {
             arrival ->
                 Stream.of(
                     arguments(arrival, 0, true),
+                    arguments(arrival, 0, false),
                     arguments(arrival, 1, true),
                     arguments(arrival, 1, false),
                     arguments(arrival, 4, true),
@@ -90,7 +90,6 @@ class FormerVolumeTest {
 
   @ParameterizedTest
   @MethodSource("listArrivals")
-  @CsvSource("STARTS_LATE, 0, false")
   void theVolumeOfAServerThatNeverRanOnItsCopyStopsNoServer(
       Arrival arrival, int abandonedRestartCount, boolean hasPositions) {
     job.deployJob(Map.of());
@@ -157,6 +156,25 @@ class FormerVolumeTest {
 
     restartWithDisks(servers.subList(0, 2), copies);
     assertThat(readIds()).isEqualTo(expected);
+  }
+
+  @Test
+  void aVolumeThatIsTooOldToCompareIsRebuilt() {
+    job.deployJob(Map.of());
+    job.sendLines(List.of("line"));
+    SimulatedNode server = servers.get(0);
+    List<SimulatedNode> others = job.listOtherServers(server);
+    server.getProcess().kill();
+    for (int term = 0; term < 130; term++) {
+      others.forEach(SimulatedNode::restartProcess);
+      simulator.runUntil(
+          () -> others.stream().allMatch(SimulatedNode::isConnected), CopyJobDriver.TIMEOUT);
+    }
+
+    mountDisk(server, server.getDisk());
+
+    assertThat(server.getDisk().listAllFiles()).anyMatch(path -> path.startsWith("journal.old-"));
+    assertThat(readIds()).containsExactly("line");
   }
 
   private static void restartWithDisks(List<SimulatedNode> nodes, List<SimulatedDisk> disks) {

@@ -44,6 +44,14 @@ final class HistoryComparison {
         .anyMatch(this::isAbandonedBy);
   }
 
+  /** Returns whether a controller has forgotten the terms of the local disk's history. */
+  boolean isUnverifiable() {
+    return witnesses.stream()
+        .anyMatch(
+            witness ->
+                witness.reply().hasController() && local.isUnverifiableBy(witness.history()));
+  }
+
   /** Returns why this server must wait until a controller shows which history continues. */
   Optional<String> findWaitCause() {
     List<Witness> conflicts =
@@ -81,7 +89,6 @@ final class HistoryComparison {
 
   private boolean isAbandonedBy(DiskHistory current) {
     return local.isForkOf(current)
-        || local.isUnverifiableBy(current)
         || witnesses.stream()
             .map(Witness::history)
             .anyMatch(

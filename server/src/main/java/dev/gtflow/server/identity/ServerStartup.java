@@ -276,6 +276,10 @@ final class ServerStartup {
               environment, diskLoop, historyId -> historyId == currentId, incarnation)
           : CompletableFuture.completedFuture(null);
     }
+    // Without proof of a fork, the only shards of an entry must stay readable.
+    if (completed.isOnlyUnverifiable() && isNeededForRecovery()) {
+      return CompletableFuture.completedFuture(null);
+    }
     // No witness may know that the old incarnations had any writes.
     return identity
         .saveClaim(identity.getStoredClaim().withIncarnations(Incarnations.NONE))
@@ -295,7 +299,8 @@ final class ServerStartup {
     long storedHistoryId = storedMetadata.getLineage().historyId();
     storedMetadata = Metadata.createEmpty();
     if (hasLostObservations
-        && requireNonNull(check).hasController()
+        && requireNonNull(check).hasMajorityOfWitnesses()
+        && !isNeededForRecovery()
         && storedHistoryId != control.getClusterView().getHistoryId()
         && storage.hasDurableEntriesBeyondTakeover()) {
       abandonedData.markDisk(
@@ -305,6 +310,10 @@ final class ServerStartup {
       return new CompletableFuture<>();
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  private boolean isNeededForRecovery() {
+    return storage.getTolerance(nodeId::equals).present() < 0;
   }
 
   /** Makes a claim durable here, and then at every reachable witness. */

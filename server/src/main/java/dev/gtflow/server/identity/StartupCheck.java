@@ -63,6 +63,7 @@ final class StartupCheck {
   private Optional<String> hostMarkerPath = Optional.empty();
   private boolean isReplacedCopy;
   private boolean isAbandoned;
+  private boolean isOnlyUnverifiable;
   private boolean mayHoldLostEntries;
   private List<HistoryComparison.Witness> overruledWitnesses = List.of();
   private String progress = "reading the journals";
@@ -114,8 +115,17 @@ final class StartupCheck {
     return mayHoldLostEntries;
   }
 
-  /** Returns whether a witness of the disk's history has a controller. */
-  boolean hasController() {
+  /** Returns whether the disk counts as abandoned only because it is too old to compare. */
+  boolean isOnlyUnverifiable() {
+    return isOnlyUnverifiable;
+  }
+
+  /** Returns whether the witnesses can have a controller without this server. */
+  boolean hasMajorityOfWitnesses() {
+    return hasController() || isMajority(listReplies());
+  }
+
+  private boolean hasController() {
     return listReplies().stream().anyMatch(WitnessReply::hasController);
   }
 
@@ -214,7 +224,9 @@ final class StartupCheck {
             wasInCluster ? poll.listHistories() : List.of(),
             localObservations,
             witnesses.size() + 1);
-    isAbandoned = isMarkedAbandoned || histories.isAbandoned();
+    boolean isProvenAbandoned = isMarkedAbandoned || histories.isAbandoned();
+    isOnlyUnverifiable = !isProvenAbandoned && histories.isUnverifiable();
+    isAbandoned = isProvenAbandoned || isOnlyUnverifiable;
     overruledWitnesses = isAbandoned ? List.of() : histories.listOverruledWitnesses();
     if (identity.getClusterId() != 0) {
       listReplies().forEach(reply -> identity.adoptMembership(reply.membership()));
