@@ -110,6 +110,7 @@ public final class Journal {
             new ShardReader(
                 historyLoop, uncached, index, this::getNeededRange, this::handleCorruption),
             environment.createRandom(),
+            () -> findReadFailure().isPresent(),
             this::handleCorruption);
     metrics.gauge(
         "gtflow_journal_live_bytes",

@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ final class Scrubber {
   private final ExtentStore extents;
   private final ShardReader reader;
   private final RandomGenerator random;
+  private final BooleanSupplier isJournalUnreadable;
   private final Runnable onCorruption;
   private final Deque<Runnable> steps = new ArrayDeque<>();
   private long passStartNanos;
@@ -46,7 +48,9 @@ final class Scrubber {
       ExtentStore extents,
       ShardReader reader,
       RandomGenerator random,
+      BooleanSupplier isJournalUnreadable,
       Runnable onCorruption) {
+    this.isJournalUnreadable = isJournalUnreadable;
     this.diskLoop = diskLoop;
     this.directory = directory;
     this.index = index;
@@ -74,6 +78,10 @@ final class Scrubber {
           .mainLoop()
           .schedule(
               Math.max(MIN_PAUSE_NANOS, Math.min(MAX_PAUSE_NANOS, pauseNanos)), this::startPass);
+    } else if (isJournalUnreadable.getAsBoolean()) {
+      // The server already counts as failed, and marking every file corrupt would outlast the
+      // fault.
+      scheduleNextStep(STEP_BYTES);
     } else {
       steps.pop().run();
     }
@@ -88,7 +96,7 @@ final class Scrubber {
   private void scrubMetadata(FileSummary file) {
     Consumer<Boolean> onResult =
         isIntact -> {
-          if (!isIntact && index.isFileInUse(file.id())) {
+          if (!isIntact && index.isFileInUse(file.id()) && !index.isFileCorrupt(file.id())) {
             LOG.warn(
                 "{} has corrupt or unreadable batch metadata, and is being replaced",
                 directory.getFilePath(file.id()));
