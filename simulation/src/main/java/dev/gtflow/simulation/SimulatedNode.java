@@ -10,6 +10,7 @@ import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.NodeSettings;
 import dev.gtflow.server.artifact.ArtifactLoader;
+import dev.gtflow.server.identity.HostMarker;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
@@ -39,6 +40,7 @@ final class SimulatedNode {
   private Predicate<Throwable> isExpectedExit = Exits::isRestartRequest;
   private boolean isHeld;
   private OptionalLong memoryLimitBytes = OptionalLong.empty();
+  private HostMarker hostMarker = HostMarker.NONE;
   private int startCount;
 
   SimulatedNode(
@@ -57,6 +59,11 @@ final class SimulatedNode {
 
   static Peer createAddress(String host) {
     return new Peer(host, 1);
+  }
+
+  /** Takes effect at the next start. By default, a new disk stands for a new machine. */
+  void setHostMarker(HostMarker marker) {
+    hostMarker = marker;
   }
 
   String getId() {
@@ -232,7 +239,7 @@ final class SimulatedNode {
     process = started;
     node = new Node(started, settings, artifactLoader);
     Futures.onCompletion(
-        node.start(),
+        node.start(hostMarker),
         (unused, failure) -> {
           if (failure != null) {
             started.getMainLoop().execute(() -> started.halt(failure));

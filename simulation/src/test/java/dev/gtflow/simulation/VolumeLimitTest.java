@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.identity.SupersededException;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.server.identity.HostMarkerFile;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.testsupport.KnownIssue;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Reverted, damaged and exchanged volumes that the servers do not detect or cannot recover from.
@@ -101,7 +104,40 @@ class VolumeLimitTest {
   @KnownIssue(
       title = "A majority on empty volumes founds a second cluster",
       failurePattern = "(?s)could not find.*\"second\"")
-  void acknowledgedRecordSurvivesADeployToAMajorityOnEmptyVolumes() {
+  void acknowledgedRecordSurvivesADeployToAMajorityOnNewMachines() {
+    checkDeployToAMajorityOnEmptyVolumes();
+  }
+
+  @Test
+  void acknowledgedRecordSurvivesADeployToAMajorityOnEmptyVolumes(@TempDir Path directory) {
+    restartWithHostMarkers(directory, "token");
+
+    checkDeployToAMajorityOnEmptyVolumes();
+  }
+
+  @Test
+  void serversFoundANewClusterIfAllAreEmptyOrTheCredentialsAreNew(@TempDir Path directory) {
+    restartWithHostMarkers(directory, "token");
+    mountDisks(List.of(simulator.createDisk(), simulator.createDisk(), simulator.createDisk()));
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(servers).allMatch(SimulatedNode::isConnected);
+
+    restartWithHostMarkers(directory, "new-token");
+    servers.get(2).getProcess().kill();
+    mountDisks(List.of(simulator.createDisk(), simulator.createDisk()));
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(servers.subList(0, 2)).allMatch(SimulatedNode::isConnected);
+  }
+
+  private void restartWithHostMarkers(Path directory, String nodeToken) {
+    servers.forEach(
+        server ->
+            server.setHostMarker(new HostMarkerFile(directory, server.getAddress(), nodeToken)));
+    job.restartServers();
+    simulator.runFor(Duration.ofSeconds(3));
+  }
+
+  private void checkDeployToAMajorityOnEmptyVolumes() {
     List<SimulatedDisk> originalVolumes = servers.stream().map(SimulatedNode::getDisk).toList();
     servers.get(2).getProcess().kill();
     mountDisks(List.of(simulator.createDisk(), simulator.createDisk()));
