@@ -54,6 +54,12 @@ public final class CheckpointReplay {
                 result.complete(null);
                 return;
               }
+              // The skipped entries may have deleted state that the earlier ones hold.
+              if (nextIndex > 0 && page.get().firstIndex() > nextIndex) {
+                throw new IllegalStateException(
+                    "the checkpoint entries %d to %d were trimmed during their replay"
+                        .formatted(nextIndex, page.get().firstIndex() - 1));
+              }
               nextIndex = page.get().getNextIndex();
               CompletableFuture<Optional<CheckpointPage>> nextRead = source.readPage(nextIndex);
               page.get().entries().forEach(decoder::decodeEntry);
