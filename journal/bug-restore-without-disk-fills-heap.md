@@ -6,6 +6,6 @@
 
 **Cause.** A restore had no memory limit, and a disk without room for spilling counted as a fault of its node.
 
-**Fix.** A restore that cannot spill waits at 9/8 of the state limit, with a stall cause, and tries another node every 10 s. A running task moves only when it has to pause, and stays if that recurs. Both continue once the disk has room. The task still waits on disks that cannot hold its state.
+**Fix.** A restore that cannot spill waits at 9/8 of the state limit, with a stall cause, and tries another node every 10 s. A running task moves only when it has to pause, and stays if that recurs. Both continue once the disk has room. The task still waits on disks that cannot hold its state, and `status` then reports a lower fault tolerance.
 
-**Test.** `SpilledStateTest.restoreWaitsForDiskSpaceInsteadOfFillingTheHeap`.
+**Test.** `SpilledStateTest.restoreWaitsForDiskSpaceInsteadOfFillingTheHeap` and `statusCountsTheDiskSpaceThatAFailoverNeeds`.

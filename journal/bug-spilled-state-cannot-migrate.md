@@ -1,6 +1,6 @@
 # Spilled state could not be migrated or repartitioned
 
-**Found by** the author of the first fix for spilling, as its remainder.
+**Found by** the author of the first fix for spilling, as its remainder, and an independent model tester of the operator's tools.
 
 **Symptom.** The change was rolled back with "the new task does not fit".
 

@@ -50,7 +50,7 @@ Three processes with heaps of 384 MiB on a busy machine, and a job that emits on
 |---|---|---|
 | Extent directories, in memory | One for each segment and 262,144 entries | The disk |
 | A sink's block ranges | One for each failover that abandons a block | A checkpoint repeats 8; only snapshots have all, at about 8 bytes each. Trimming drops them |
-| A sink's history runs, which verify cursors | One for each epoch that writes | Only in snapshots, at about 10 bytes each. They are never dropped |
+| A sink's history runs, which verify cursors | One for each epoch that writes | Only in snapshots, at about 10 bytes each. Trimming drops them |
 | Segments of a log | One for each takeover | Merged above 32 |
 | Abandoned segments, and entries beyond a closed segment's end | Failed writes and takeovers | Deleted |
 | Marks of logs | Deploys and repartitionings | Deleted with the task |

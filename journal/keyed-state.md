@@ -122,4 +122,4 @@ With 8 GiB heaps, allocations of 300 MB coincided with pauses that made the cont
 
 A task now checkpoints and pauses when its node has 1/40 of the heap uncommitted. No node exited in two runs, and the task on 8 GiB did not move in one.
 A fixed 8 MiB for each task was rejected untried: a job that overwrites a larger set of values would checkpoint it many times in an interval.
-Row fields are not counted.
+Row fields [were counted later](bug-uncounted-row-changes.md).

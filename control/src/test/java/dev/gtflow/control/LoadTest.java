@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Placement by the loads that each test makes the nodes report. */
 class LoadTest {
@@ -255,10 +257,11 @@ class LoadTest {
     assertThat(wide.listTaskCounts()).containsOnly(0, 1);
   }
 
-  @Test
-  void taskThatFitsNowhereWaitsForItsNodeUnderANewLeader() {
+  @ParameterizedTest
+  @CsvSource({"2, 1", "3, 2"})
+  void taskThatFitsNowhereWaitsUnderANewLeaderUnlessItCanSpill(int formatLevel, int maxTaskCount) {
     TestCluster full = new TestCluster(1, 3, 0);
-    full.nodes.forEach(node -> node.profile = new NodeProfile("", 1, 100 * MEBIBYTE));
+    full.nodes.forEach(node -> node.profile = new NodeProfile("", 1, 100 * MEBIBYTE, formatLevel));
     full.nodes.forEach(TestNode::startProcess);
     full.waitUntilConnected();
     JobInfo fullJob = full.createJob("job", 3);
@@ -268,10 +271,13 @@ class LoadTest {
     TestNode leader = full.getLeader();
     leader.getProcess().kill();
     full.simulator.runFor(Duration.ofSeconds(20));
-    assertThat(full.listTaskCounts()).containsExactly(1, 1);
+    assertThat(full.listTaskCounts()).containsExactlyInAnyOrder(1, maxTaskCount);
 
     leader.startProcess();
     full.waitUntilOwned(fullJob, full.nodes);
+    if (maxTaskCount > 1) {
+      full.simulator.runFor(Duration.ofSeconds(60));
+    }
     assertThat(full.listTaskCounts()).containsOnly(1);
   }
 

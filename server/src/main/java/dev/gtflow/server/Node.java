@@ -142,7 +142,8 @@ public final class Node {
                     storage.hasImpairedWrites(),
                     findProblem(),
                     storage.getDiskUsage(),
-                    control.listNodesUnreachableFromClients()));
+                    control.listNodesUnreachableFromClients(),
+                    taskHost.getStateMemory().getSpilledBytes()));
     statusService =
         new StatusService(services, control, storage, statuses, identity::listKnownServers);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);

@@ -42,9 +42,6 @@ class ProgressLimitTest {
   private final Set<String> processedKeys = new HashSet<>();
 
   @Test
-  @KnownIssue(
-      title = "A task whose state fits on no remaining node waits",
-      failurePattern = "keys processed within 30 s")
   void progressResumesWhenTheStateExceedsTheRemainingNodes() {
     DeployedJob job = deployJob(3);
     List<SimulatedNode> servers = job.getCluster().getServers();

@@ -11,6 +11,7 @@ import dev.gtflow.protocol.cluster.StandbyPlacement;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -127,8 +128,10 @@ final class Placement {
             .filter(
                 load ->
                     load.condition.rank < ownerRank
-                        && (load == owners.get(task) || load.canHold(getStateBytes(task))))
-            .min(createTargetOrder(group, task))
+                        && (canHoldState(load, task) || maySpillState(task)))
+            .min(
+                Comparator.comparing((NodeLoad load) -> !canHoldState(load, task))
+                    .thenComparing(createTargetOrder(group, task)))
             .ifPresent(load -> moveTask(group, task, load));
       }
     }
@@ -265,6 +268,17 @@ final class Placement {
                     .thenComparing(task -> !isHeavy(task)));
     heaviest.ifPresent(task -> moveTask(group, task, target));
     return heaviest.isPresent();
+  }
+
+  private boolean canHoldState(NodeLoad load, TaskId task) {
+    return load == owners.get(task) || load.canHold(getStateBytes(task));
+  }
+
+  /** A restore spills what does not fit. That is slow, so only a task that cannot stay does it. */
+  private boolean maySpillState(TaskId task) {
+    NodeLoad owner = owners.get(task);
+    return metadata.getFeatureLevel() >= FormatLevel.V3
+        && (owner == null || owner.condition == Condition.UNFIT);
   }
 
   private long getStateBytes(TaskId task) {

@@ -291,6 +291,11 @@ public final class KeyedStore implements CheckpointParticipant {
 
   /** Returns whether further changes must wait until a checkpoint of this store is durable. */
   public boolean isCheckpointNeeded() {
+    long fieldBytes = (long) Long.BYTES * (rowLength - KeyTable.KEY_WORD_COUNT);
+    // Counting takes a pass over a bit set, which only a node with much state needs.
+    if (fieldBytes > 0 && account.isNodeUnderPressure()) {
+      changes.setRowBytes(fieldBytes * writer.countSelectedSlots());
+    }
     return changes.isAtLimit();
   }
 

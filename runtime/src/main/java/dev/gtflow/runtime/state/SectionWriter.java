@@ -85,6 +85,10 @@ final class SectionWriter {
     updatedSlots.set(slot);
   }
 
+  int countSelectedSlots() {
+    return selectedSlots.cardinality();
+  }
+
   boolean isSelected(int slot) {
     return selectedSlots.get(slot);
   }

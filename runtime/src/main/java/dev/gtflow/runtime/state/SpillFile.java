@@ -23,7 +23,7 @@ public final class SpillFile {
   private static final Logger LOG = LoggerFactory.getLogger(SpillFile.class);
 
   /** Left for the journal, without which nothing commits. */
-  private static final long RESERVED_DISK_BYTES = 256 << 20;
+  public static final long RESERVED_DISK_BYTES = 256 << 20;
 
   private static final long GROWTH_STEP_BYTES = 4 << 20;
 

@@ -1,8 +1,8 @@
 package dev.gtflow.runtime.state;
 
 /**
- * Bounds the changed values, list elements and map entries of one store that are not durable. A
- * checkpoint needs several times their size in heap while it is encoded and replicated.
+ * Bounds the changed rows, values, list elements and map entries of one store that are not durable.
+ * A checkpoint needs several times their size in heap while it is encoded and replicated.
  */
 final class UncommittedChanges {
   /** All stores of a node together may have this fraction of the state limit uncommitted. */
@@ -16,6 +16,7 @@ final class UncommittedChanges {
 
   private final StateMemory memory;
   private long changedBytes;
+  private long rowBytes;
   private long inFlightBytes;
   private long publishedBytes;
 
@@ -32,10 +33,17 @@ final class UncommittedChanges {
     changedBytes += byteCount;
   }
 
+  /** Sets the size of the rows that were used, and so copied, since the last section. */
+  void setRowBytes(long byteCount) {
+    changedBytes += byteCount - rowBytes;
+    rowBytes = byteCount;
+  }
+
   /** Marks the changes as written, and returns the action to run when they are durable. */
   Runnable finishSection() {
     long sectionBytes = changedBytes;
     changedBytes = 0;
+    rowBytes = 0;
     inFlightBytes += sectionBytes;
     return () -> {
       inFlightBytes -= sectionBytes;

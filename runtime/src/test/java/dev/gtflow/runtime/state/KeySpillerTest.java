@@ -49,6 +49,7 @@ class KeySpillerTest {
     final MapState<Long, Long> map;
     final TimerColumn timer;
     final IdleTimerColumn idleTimer;
+    int formatLevel = FormatLevel.V3;
 
     States(long seed, long limitBytes) {
       SpillFile file = new SpillFile(new Simulator(0).createDisk(), "spill");
@@ -58,7 +59,7 @@ class KeySpillerTest {
       map = store.createMapState("map", Codecs.LONG, Codecs.LONG);
       timer = store.createTimers("timer");
       idleTimer = store.createIdleTimers("idle", 0, () -> 0);
-      store.setFormatLevelSource(() -> FormatLevel.V3);
+      store.setFormatLevelSource(() -> formatLevel);
       store.open();
     }
 
@@ -113,6 +114,38 @@ class KeySpillerTest {
     assertThat(deadlines).hasSize(keyCount).allMatch(deadline -> deadline > keyCount);
     assertThat(Set.copyOf(deadlines)).hasSize(keyCount);
     assertThat(restored.store.getUsedBytes()).isLessThan(250_000);
+  }
+
+  @Test
+  void rowsCountAsUncommittedChangesOnANodeWithMuchState() {
+    States states = new States(1, 4 << 20);
+    for (int index = 0; index < 50_000; index++) {
+      states.selectKey("key-" + index);
+      states.idleTimer.set(1);
+    }
+    assertThat(states.store.isCheckpointNeeded()).isTrue();
+
+    states.store.writeSection().onDurable().run();
+
+    assertThat(states.store.isCheckpointNeeded()).isFalse();
+  }
+
+  @Test
+  void rowsAboveTheLimitSpillWhenTheUpgradeIsFinalized() {
+    States states = new States(1, 200_000);
+    states.formatLevel = FormatLevel.V2;
+    for (int index = 0; index < 5000; index++) {
+      states.selectKey("key-" + index);
+      states.idleTimer.set(1);
+    }
+    states.writeSection();
+    assertThat(states.store.getNodeMemory().isExhausted()).isTrue();
+
+    states.formatLevel = FormatLevel.V3;
+
+    assertThat(states.store.hasChanges()).isTrue();
+    states.writeSection();
+    assertThat(states.store.getNodeMemory().isExhausted()).isFalse();
   }
 
   private static void runEpoch(

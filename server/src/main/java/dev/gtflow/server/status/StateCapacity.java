@@ -6,6 +6,7 @@ import dev.gtflow.control.metadata.StateLimits;
 import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.NodeState;
+import dev.gtflow.runtime.state.SpillFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Finds how many machines may fail before the others cannot take over their keyed state. */
 final class StateCapacity {
@@ -27,11 +29,13 @@ final class StateCapacity {
   private record TaskSize(Optional<NodeInfo> owner, long stateBytes) {}
 
   private final ClusterView cluster;
+  private final Map<String, StatusCollector.NodeReport> reports;
   private final List<TaskSize> tasks;
   private final Map<String, Long> bytesByNodeId = new TreeMap<>();
   private final Map<String, Long> bytesByMachine = new TreeMap<>();
 
-  StateCapacity(ClusterView cluster) {
+  StateCapacity(ClusterView cluster, Map<String, StatusCollector.NodeReport> reports) {
+    this.reports = reports;
     this.cluster = cluster;
     tasks =
         cluster.getJobs().stream()
@@ -44,6 +48,12 @@ final class StateCapacity {
                         cluster.getResidentStateBytes(task)))
             .sorted(Comparator.comparingLong(TaskSize::stateBytes).reversed())
             .toList();
+    reports.forEach(
+        (nodeId, report) ->
+            cluster
+                .findNode(nodeId)
+                .filter(node -> report.spilledStateBytes() > 0)
+                .ifPresent(node -> bytesByMachine.put(node.machine(), 0L)));
     for (TaskSize task : tasks) {
       task.owner()
           .ifPresent(owner -> bytesByNodeId.merge(owner.id(), task.stateBytes(), Long::sum));
@@ -106,6 +116,43 @@ final class StateCapacity {
         }
       }
     }
-    return true;
+    return canSpill(failedMachines, survivors);
+  }
+
+  /** Placement knows nothing of disks, so every survivor needs room for an equal share. */
+  private boolean canSpill(Set<String> failedMachines, List<NodeInfo> survivors) {
+    long spilledBytes =
+        cluster.getNodes().stream()
+            .filter(node -> failedMachines.contains(node.machine()))
+            .flatMap(node -> Stream.ofNullable(reports.get(node.id())))
+            .mapToLong(StatusCollector.NodeReport::spilledStateBytes)
+            .sum();
+    long taskCount =
+        tasks.stream()
+            .filter(
+                task ->
+                    task.owner()
+                        .filter(owner -> failedMachines.contains(owner.machine()))
+                        .isPresent())
+            .count();
+    long shareBytes = spilledBytes / Math.max(1, Math.min(taskCount, survivors.size()));
+    return spilledBytes == 0
+        || survivors.stream()
+            .filter(
+                node ->
+                    bytesByNodeId.getOrDefault(node.id(), 0L)
+                            + shareBytes
+                            + sumResidentBytes(failedMachines) / survivors.size()
+                        > node.profile().stateLimitBytes())
+            .flatMap(node -> Stream.ofNullable(reports.get(node.id())))
+            .map(StatusCollector.NodeReport::disk)
+            .allMatch(
+                disk ->
+                    disk.totalBytes() == 0
+                        || disk.freeBytes() - SpillFile.RESERVED_DISK_BYTES >= shareBytes);
+  }
+
+  private long sumResidentBytes(Set<String> machines) {
+    return machines.stream().mapToLong(machine -> bytesByMachine.getOrDefault(machine, 0L)).sum();
   }
 }

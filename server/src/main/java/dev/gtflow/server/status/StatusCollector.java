@@ -10,6 +10,8 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.ServerAddress;
 import dev.gtflow.protocol.rpc.Messenger;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
 import java.util.Collection;
@@ -61,7 +63,8 @@ public final class StatusCollector {
       boolean hasImpairedWrites,
       Optional<String> problem,
       DiskUsage disk,
-      List<String> unreachableNodeIds) {}
+      List<String> unreachableNodeIds,
+      @Since(FormatLevel.V3) long spilledStateBytes) {}
 
   private final ClusterView cluster;
   private final Messenger messenger;

@@ -66,6 +66,7 @@ public final class StatusService {
                             !node.id().equals(services.cluster().getLocalNodeId())
                                 || hasIntactDisk(
                                     storage.hasImpairedWrites(), storage.getDiskUsage()),
+                        Map.of(),
                         warning -> {})
                     .present());
     services.messenger().serve(GetStatus.class, Permission.READ, (peer, request) -> getStatus());
@@ -110,6 +111,7 @@ public final class StatusService {
                     && reports.get(node.id()).fault().isEmpty()
                     && hasIntactDisk(
                         reports.get(node.id()).hasImpairedWrites(), reports.get(node.id()).disk()),
+            reports,
             warnings::add);
     startupReports.keySet().removeAll(reports.keySet());
     startupReports.forEach(

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.storage.Tolerance;
 import dev.gtflow.storage.node.Storage;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,7 +27,10 @@ final class ToleranceCalculator {
    * Counts nodes that are down, suspected or faulty as failed, and those that fail {@code
    * isResponsive}.
    */
-  FaultTolerance computeTolerance(Predicate<NodeInfo> isResponsive, Consumer<String> warnings) {
+  FaultTolerance computeTolerance(
+      Predicate<NodeInfo> isResponsive,
+      Map<String, StatusCollector.NodeReport> reports,
+      Consumer<String> warnings) {
     List<NodeInfo> healthyServers =
         control.getClusterView().getServers().stream()
             .filter(
@@ -66,11 +70,11 @@ final class ToleranceCalculator {
           "fault tolerance is %d instead of %d until all machines are up and repair is complete"
               .formatted(present, configured));
     }
-    StateCapacity capacity = new StateCapacity(control.getClusterView());
+    StateCapacity capacity = new StateCapacity(control.getClusterView(), reports);
     int stateTolerance = capacity.countToleratedFailures(machineTolerance);
     if (stateTolerance < machineTolerance) {
       warnings.accept(
-          "fault tolerance is %d instead of %d, because the other nodes could not hold or restore the keyed state; add nodes or raise the heap size"
+          "fault tolerance is %d instead of %d, because the other nodes could not hold or restore the keyed state; add nodes, or raise the heap size or the disk space for spilled state"
               .formatted(stateTolerance, configured));
     }
     capacity.listWarnings().forEach(warnings);

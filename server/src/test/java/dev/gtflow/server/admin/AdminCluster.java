@@ -74,6 +74,16 @@ public final class AdminCluster {
       boolean hasHotStandbys,
       TaskSettings taskSettings,
       Function<Simulator, Job> jobFactory) {
+    this(seed, hasHotStandbys, taskSettings, jobFactory, NodeProfile.DEFAULT);
+  }
+
+  AdminCluster(
+      long seed,
+      boolean hasHotStandbys,
+      TaskSettings taskSettings,
+      Function<Simulator, Job> jobFactory,
+      NodeProfile profile) {
+    servers.forEach(server -> profiles.put(server.nodeId(), profile));
     this.taskSettings = taskSettings;
     this.hasHotStandbys = hasHotStandbys;
     simulator = new Simulator(seed);

@@ -15,6 +15,7 @@ import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.StripeGroups;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.rpc.Messenger;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
@@ -158,28 +159,28 @@ class NodeFaultTest {
   }
 
   @Test
-  void statusWarnsOfStateThatNoOtherNodeCanHoldAndItsTaskThenWaits() {
-    for (String nodeId : List.of("a", "b", "c")) {
-      cluster.restartNode(nodeId, new NodeProfile("", StripeGroups.MAX_TOLERANCE, 2 << 20));
-    }
-    cluster.simulator.runFor(Duration.ofSeconds(20));
-    cluster.awaitResult(cluster.deployJob(Map.of()));
-    cluster.awaitResult(
-        cluster.sendLines(
+  void statusWarnsOfStateThatNoOtherNodeCanHoldAndItsTaskWaitsIfItCannotSpill() {
+    NodeProfile profile = new NodeProfile("", StripeGroups.MAX_TOLERANCE, 2 << 20, FormatLevel.V2);
+    AdminCluster unfinalized =
+        new AdminCluster(1, false, TaskSettings.DEFAULT, unused -> new SumJob(), profile);
+    unfinalized.simulator.runFor(Duration.ofSeconds(20));
+    unfinalized.awaitResult(unfinalized.deployJob(Map.of()));
+    unfinalized.awaitResult(
+        unfinalized.sendLines(
             IntStream.range(0, 4000)
                 .mapToObj(index -> "k".repeat(1000) + index + ",1")
                 .toArray(String[]::new)));
-    cluster.simulator.runFor(Duration.ofSeconds(5));
-    assertThat(cluster.getStatus().tolerance().present()).isZero();
-    assertThat(cluster.getStatus().warnings())
+    unfinalized.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(unfinalized.getStatus().tolerance().present()).isZero();
+    assertThat(unfinalized.getStatus().warnings())
         .anyMatch(warning -> warning.contains("could not hold"));
 
-    cluster.getProcess("c").kill();
-    cluster.simulator.runFor(Duration.ofSeconds(10));
-    assertThat(cluster.getJob().stallCause()).contains("waits for a running node with memory");
+    unfinalized.getProcess("c").kill();
+    unfinalized.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(unfinalized.getJob().stallCause()).contains("waits for a running node with memory");
 
-    cluster.restartNode("c");
-    assertThat(cluster.flushAndReadTotals()).hasSize(4000);
+    unfinalized.restartNode("c");
+    assertThat(unfinalized.flushAndReadTotals()).hasSize(4000);
   }
 
   private List<Long> listEpochs(String jobName) {

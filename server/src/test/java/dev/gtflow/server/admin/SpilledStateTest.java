@@ -3,6 +3,7 @@ package dev.gtflow.server.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.SimulatedDisk;
 import java.time.Duration;
@@ -65,6 +66,20 @@ class SpilledStateTest {
         .as("%s", cluster.getJob().tasks())
         .isTrue();
     assertTotals();
+  }
+
+  @Test
+  void statusCountsTheDiskSpaceThatAFailoverNeeds() {
+    assertThat(cluster.getStatus().tolerance().present()).isOne();
+
+    List.of("a", "b", "c")
+        .forEach(nodeId -> cluster.restartNode(nodeId, new NodeProfile("", 1, 1 << 10)));
+    cluster.simulator.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getStatus().tolerance().present()).isOne();
+    setDiskCapacity(200 << 20);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getStatus().tolerance().present()).isZero();
   }
 
   private void setDiskCapacity(long capacityBytes) {
