@@ -281,6 +281,28 @@ class LoadTest {
     assertThat(full.listTaskCounts()).containsOnly(1);
   }
 
+  @Test
+  void taskSpillsOnAFullNodeForADrainButNotForASlowOwner() {
+    TestCluster full = new TestCluster(1, 3, 0);
+    full.nodes.forEach(node -> node.profile = new NodeProfile("", 1, 100 * MEBIBYTE));
+    full.nodes.forEach(TestNode::startProcess);
+    full.waitUntilConnected();
+    full.createJob("job", 3);
+    TestNode slow = full.listFollowers().get(0);
+    reportLoads(
+        full,
+        owner ->
+            createLoad(owner, owner.nodeId().equals(slow.id) ? 2000 : 300, 100, 92 * MEBIBYTE));
+    full.simulator.getNetwork().slowDownInterface(slow.address, 50_000, Duration.ZERO);
+    full.simulator.runFor(Duration.ofSeconds(30));
+    assertThat(slow.getView().getSlowNodes()).containsKey(slow.id);
+    assertThat(full.listTaskCounts()).containsOnly(1);
+
+    full.awaitResult(slow.getControl().getNodeCatalog().drainNode(slow.id));
+
+    assertThat(slow.getView().getLocalAssignments()).isEmpty();
+  }
+
   /** Producers are throttled by the fullest machine, whose tasks are the late ones. */
   @Test
   void machinesAtHalfSpeedGetHalfAsManyTasks() {

@@ -278,7 +278,11 @@ final class Placement {
   private boolean maySpillState(TaskId task) {
     NodeLoad owner = owners.get(task);
     return metadata.getFeatureLevel() >= FormatLevel.V3
-        && (owner == null || owner.condition == Condition.UNFIT);
+        && (owner == null
+            || owner.condition == Condition.DRAINING
+            || (owner.condition == Condition.UNFIT
+                && (owner.node.hasFault()
+                    || !metadata.getHealthTable().getSlowNodes().containsKey(owner.node.id()))));
   }
 
   private long getStateBytes(TaskId task) {
