@@ -12,4 +12,6 @@ migration that left the schema equal.
 positions of such sinks have the suffix `@N`, which an earlier connector refuses. An exchange that an earlier release has passed stops the connector
 once.
 
+A new field that takes a renamed one's name is treated alike.
+
 **Test.** `TableMigrationTest.stopsAfterEachExchangeOfNamesUntilItIsConfirmed`.

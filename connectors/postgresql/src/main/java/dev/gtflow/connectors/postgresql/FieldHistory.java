@@ -38,8 +38,9 @@ record FieldHistory(List<String> names, Set<String> otherNames) {
   }
 
   /**
-   * Returns the number of the last migration since which fields have exchanged their names, or 0.
-   * Such fields match a table's columns whether or not those were renamed too.
+   * Returns the number of the last migration since which fields have exchanged their names or a new
+   * field has the former name of another, or 0. Such fields match a table's columns whether or not
+   * those were renamed too.
    */
   static int findLastExchange(List<Schema.Field> fields, SchemaHistory history) {
     Set<String> currentNames = fields.stream().map(Schema.Field::name).collect(Collectors.toSet());
@@ -56,7 +57,8 @@ record FieldHistory(List<String> names, Set<String> otherNames) {
           .anyMatch(
               rename ->
                   containsName(currentNames, rename.getKey())
-                      && containsName(newNames.keySet(), rename.getValue()))) {
+                      && (containsName(newNames.keySet(), rename.getValue())
+                          || !containsName(Set.copyOf(newNames.values()), rename.getKey())))) {
         return history.steps().size() - age + 1;
       }
     }

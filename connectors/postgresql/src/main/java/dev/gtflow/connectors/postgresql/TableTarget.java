@@ -36,7 +36,7 @@ record TableTarget(String table, int lastExchange) {
         && lastExchange > saved.lastExchange
         && !previousTarget.equals(Optional.of(saved.formatWithExchange()))) {
       throw new ConnectorException(
-          ("an upgrade has exchanged the names of the sink's fields, so new rows would differ in meaning from"
+          ("an upgrade has given one field's name to another, so new rows would differ in meaning from"
                   + " stored ones. Use ALTER TABLE RENAME COLUMN to give each column its field's current name,"
                   + " then add --continue-from '%s'")
               .formatted(saved.formatWithExchange()));

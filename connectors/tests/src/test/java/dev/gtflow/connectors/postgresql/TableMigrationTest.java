@@ -178,6 +178,23 @@ class TableMigrationTest extends PostgresqlTestBase {
   }
 
   @Test
+  void stopsIfANewFieldHasTheFormerNameOfAnother() throws SQLException {
+    writeRecord("added", false, Codecs.ofRecord(Net.class), new Net(100));
+    server.executeStatement("ALTER TABLE added ADD base integer");
+    SinkBatch batch =
+        createBatches(Codecs.ofRecord(RenamedPrice.class), List.of(new RenamedPrice(100, 90)))
+            .get(0);
+    SchemaHistory.Step step =
+        new SchemaHistory.Step(
+            Codecs.ofRecord(Net.class).getSchema(),
+            batch.schema(),
+            new MigrationRules(Map.of("Net.net", "base"), Map.of("RenamedPrice.net", "0")));
+
+    assertThatThrownBy(() -> writeMigratedBatch("added", batch, step))
+        .hasMessageContaining("--continue-from");
+  }
+
+  @Test
   void exchangeOfNamesBeforeTheFirstRowNeedsNoConfirmation() throws SQLException {
     SinkBatch batch =
         createBatches(Codecs.ofRecord(Price.class), List.of(new Price(100, 119))).get(0);
