@@ -120,7 +120,7 @@ public final class Node {
             List.of(
                 new SourcePlugin(services, settings.source()),
                 new SinkPlugin(services, settings.sink()),
-                new BookmarkPlugin(messenger),
+                new BookmarkPlugin(messenger, environment.getMemoryBudget()),
                 new RelayPlugin(
                     connection,
                     cluster,

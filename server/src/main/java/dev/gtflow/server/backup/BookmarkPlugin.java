@@ -3,6 +3,7 @@ package dev.gtflow.server.backup;
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.protocol.backup.BookmarkRequest;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.net.RequestException;
@@ -20,6 +21,11 @@ import java.util.concurrent.CompletableFuture;
 public final class BookmarkPlugin implements TaskPlugin {
   private record Tables(TaskContext context, Map<String, BookmarkTable> tablesBySource)
       implements TaskComponent {
+    @Override
+    public void close() {
+      tablesBySource.values().forEach(BookmarkTable::close);
+    }
+
     CompletableFuture<BookmarkRequest.Response> handleRequest(BookmarkRequest request) {
       BookmarkTable table = tablesBySource.get(request.partition().sourceName());
       if (table == null) {
@@ -45,8 +51,10 @@ public final class BookmarkPlugin implements TaskPlugin {
   }
 
   private final Messenger messenger;
+  private final MemoryBudget memory;
 
-  public BookmarkPlugin(Messenger messenger) {
+  public BookmarkPlugin(Messenger messenger, MemoryBudget nodeMemory) {
+    memory = nodeMemory.createShare();
     this.messenger = messenger;
   }
 
@@ -67,7 +75,7 @@ public final class BookmarkPlugin implements TaskPlugin {
     for (JobEndpoints.Endpoint source :
         RouteService.describeEndpoints(context.getJob()).sources()) {
       if (task.partition() == 0 && task.groupId() == source.generations().get(0).groupId()) {
-        BookmarkTable table = new BookmarkTable(context::getFeatureLevel);
+        BookmarkTable table = new BookmarkTable(context::getFeatureLevel, memory.createShare());
         tables.put(source.name(), table);
         context.addParticipant(getSectionName(source.name()), table);
       }
