@@ -475,8 +475,12 @@ class IdentityScenarioTest {
     worker.restartProcess();
     workload.runFor(Duration.ofSeconds(5));
 
-    assertThat(worker.getNode().getControl().isVoter()).isTrue();
-    assertThat(fetchPresentTolerance()).as("with two of four voters on one machine").isZero();
+    assertThat(worker.getView().getServers()).hasSize(4);
+    assertThat(fetchPresentTolerance()).as("with two of four servers on one machine").isEqualTo(1);
+    assertThat(cluster.destroyMachines(List.of(worker))).hasSize(2);
+    workload.resumeInput();
+    workload.finishInput(Duration.ofSeconds(30));
+    assertThat(fetchPresentTolerance()).isZero();
   }
 
   private SimulatedNode startClusterWithAllTasksOnWorker() {
