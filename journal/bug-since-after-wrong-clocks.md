@@ -7,7 +7,12 @@
 
 **Cause.** T was converted to the steady time with the present offset. The correction had lowered that offset after the commit, and the provisional time of the second case was that of the slow clock.
 
-**Fix.** From format level 3 on, the metadata keeps the backward steps of the time of day, and T means its first occurrence. While the time is provisional, T is also moved back by
+**Fix.** From format level 3 on, the metadata keeps the steps of the time of day, and T means its first occurrence. While the time is provisional, T is also moved back by
 the distance to the latest clock that no majority contradicts. The cost: after a backward step, a time that occurred twice returns the records since its first occurrence.
+
+Each such restart had also added its error to the age of all records, so that retention deleted them early. Retention now uses the same conversion. Until the correction,
+fast clocks are indistinguishable from an outage, and records can still expire up to an hour early.
+
+The first version kept only backward steps. A step of a year that was undone then made `--since` return everything for a year, so periods that lie wholly in the future are dropped.
 
 **Test.** `TimeCursorTest`.

@@ -11,15 +11,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The cursor of a time of day, after the cluster has started with wrong clocks. */
+/** Retention and the cursor of a time of day, after the cluster has started with wrong clocks. */
 class TimeCursorTest {
+  private static final Duration RETENTION = Duration.ofMinutes(10);
+
   private final Simulator simulator = new Simulator(1);
   private final CopyJobDriver job = new CopyJobDriver(simulator, "");
   private final List<SimulatedNode> servers = job.cluster.getServers();
 
   @BeforeEach
   void storeOldRecord() {
-    job.deployJob(Map.of());
+    job.deployJob(Map.of(CopyJobDriver.SINK, RETENTION.toMillis()));
     job.sendLines(List.of("old"));
     simulator.runFor(Duration.ofSeconds(40));
   }
@@ -27,11 +29,7 @@ class TimeCursorTest {
   @Test
   void includesLaterRecordsAfterFastClocksAreCorrected() {
     long timeMillis = sendNewRecord();
-    servers.forEach(server -> server.setClockOffset(Duration.ofMinutes(30)));
-    job.restartServers();
-    simulator.runFor(Duration.ofSeconds(5));
-    servers.forEach(server -> server.setClockOffset(Duration.ZERO));
-    simulator.runFor(Duration.ofSeconds(20));
+    restartWithFastClocks();
 
     assertThat(job.readLinesAfter(job.findCursor(timeMillis))).containsExactly("new");
     job.restartServers();
@@ -51,6 +49,35 @@ class TimeCursorTest {
     long timeMillis = sendNewRecord();
 
     assertThat(job.readLinesAfter(job.findCursor(timeMillis))).containsExactly("new");
+  }
+
+  @Test
+  void correctedRestartsDoNotAddUpToAnEarlyExpiry() {
+    restartWithFastClocks();
+    restartWithFastClocks();
+    assertThat(job.readLines()).containsExactly("old");
+
+    simulator.runFor(RETENTION);
+    assertThat(job.readLines()).isEmpty();
+  }
+
+  @Test
+  void forwardStepThatWasUndoneAddsNoRecords() {
+    for (Duration offset : List.of(Duration.ofDays(365), Duration.ZERO)) {
+      servers.forEach(server -> server.setClockOffset(offset));
+      simulator.runFor(Duration.ofSeconds(20));
+    }
+
+    assertThat(job.readLinesAfter(job.findCursor(sendNewRecord()))).containsExactly("new");
+  }
+
+  /** The clocks are corrected afterwards. */
+  private void restartWithFastClocks() {
+    servers.forEach(server -> server.setClockOffset(RETENTION.dividedBy(2)));
+    job.restartServers();
+    simulator.runFor(Duration.ofSeconds(5));
+    servers.forEach(server -> server.setClockOffset(Duration.ZERO));
+    simulator.runFor(Duration.ofSeconds(20));
   }
 
   /** Returns a correct time of day, 3 s before the record's commit. */

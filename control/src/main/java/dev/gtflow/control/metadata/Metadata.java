@@ -334,7 +334,9 @@ public final class Metadata {
     } else if (change instanceof Change.RecordTime time) {
       if (featureLevel >= FormatLevel.V3) {
         clockSteps =
-            clockSteps.withStep(jobs.findRecordedTime().orElse(time.reading()), time.reading());
+            clockSteps
+                .withReading(jobs.findRecordedTime().orElse(time.reading()))
+                .withReading(time.reading());
       }
       return jobs.recordTime(time);
     }

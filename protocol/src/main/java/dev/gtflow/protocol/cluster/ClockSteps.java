@@ -4,27 +4,32 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The backward steps of the cluster's time of day, each of which makes some times occur twice.
+ * The periods between the steps of the cluster's time of day. A backward step makes some times
+ * occur twice.
  *
- * @param readings the reading just before each step, oldest first
+ * @param readings the first reading of each period, oldest first
  */
 public record ClockSteps(List<ClockReading> readings) {
   public static final ClockSteps EMPTY = new ClockSteps(List.of());
 
-  private static final int MAX_STEP_COUNT = 64;
+  private static final int MAX_PERIOD_COUNT = 64;
 
-  /** Adds the step between two consecutive readings, if it is backward. */
-  public ClockSteps withStep(ClockReading previous, ClockReading next) {
-    if (getOffsetMillis(next) >= getOffsetMillis(previous)) {
+  /** Begins a period at {@code next} if its offset is new. */
+  public ClockSteps withReading(ClockReading next) {
+    if (!readings.isEmpty()
+        && getOffsetMillis(readings.get(readings.size() - 1)) == getOffsetMillis(next)) {
       return this;
     }
-    List<ClockReading> steps = new ArrayList<>(readings);
-    steps.add(mergeReadings(previous, next));
-    if (steps.size() > MAX_STEP_COUNT) {
-      ClockReading oldest = steps.remove(0);
-      steps.set(0, mergeReadings(oldest, steps.get(0)));
+    List<ClockReading> starts = new ArrayList<>(readings);
+    // A period that now lies wholly in the future never had the correct time.
+    starts.removeIf(start -> start.timeMillis() > next.timeMillis());
+    starts.add(next);
+    if (starts.size() > MAX_PERIOD_COUNT) {
+      ClockReading oldest = starts.remove(0);
+      long offsetMillis = Math.max(getOffsetMillis(oldest), getOffsetMillis(starts.get(0)));
+      starts.set(0, new ClockReading(oldest.timeMillis(), oldest.timeMillis() - offsetMillis));
     }
-    return new ClockSteps(List.copyOf(steps));
+    return new ClockSteps(List.copyOf(starts));
   }
 
   /**
@@ -33,17 +38,14 @@ public record ClockSteps(List<ClockReading> readings) {
    * @param offsetMillis the present time of day minus the steady time
    */
   public long toEarliestSteadyMillis(long timeMillis, long offsetMillis) {
-    return timeMillis
-        - readings.stream()
-            .filter(reading -> reading.timeMillis() >= timeMillis)
-            .mapToLong(ClockSteps::getOffsetMillis)
-            .reduce(offsetMillis, Math::max);
-  }
-
-  /** Returns the later steady time with the greater offset. */
-  private static ClockReading mergeReadings(ClockReading earlier, ClockReading later) {
-    long offsetMillis = Math.max(getOffsetMillis(earlier), getOffsetMillis(later));
-    return new ClockReading(later.steadyMillis() + offsetMillis, later.steadyMillis());
+    long earliestMillis = timeMillis - offsetMillis;
+    for (int index = 0; index + 1 < readings.size(); index++) {
+      long steadyMillis = timeMillis - getOffsetMillis(readings.get(index));
+      if (steadyMillis <= readings.get(index + 1).steadyMillis()) {
+        earliestMillis = Math.min(earliestMillis, steadyMillis);
+      }
+    }
+    return earliestMillis;
   }
 
   private static long getOffsetMillis(ClockReading reading) {

@@ -72,11 +72,15 @@ final class RetentionSchedule {
             retention ->
                 Optional.ofNullable(retention.millisBySink().get(sinkName))
                     .map(
-                        millis ->
-                            services.clock().getSteadyMillis()
-                                + retention.clockOffsetMillis()
-                                - millis))
+                        millis -> computeSteadyMillisAtAge(millis) + retention.clockOffsetMillis()))
         .orElse(Long.MIN_VALUE);
+  }
+
+  /** Clocks that were ahead at a restart have added time, which their correction takes back. */
+  private long computeSteadyMillisAtAge(long ageMillis) {
+    long offsetMillis = services.clock().getOffsetMillis();
+    long timeMillis = services.clock().getSteadyMillis() + offsetMillis - ageMillis;
+    return services.cluster().getClockSteps().toEarliestSteadyMillis(timeMillis, offsetMillis);
   }
 
   private void updateJobs(Trimmer trimmer) {
