@@ -121,7 +121,7 @@ class LoadTest {
     cluster.simulator.runFor(Duration.ofSeconds(20));
     reportLoads(
         cluster, owner -> createCommitLoad(owner, owner.nodeId().equals(last.id) ? 8000 : 10));
-    cluster.simulator.runFor(Duration.ofSeconds(8));
+    cluster.simulator.runFor(Duration.ofSeconds(18));
 
     assertThat(cluster.listEpochs(job)).containsOnly(1L);
     assertThat(cluster.waitUntilOwned(job, cluster.listNodesExcept(last)))

@@ -39,6 +39,7 @@ final class SlowNodeTracker {
   private final Map<String, Double> capacities = new HashMap<>();
   private final Set<String> testedNodeIds = new HashSet<>();
   private final Map<String, String> pendingCauses = new TreeMap<>();
+  private long commonDelayStartNanos;
   private long commonDelayEndNanos = Long.MIN_VALUE;
 
   SlowNodeTracker(ControlContext context, HealthModel health, LoadTable loads) {
@@ -60,7 +61,13 @@ final class SlowNodeTracker {
    * evidence against their owner.
    */
   void recordCommonDelay() {
-    commonDelayEndNanos = loop.nowNanos() + Tuning.RECOVERY_NANOS;
+    long now = loop.nowNanos();
+    if (!hasRecentCommonDelay()) {
+      commonDelayStartNanos = now;
+    }
+    // The longer a backlog has lasted, the further apart the nodes finish it.
+    long delayNanos = Math.min(now - commonDelayStartNanos, Tuning.MAX_BACKLOG_SPREAD_NANOS);
+    commonDelayEndNanos = now + Math.max(Tuning.RECOVERY_NANOS, delayNanos);
   }
 
   boolean hasRecentCommonDelay() {

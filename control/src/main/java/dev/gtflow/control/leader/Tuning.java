@@ -14,6 +14,9 @@ final class Tuning {
   /** For this long after a move, a task may be late because it replays input on uncompiled code. */
   static final long RECOVERY_NANOS = SECONDS.toNanos(10);
 
+  /** Healthy nodes finish a common backlog within this time of one another. */
+  static final long MAX_BACKLOG_SPREAD_NANOS = SECONDS.toNanos(20);
+
   /** The penalty of a first incident, and the longest backoff of rebalancing and of tests. */
   static final long BASE_PENALTY_NANOS = MINUTES.toNanos(1);
 
