@@ -197,7 +197,12 @@ final class Placement {
             .flatMap(assignment -> metadata.getNodeTable().findNode(assignment.nodeId()));
     NodeLoad standby =
         previous
-            .filter(node -> hasHotStandbys && group.kind() == TaskGroup.Kind.CHAIN && owner == null)
+            .filter(
+                node ->
+                    (hasHotStandbys
+                            || StandbyPlacement.isLargeState(metadata.getResidentStateBytes(task)))
+                        && group.kind() == TaskGroup.Kind.CHAIN
+                        && owner == null)
             .flatMap(
                 node ->
                     StandbyPlacement.chooseNode(

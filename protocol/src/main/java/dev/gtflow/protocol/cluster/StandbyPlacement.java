@@ -10,7 +10,15 @@ import java.util.SplittableRandom;
  * the same choice from the metadata, so it needs no message and survives an election.
  */
 public final class StandbyPlacement {
+  /** Takes 5 to 10 s to restore, and longer if the log holds many later changes. */
+  private static final long LARGE_STATE_BYTES = 1L << 30;
+
   private StandbyPlacement() {}
+
+  /** Returns whether a task gets a hot standby without {@code hot.standbys}, if there is room. */
+  public static boolean isLargeState(long stateBytes) {
+    return stateBytes >= LARGE_STATE_BYTES;
+  }
 
   /** Returns an available node other than {@code owner}, on another machine if possible. */
   public static Optional<NodeInfo> chooseNode(

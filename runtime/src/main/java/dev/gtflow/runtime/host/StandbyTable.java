@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** This node's standbys: those for planned moves, and the hot ones. Main loop only. */
 final class StandbyTable {
@@ -33,6 +34,9 @@ final class StandbyTable {
 
   /** The owner's epoch of each task whose hot standby belongs on this node. */
   private Map<TaskId, Long> hotEpochs = Map.of();
+
+  /** The owner's epoch of each task whose copy was discarded for lack of memory. */
+  private final Map<TaskId, Long> oversizedEpochs = new LinkedHashMap<>();
 
   private long historyId;
 
@@ -82,15 +86,20 @@ final class StandbyTable {
     }
   }
 
-  /** Starts and discards hot standbys as {@link StandbyPlacement} assigns them. */
-  void updateHotStandbys() {
+  /**
+   * Starts and discards hot standbys as {@link StandbyPlacement} assigns them. Without {@code
+   * includesAllTasks}, only tasks with large state get one.
+   */
+  void updateHotStandbys(boolean includesAllTasks) {
     Map<TaskId, Long> previousEpochs = hotEpochs;
     hotEpochs = new LinkedHashMap<>();
+    oversizedEpochs.entrySet().removeIf(entry -> !isRemoteEpoch(entry.getKey(), entry.getValue()));
     for (JobInfo job : cluster.getJobs()) {
       job.groups().stream()
           .filter(group -> group.kind() == TaskGroup.Kind.CHAIN)
           .flatMap(group -> group.listTasks(job.id()).stream())
           .flatMap(task -> cluster.findAssignment(task).stream())
+          .filter(owner -> includesAllTasks || shouldCopyLargeState(owner))
           .filter(this::isHotStandbyLocal)
           .forEach(owner -> hotEpochs.put(owner.task(), owner.epoch()));
     }
@@ -111,6 +120,24 @@ final class StandbyTable {
 
   void close() {
     standbys.values().forEach(standby -> standby.discard("the node is stopping"));
+  }
+
+  /** The copy must leave a quarter of the limit free, beside this node's tasks and other copies. */
+  private boolean shouldCopyLargeState(TaskAssignment owner) {
+    long stateBytes = cluster.getResidentStateBytes(owner.task());
+    if (!StandbyPlacement.isLargeState(stateBytes) || oversizedEpochs.containsKey(owner.task())) {
+      return false;
+    }
+    long usedBytes =
+        Stream.concat(
+                cluster.getLocalAssignments().stream().map(TaskAssignment::task),
+                hotEpochs.keySet().stream())
+            .mapToLong(cluster::getResidentStateBytes)
+            .sum();
+    return cluster
+        .findNode(cluster.getLocalNodeId())
+        .filter(node -> usedBytes + stateBytes <= node.profile().stateLimitBytes() / 4 * 3)
+        .isPresent();
   }
 
   private boolean isHotStandbyLocal(TaskAssignment assignment) {
@@ -140,6 +167,7 @@ final class StandbyTable {
   private void reviewStandby(Standby standby, long expiryNanos) {
     TaskId task = standby.getSpec().id();
     if (hotEpochs.containsKey(task) && stateMemory.isScarce()) {
+      oversizedEpochs.put(task, standby.getSpec().epoch() - 1);
       discardStandby(standby, "the keyed state of this node is near its limit");
     } else if (!hotEpochs.containsKey(task) && services.getMainLoop().nowNanos() >= expiryNanos) {
       discardStandby(standby, "its move has expired");

@@ -171,9 +171,7 @@ public final class TaskHost {
         });
     evictor.resumeIfTasksLeft();
     standbys.discardOutdatedStandbys();
-    if (hasHotStandbys) {
-      standbys.updateHotStandbys();
-    }
+    standbys.updateHotStandbys(hasHotStandbys);
     tasks.getAll().forEach(TaskHandle::updatePhase);
     tasks.getAll().forEach(TaskHandle::updateReceivers);
     frameDispatcher.retryEarlyFrames();

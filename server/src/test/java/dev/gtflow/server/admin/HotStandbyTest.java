@@ -3,13 +3,19 @@ package dev.gtflow.server.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.admin.TaskSummary;
+import dev.gtflow.protocol.cluster.NodeProfile;
+import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.runtime.spec.TaskSettings;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HotStandbyTest {
@@ -20,6 +26,28 @@ class HotStandbyTest {
   void failoverDoesNotReadTheStateFromTheLog(String victimId) {
     assertThat(countEntriesReadByFailover(victimId, false)).isGreaterThanOrEqualTo(10);
     assertThat(countEntriesReadByFailover(victimId, true)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 16, true", "b, 16, true", "c, 16, true", "a, 5, false"})
+  void largeStateHasAStandbyByDefaultIfThereIsRoom(
+      String victimId, long limitGibibytes, boolean isStandbyExpected) {
+    AdminCluster cluster = new AdminCluster(1);
+    for (String nodeId : List.of("a", "b", "c")) {
+      cluster.restartNode(nodeId, new NodeProfile("", 1, limitGibibytes << 30));
+      cluster.simulator.runFor(Duration.ofSeconds(10));
+      ControlPlane control = cluster.getNode(nodeId).getControl();
+      control.setHealthSources(
+          () -> CompletableFuture.completedFuture(true),
+          () ->
+              control.getClusterView().getLocalAssignments().stream()
+                  .filter(owner -> owner.task().groupId() <= 1)
+                  .map(owner -> new TaskLoad(owner.task(), owner.epoch(), 0, 0, 0, 0, 1500L << 20))
+                  .toList());
+    }
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+
+    assertThat(countEntriesReadByFailover(cluster, victimId) == 0).isEqualTo(isStandbyExpected);
   }
 
   @Test
