@@ -12,7 +12,9 @@ a cluster only if all other configured servers answer and are empty. Otherwise i
 servers to start again. A command that founds a cluster, or a cluster id in the configuration, would have changed how every cluster starts. The cost: to reuse the credentials for a new cluster
 while a server is down, an operator must delete the markers.
 
-**Test.** `VolumeLimitTest.acknowledgedRecordSurvivesADeployToAMajorityOnEmptyVolumes`.
+An independent model tester found that the first version missed a grown cluster, whose sole configured server still founded another one alone. The marker now lists the cluster's servers, which must answer too.
+
+**Test.** `VolumeLimitTest.emptyFoundersWaitForTheServersThatWereAdded` and `VolumeLimitTest.acknowledgedRecordSurvivesADeployToAMajorityOnEmptyVolumes`.
 
 **Still open: servers without any trace of the cluster.** `VolumeLimitTest` shows it. In history 1, A, B and C have run a job; then A and B are installed anew from the same configuration, and C is
 unreachable. In history 2, the cluster starts for the first time, and C is dead. A and B have the same files and messages in both, and so has a new client. In history 2 a majority is healthy, so they must accept a job

@@ -13,7 +13,7 @@ passed its check, refused the others by its observations, voted with a Raft log 
 - The metadata already had a random id for each term. A Raft store has no commit index, but a leader appends a batch only after the previous one has committed,
   so the stored log proves all but its last batch. Different term ids at a committed index prove a fork, without any observation.
 - Copies of running servers may differ only in their journals. A witness then finds that a server was admitted without writes that it had seen.
-  If it has lost its observations, it looks for a takeover that began below one of its durable indexes.
+  If it has lost its observations, it looks for a takeover that began below one of its durable indexes. An independent model tester found that this also matched repair copies, so only an epoch's first segment counts, unless the server has since run with another disk.
 - Two forks accuse each other. The one with a controller wins. Without a controller, it takes a majority and the later recorded time, which each full restart now
   records. A majority alone was the first design, and would have let two former volumes replace everything since the restore.
 - A process can outlive the restore too. Without a controller it now ends no registered server of another history (`HistoryGuard`), and takes only

@@ -9,8 +9,11 @@ When A returned, it ended B and joined with its Raft log, marks and shards of th
 
 **Fix, for the return of the witness.** B and C have forked the history, so [the comparison of histories](bug-former-volume-of-an-absent-server.md) detects it, whether A
 was down or cut off. B stays. A moves its stores to `abandoned/N`, which `salvage` reads like a data directory, and is rebuilt. `status` warns until that
-directory is deleted. If the old disks are a majority, an operator has restored the cluster, and there is no warning. The records cannot be merged back: their offsets
+directory is deleted. If the old disks are a majority and no disk that A knows is intact, an operator has restored the cluster, and there is no warning. The records cannot be merged back: their offsets
 have been used again, and later state was computed without them. The cost is a rebuild and a warning even if none of the lost writes had been acknowledged.
+
+The first version warned only if a reverted minority answered. An independent model tester found it silent if B had been removed, if A had been paused, or if one reverted machine ran most
+servers. It now warns unless it sees a restore. A witness that has also lost `journal/positions` cannot tell the two apart, and only keeps `journal.old-N`.
 
 **Test.** `RevertedDiskTest`.
 

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The cluster continues with a reverted disk, and the only witness of its writes returns later. */
 class RevertedDiskTest {
@@ -21,9 +21,9 @@ class RevertedDiskTest {
   private final CopyJobDriver job = new CopyJobDriver(simulator, "");
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theWitnessReportsTheLossAndKeepsTheRecordsForSalvage(boolean isWitnessRunning)
-      throws IOException {
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void theWitnessReportsTheLossAndKeepsTheRecordsForSalvage(
+      boolean isWitnessRunning, boolean isRevertedServerUnreachable) throws IOException {
     job.deployJob(Map.of());
     job.sendLines(List.of("first"));
     simulator.runFor(Duration.ofSeconds(3));
@@ -45,9 +45,16 @@ class RevertedDiskTest {
 
     witness.expectExits(SupersededException.class::isInstance);
     simulator.getNetwork().heal();
+    if (isRevertedServerUnreachable) {
+      simulator
+          .getNetwork()
+          .partition(List.of(witness.getAddress()), List.of(reverted.getAddress()));
+    }
     simulator.runFor(Duration.ofSeconds(10));
     witness.ensureRunning();
-    simulator.runFor(Duration.ofSeconds(20));
+    simulator.runFor(Duration.ofSeconds(5));
+    simulator.getNetwork().heal();
+    simulator.runFor(Duration.ofSeconds(15));
 
     assertThat(job.awaitResult(job.admin.getStatus()).warnings())
         .anyMatch(warning -> warning.contains("acknowledged records may be missing"));

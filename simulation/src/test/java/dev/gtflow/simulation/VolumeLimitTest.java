@@ -129,6 +129,40 @@ class VolumeLimitTest {
     assertThat(servers.subList(0, 2)).allMatch(SimulatedNode::isConnected);
   }
 
+  @Test
+  void emptyFoundersWaitForTheServersThatWereAdded(@TempDir Path directory) {
+    restartWithHostMarkers(directory, "token");
+    SimulatedNode added = job.cluster.addServer();
+    simulator.runFor(Duration.ofSeconds(5));
+
+    added.getProcess().kill();
+    mountDisks(List.of(simulator.createDisk(), simulator.createDisk(), simulator.createDisk()));
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(servers).noneMatch(SimulatedNode::isConnected);
+  }
+
+  @Test
+  void segmentCopiesDoNotMakeADiskWithoutObservationsLookAbandoned() {
+    SimulatedNode absent = servers.get(0);
+    job.sendLines(List.of("second" + " ".repeat(3 * LARGE_RECORD_BYTES)));
+    job.restartServers();
+    job.sendLines(List.of("third"));
+    absent.getProcess().kill();
+    absent.getDisk().loseFile("journal/positions");
+    job.listOtherServers(absent).forEach(SimulatedNode::restartProcess);
+    for (int count = 0; count < 4; count++) {
+      job.cluster.addServer();
+    }
+    simulator.runFor(PROGRESS_TIMEOUT.multipliedBy(2));
+
+    absent.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(absent.isConnected()).isTrue();
+    assertThat(absent.getDisk().listAllFiles()).noneMatch(path -> path.contains("abandoned"));
+  }
+
   private void restartWithHostMarkers(Path directory, String nodeToken) {
     servers.forEach(
         server ->

@@ -104,7 +104,7 @@ final class AbandonedData {
   }
 
   private static String describeArchive(String archivePath) {
-    return "acknowledged records may be missing, because the cluster continued with another server's old disk while this one was away; compare the sinks with \"gtflow salvage\" of "
+    return "acknowledged records may be missing, because the cluster continued with old disks of other servers while this one was away; compare the sinks with \"gtflow salvage\" of "
         + archivePath
         + " in this server's data directory, and then delete that directory";
   }

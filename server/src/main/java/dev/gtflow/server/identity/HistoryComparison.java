@@ -70,12 +70,19 @@ final class HistoryComparison {
   }
 
   /**
-   * Returns whether a minority of the servers lacks writes that the local disk has witnessed. A
-   * majority means an operator's restore, which is meant to drop those writes.
+   * Returns whether a majority lacks writes that the local disk has witnessed, and no witnessed
+   * disk is intact. That means an operator's restore, which is meant to drop those writes.
    */
-  boolean hasRevertedMinority() {
-    long revertedCount = listRevertedHistories().size();
-    return revertedCount > 0 && revertedCount <= serverCount / 2;
+  boolean isRestore() {
+    List<DiskHistory> reverted = listRevertedHistories();
+    return reverted.size() > serverCount / 2
+        && witnesses.stream()
+            .map(Witness::history)
+            .filter(
+                other ->
+                    localObservations.apply(other.nodeId()).stream()
+                        .anyMatch(other.claim()::sharesIncarnation))
+            .allMatch(reverted::contains);
   }
 
   private List<DiskHistory> listRevertedHistories() {

@@ -54,7 +54,7 @@ final class ServerStartup {
   private @Nullable StartupCheck check;
   private Metadata storedMetadata = Metadata.createEmpty();
   private boolean hasLostObservations;
-  private boolean isHostMarked;
+  private List<ServerAddress> markedServers = List.of();
   private Optional<String> suspicion = Optional.empty();
 
   ServerStartup(
@@ -79,13 +79,14 @@ final class ServerStartup {
   /** Completes once the server is registered, votes or may be made a voter, and serves shards. */
   CompletableFuture<Void> startServer(
       List<ServerAddress> configuredServers, HostMarker hostMarker, Executor diskLoop) {
-    CompletableFuture<Optional<String>> hostMarkerPath =
-        CompletableFuture.supplyAsync(hostMarker::findPath, diskLoop);
+    CompletableFuture<Optional<HostMarker.Content>> markerContent =
+        CompletableFuture.supplyAsync(hostMarker::readMarker, diskLoop);
     identity.addMembershipListener(
         () -> {
-          if (identity.getMembership().isEstablished() && !isHostMarked) {
-            isHostMarked = true;
-            diskLoop.execute(hostMarker::saveMarker);
+          List<ServerAddress> servers = identity.getMembership().servers();
+          if (identity.getMembership().isEstablished() && !servers.equals(markedServers)) {
+            markedServers = servers;
+            diskLoop.execute(() -> hostMarker.saveMarker(servers));
           }
         });
     CompletableFuture<Optional<StoredIdentity>> stored = identity.readFile();
@@ -98,7 +99,7 @@ final class ServerStartup {
     CompletableFuture<Boolean> isMarked =
         CompletableFuture.supplyAsync(abandonedData::isDiskMarked, diskLoop);
     abandonedData.monitorArchives();
-    return CompletableFuture.allOf(stored, positions, metadata, isMarked, hostMarkerPath)
+    return CompletableFuture.allOf(stored, positions, metadata, isMarked, markerContent)
         .thenRunAsync(
             () -> {
               metadata.join().ifPresent(committed -> storedMetadata = committed);
@@ -111,7 +112,7 @@ final class ServerStartup {
                 verifyAndJoin(
                     new DiskState(raft.join(), journalState),
                     isMarked.join(),
-                    hostMarkerPath.join(),
+                    markerContent.join(),
                     diskLoop));
   }
 
@@ -210,12 +211,12 @@ final class ServerStartup {
   private CompletableFuture<Void> verifyAndJoin(
       DiskState disk,
       boolean isMarkedAbandoned,
-      Optional<String> hostMarkerPath,
+      Optional<HostMarker.Content> markerContent,
       Executor diskLoop) {
     // Not earlier: peers that wait for this server need its journals as well as its observations.
     witness.startAnswering(this::getRegistration, this::describeHistory);
     return requireNonNull(check)
-        .verifyDisk(disk, isMarkedAbandoned, hostMarkerPath)
+        .verifyDisk(disk, isMarkedAbandoned, markerContent)
         .thenCompose(decision -> joinCluster(disk, decision, diskLoop));
   }
 
@@ -302,7 +303,8 @@ final class ServerStartup {
         && requireNonNull(check).hasMajorityOfWitnesses()
         && !isNeededForRecovery()
         && storedHistoryId != control.getClusterView().getHistoryId()
-        && storage.hasDurableEntriesBeyondTakeover()) {
+        && storage.hasDurableEntriesBeyondTakeover(
+            /* includesCopies= */ requireNonNull(check).describeOtherDisk().isPresent())) {
       abandonedData.markDisk(
           new SupersededException(
               "the journals have durable entries that the cluster may have replaced, and journal/positions is missing",

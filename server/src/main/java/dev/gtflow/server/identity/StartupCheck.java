@@ -40,6 +40,7 @@ final class StartupCheck {
   /** Long enough for the controller of an existing cluster to call a server that it lists. */
   private static final long SOLE_VOTER_BOOTSTRAP_DELAY_NANOS = MILLISECONDS.toNanos(1200);
 
+  private static final long RESTORE_EVIDENCE_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final int MAX_BOOTSTRAP_QUORUM = 4;
 
   private static final Decision BOOTSTRAP_VOTER =
@@ -60,7 +61,7 @@ final class StartupCheck {
   private List<ServerAddress> witnesses = List.of();
   private @Nullable DiskState disk;
   private boolean isMarkedAbandoned;
-  private Optional<String> hostMarkerPath = Optional.empty();
+  private Optional<HostMarker.Content> markerContent = Optional.empty();
   private boolean isReplacedCopy;
   private boolean isAbandoned;
   private boolean isOnlyUnverifiable;
@@ -92,8 +93,9 @@ final class StartupCheck {
   }
 
   CompletableFuture<Decision> verifyDisk(
-      DiskState state, boolean isMarkedAbandoned, Optional<String> hostMarkerPath) {
-    this.hostMarkerPath = hostMarkerPath;
+      DiskState state, boolean isMarkedAbandoned, Optional<HostMarker.Content> markerContent) {
+    this.markerContent = markerContent;
+    updateWitnesses();
     this.isMarkedAbandoned = isMarkedAbandoned;
     disk = state;
     advanceCheck();
@@ -206,9 +208,19 @@ final class StartupCheck {
       List<ServerAddress> servers = identity.getMembership().listAllServers();
       witnesses =
           WitnessSelector.selectWitnesses(
-              identity.getLocalNode(), servers.isEmpty() ? configuredServers : servers);
+              identity.getLocalNode(), servers.isEmpty() ? listInitialServers() : servers);
       witnesses.forEach(witness -> poll.addWitness(witness.address()));
     }
+  }
+
+  /** The cluster of an unmounted volume may have grown beyond the configured servers. */
+  private List<ServerAddress> listInitialServers() {
+    return Stream.concat(
+            configuredServers.stream(),
+            markerContent.filter(marker -> !wasInCluster).stream()
+                .flatMap(marker -> marker.servers().stream()))
+        .distinct()
+        .toList();
   }
 
   private void advanceCheck() {
@@ -277,14 +289,14 @@ final class StartupCheck {
       return deferDecision(selector.describeAmbiguity());
     } else if (!configuredServers.contains(identity.getLocalNode())) {
       return deferDecision("waiting for a configured server that belongs to a cluster");
+    } else if (markerContent.isPresent() && !listMissingWitnesses().isEmpty()) {
+      return deferDecision(
+          "the data directory is empty, but this server has belonged to a cluster that may still exist; %s; mount this server's volume or, to found a new cluster without them, delete %s and start it again"
+              .formatted(describeMissingWitnesses(), markerContent.get().path()));
     } else if (poll.getReplies().size() < quorum
         || (witnesses.isEmpty() && !hasElapsed(SOLE_VOTER_BOOTSTRAP_DELAY_NANOS))) {
       return deferDecision(
           "waiting for a majority of the configured servers; " + describeMissingWitnesses());
-    } else if (hostMarkerPath.isPresent() && !listMissingWitnesses().isEmpty()) {
-      return deferDecision(
-          "the data directory is empty, but this server has belonged to a cluster that may still exist; %s; mount this server's volume or, to found a new cluster without them, delete %s and start it again"
-              .formatted(describeMissingWitnesses(), hostMarkerPath.get()));
     }
     return Optional.of(BOOTSTRAP_VOTER);
   }
@@ -309,7 +321,15 @@ final class StartupCheck {
       return deferDecision(poll.findAddressProblem().get());
     }
     if (isAbandoned) {
-      mayHoldLostEntries = isMarkedAbandoned || histories.hasRevertedMinority();
+      // Without observations, a restore cannot be told from a reverted disk, and is far likelier.
+      boolean mayBeAccident =
+          !isOnlyUnverifiable && !ownObservations.isEmpty() && !histories.isRestore();
+      if (mayBeAccident
+          && !listMissingWitnesses().isEmpty()
+          && !hasElapsed(RESTORE_EVIDENCE_TIMEOUT_NANOS)) {
+        return deferDecision("waiting for other servers' histories; " + describeMissingWitnesses());
+      }
+      mayHoldLostEntries = isMarkedAbandoned || mayBeAccident;
       return Optional.of(
           new Decision(
               Incarnations.NONE,

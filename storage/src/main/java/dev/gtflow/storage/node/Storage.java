@@ -84,8 +84,8 @@ public final class Storage {
   }
 
   /** See {@link ShardServer#hasDurableEntriesBeyondTakeover}. */
-  public boolean hasDurableEntriesBeyondTakeover() {
-    return shardServer.hasDurableEntriesBeyondTakeover();
+  public boolean hasDurableEntriesBeyondTakeover(boolean includesCopies) {
+    return shardServer.hasDurableEntriesBeyondTakeover(includesCopies);
   }
 
   public StripedLogService getLogService() {

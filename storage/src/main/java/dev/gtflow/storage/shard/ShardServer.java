@@ -129,14 +129,19 @@ public final class ShardServer {
         journals.get(LogId.Kind.OUTPUT.ordinal()).getPosition());
   }
 
-  /** Returns whether an epoch unknown to the journals starts below one of their durable indexes. */
-  public boolean hasDurableEntriesBeyondTakeover() {
+  /**
+   * Returns whether an epoch unknown to the journals starts below one of their durable indexes. Its
+   * segments after the first may be copies of old entries, so they count only with {@code
+   * includesCopies}.
+   */
+  public boolean hasDurableEntriesBeyondTakeover(boolean includesCopies) {
     return catalog.getSegmentLists().values().stream()
         .flatMap(segmentList -> segmentList.segments().stream())
         .anyMatch(
             segment -> {
               LogMarks marks = getJournal(segment.id()).getMarks(segment.id().log());
-              return segment.id().epoch() > marks.epoch()
+              return (includesCopies || segment.id().attempt() == 1)
+                  && segment.id().epoch() > marks.epoch()
                   && segment.firstIndex() < marks.durableIndex();
             });
   }
