@@ -10,3 +10,4 @@ supplied the large batch.
 **Fix.** The limit is checked after each step, of at most 64 records.
 
 **Test.** `OutputLimitTest`.
+Seed 8002069 of the simulation, in which a restored task exceeded its memory bound, fails on 54e34a62, and passes there with this fix.

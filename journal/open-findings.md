@@ -5,4 +5,3 @@ Independent model testers and the authors of the fixes reported these. Each need
 | Finding | Evidence |
 |---|---|
 | A full restart with many tasks took 23 to over 35 s on an overloaded machine, and 13 to 16 s on a less busy one | One series each; not explained beyond the load |
-| A restored task exceeded its memory bound in seed 8002069, before efd156c5 | Not replayed with that fix |

@@ -209,6 +209,9 @@ public final class KeyedStore implements CheckpointParticipant {
   /** Selects an encoded key, and returns whether it had no state. */
   public boolean selectKey(byte[] key, int offset, int length) {
     int slot = findOrInsert(key, offset, length);
+    if (slot < 0) {
+      countChangedBytes(length);
+    }
     selectSlot(slot < 0 ? ~slot : slot);
     return slot < 0;
   }

@@ -5,6 +5,7 @@ import dev.gtflow.api.codec.Decoder;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.FormatVersions;
+import dev.gtflow.runtime.guard.JobThread;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,8 @@ final class SectionReader {
 
   /** Bounds the estimate for a writer that has deleted most of its keys. */
   private static final int MAX_KEYS_PER_DELTA = 32;
+
+  private static final int SPILL_STEP_DIVISOR = 32;
 
   private final KeyedStore store;
   private final KeyTable table;
@@ -54,8 +57,19 @@ final class SectionReader {
     List<Column> sectionColumns =
         names.stream().map(isImport ? this::getImportedColumn : this::getRestoredColumn).toList();
     int keyCount = readRowDeltas(decoder, sectionColumns);
+    // A section of a larger node may alone exceed this node's state limit.
+    long stepBytes =
+        Math.max(
+            MemoryAccount.REPORT_STEP_BYTES,
+            store.getNodeMemory().getLimitBytes() / SPILL_STEP_DIVISOR);
+    long startBytes = store.getUsedBytes();
     while (decoder.getRemaining() > 0) {
       readKeyUpdate(decoder, sectionColumns, isLocalKey);
+      if (store.getUsedBytes() - startBytes > stepBytes) {
+        store.getSpillPolicy().spillState();
+        JobThread.awaitFreeHeap();
+        startBytes = store.getUsedBytes();
+      }
     }
     return keyCount;
   }

@@ -17,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,8 @@ final class SpilledKeyIndex {
   static final long END_HASH = Long.MAX_VALUE;
 
   private static final int PAGE_BYTES = 4096;
-  private static final int PAGE_HANDLE_BYTES = 144;
-  private static final int TIMER_HANDLE_BYTES = 48;
+  private static final int PAGE_HANDLE_BYTES = 152;
+  private static final int TIMER_HANDLE_BYTES = 40;
 
   /**
    * @param deadlines for each timer of the store; {@link Long#MAX_VALUE} if it is not set
@@ -70,7 +71,7 @@ final class SpilledKeyIndex {
   }
 
   long getFirstDeadline(int timerIndex) {
-    return entryCount == 0
+    return entryCount == 0 || pagesByDeadline.get(timerIndex).isEmpty()
         ? Long.MAX_VALUE
         : pagesByDeadline.get(timerIndex).first().deadlines[timerIndex];
   }
@@ -234,14 +235,14 @@ final class SpilledKeyIndex {
 
   private void addPage(Page page) {
     pages.put(page.firstHash, page);
-    pagesByDeadline.forEach(ordered -> ordered.add(page));
+    streamSetTimers(page).forEach(index -> pagesByDeadline.get(index).add(page));
     entryCount += page.entryCount;
     store.account.addBytes(estimateBytes(page));
   }
 
   private void removePage(Page page) {
     pages.remove(page.firstHash);
-    pagesByDeadline.forEach(ordered -> ordered.remove(page));
+    streamSetTimers(page).forEach(index -> pagesByDeadline.get(index).remove(page));
     entryCount -= page.entryCount;
     store.account.addBytes(-estimateBytes(page));
     if (page.block != null) {
@@ -249,9 +250,15 @@ final class SpilledKeyIndex {
     }
   }
 
+  private static IntStream streamSetTimers(Page page) {
+    return IntStream.range(0, page.deadlines.length)
+        .filter(index -> page.deadlines[index] != Long.MAX_VALUE);
+  }
+
   private static long estimateBytes(Page page) {
     return PAGE_HANDLE_BYTES
-        + (long) TIMER_HANDLE_BYTES * page.deadlines.length
+        + (long) Long.BYTES * page.deadlines.length
+        + TIMER_HANDLE_BYTES * streamSetTimers(page).count()
         + SlotArray.estimateBytes(page.bytes);
   }
 }

@@ -117,6 +117,21 @@ class KeySpillerTest {
   }
 
   @Test
+  void aRestoreSpillsWithinOneLargeSection() {
+    States source = new States(1, Long.MAX_VALUE);
+    for (int index = 0; index < 20_000; index++) {
+      source.selectKey("key-" + index);
+      source.idleTimer.set(1);
+    }
+    States restored = new States(2, 200_000);
+
+    restored.store.restoreSection(source.writeSection());
+
+    assertThat(restored.store.getKeyCount()).isEqualTo(20_000);
+    assertThat(restored.store.getTable().getSlotLimit()).isLessThan(4000);
+  }
+
+  @Test
   void rowsCountAsUncommittedChangesOnANodeWithMuchState() {
     States states = new States(1, 4 << 20);
     for (int index = 0; index < 50_000; index++) {
