@@ -8,6 +8,6 @@
 
 **Fix.** A restore [spills keys](bug-keys-fill-state-limit.md). If the state cannot spill, it waits at 13/8 of the state limit. The first version spilled only after each section: with a longer timeout, the case still ended two servers after about 3 minutes. It now spills within a section too, and new keys count as uncommitted changes, which bounds a section.
 
-**What remains.** A checkpoint is joined in memory, beside the state. In the same case, from heaps of 1 GiB, the restore now fails with an `OutOfMemoryError` after about 2 minutes, and its task is suspended. All servers and the other job continued.
+With that, the servers stayed up, but the restore failed while it joined a large checkpoint. Such a checkpoint now displaces state to the disk, and the case's restore succeeded in about 90 s, in one run.
 
 **Test.** `KeySpillerTest.keysFarBeyondTheLimitStayOnDiskInARestoreAndAScan` and `aRestoreSpillsWithinOneLargeSection`.

@@ -54,6 +54,11 @@ public final class CheckpointDecoder {
     }
   }
 
+  /** Returns the size of the incomplete checkpoint. */
+  long getPendingBytes() {
+    return Bytes.sumLengths(fragmentBodies);
+  }
+
   private Bytes joinFragments() {
     if (fragmentBodies.size() == 1) {
       return fragmentBodies.get(0);

@@ -63,6 +63,9 @@ public final class CheckpointReplay {
               nextIndex = page.get().getNextIndex();
               CompletableFuture<Optional<CheckpointPage>> nextRead = source.readPage(nextIndex);
               page.get().entries().forEach(decoder::decodeEntry);
+              consumers
+                  .values()
+                  .forEach(each -> each.prepareForCheckpoint(decoder.getPendingBytes()));
               awaitPage(source, awaitCapacity().thenCompose(ignored -> nextRead), result);
             })
         .exceptionally(

@@ -15,6 +15,9 @@ public interface SectionConsumer {
    */
   void restoreSection(Bytes section);
 
+  /** Frees memory, if it can, for a checkpoint of which {@code byteCount} has been read. */
+  default void prepareForCheckpoint(long byteCount) {}
+
   /** Completes when there is memory for further sections. */
   default CompletableFuture<Void> awaitCapacity() {
     return CompletableFuture.completedFuture(null);

@@ -283,6 +283,17 @@ public final class KeyedStore implements CheckpointParticipant {
     restoreGate = gate;
   }
 
+  /** A checkpoint is held twice while it is joined. One of a larger node displaces state. */
+  @Override
+  public void prepareForCheckpoint(long byteCount) {
+    long excessBytes = 2 * byteCount - memory.getLimitBytes() / 4;
+    if (excessBytes > 0) {
+      account.addBytes(excessBytes);
+      spillPolicy.spillState();
+      account.addBytes(-excessBytes);
+    }
+  }
+
   @Override
   public CompletableFuture<Void> awaitCapacity() {
     return restoreGate.get();

@@ -129,6 +129,9 @@ class KeySpillerTest {
 
     assertThat(restored.store.getKeyCount()).isEqualTo(20_000);
     assertThat(restored.store.getTable().getSlotLimit()).isLessThan(4000);
+
+    restored.store.prepareForCheckpoint(100_000);
+    assertThat(restored.store.getUsedBytes()).isLessThan(100_000);
   }
 
   @Test
