@@ -17,6 +17,5 @@ false failover; the latter had not returned after 40 s.
 The guess that 4,096 partitions crash every node and leave the job undeletable did not hold: in two minutes no node ran out of memory,
 and `job delete` took 14 s. Restarts were not tried.
 
-The limit is 768 tasks for each registered node, the most that was seen to work. Nothing between 768 and 2,732 was measured, nor a
-node failure at the limit. A limit of 512 would refuse 300 unfused partitions on three nodes. The check ignores heap sizes and the
-number of sender-receiver pairs, so small workers can still be overloaded.
+The limit is 768 tasks for each registered node, the most that was seen to work. A limit of 512 would refuse 300 unfused partitions on three nodes.
+[Small heaps lower it](bug-task-limit-on-small-heaps.md). The check ignores the number of sender-receiver pairs.

@@ -15,7 +15,7 @@ public record StripeGroups(int maxTolerance, List<List<String>> groups) {
 
   /**
    * The default setting: the highest tolerance at a fourfold storage cost, with 256 members. Wider
-   * stripes store up to twelve times the data, and their connections cause failovers; see
+   * stripes store up to twelve times the data, and need up to three times the messages; see
    * journal/bug-minority-of-a-large-cluster.md.
    */
   public static final int MAX_TOLERANCE = 176;

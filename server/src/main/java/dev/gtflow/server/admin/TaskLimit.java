@@ -26,6 +26,11 @@ final class TaskLimit {
   /** Each task has a thread, and state for each of its peers; see journal/task-limit.md. */
   private static final int MAX_TASKS_PER_NODE = 768;
 
+  /** Of a node's state limit, which is 40% of its heap. Leaves room for a failed node's tasks. */
+  private static final int STATE_LIMIT_BYTES_PER_TASK = 160 << 10;
+
+  private static final int MIN_TASKS_PER_NODE = 64;
+
   private static final int MAX_DEFINITION_BYTES = 1 << 20;
 
   /** A job may retire this many plans even in a cluster that is at its limit of tasks. */
@@ -130,6 +135,24 @@ final class TaskLimit {
   static void checkAddedTasks(ClusterView cluster, int addedCount) {
     int existingCount = cluster.getJobs().stream().mapToInt(job -> job.listTasks().size()).sum();
     checkCounts(cluster.getNodes().size(), existingCount, addedCount);
+    checkHeapSizes(
+        cluster.getNodes().stream().map(node -> node.profile().stateLimitBytes()).toList(),
+        existingCount,
+        addedCount);
+  }
+
+  static void checkHeapSizes(List<Long> stateLimitsBytes, int existingCount, int addedCount) {
+    long limit =
+        stateLimitsBytes.stream()
+            .mapToLong(bytes -> Math.min(MAX_TASKS_PER_NODE, bytes / STATE_LIMIT_BYTES_PER_TASK))
+            .map(taskCount -> Math.max(MIN_TASKS_PER_NODE, taskCount))
+            .sum();
+    if (addedCount > 0 && existingCount + addedCount > limit) {
+      throw new RequestException(
+          AdminErrors.INVALID_REQUEST,
+          "the job would bring the cluster to %d tasks; the limit for its nodes' heap sizes is %d, so use fewer partitions, raise the heap size or add nodes"
+              .formatted(existingCount + addedCount, limit));
+    }
   }
 
   static void checkCounts(int nodeCount, int existingCount, int addedCount) {

@@ -3,9 +3,19 @@ package dev.gtflow.server.admin;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TaskLimitTest {
+  @Test
+  void smallHeapsLowerTheLimit() {
+    List<Long> stateLimitsBytes = List.of(75L << 20, 75L << 20, Long.MAX_VALUE);
+    assertThatNoException().isThrownBy(() -> TaskLimit.checkHeapSizes(stateLimitsBytes, 0, 1728));
+    assertThatThrownBy(() -> TaskLimit.checkHeapSizes(stateLimitsBytes, 1, 1728))
+        .hasMessageContaining("heap sizes is 1728");
+    assertThatNoException().isThrownBy(() -> TaskLimit.checkHeapSizes(stateLimitsBytes, 2000, 0));
+  }
+
   @Test
   void limitGrowsWithTheNodeCountUpToTheMetadataLimit() {
     assertThatNoException().isThrownBy(() -> TaskLimit.checkCounts(3, 304, 2000));
