@@ -13,6 +13,8 @@ so it promises the tolerance only after that copy.
 One server for each machine, the first design, would have ended the tolerance of clusters on one host, and moved the data of balanced clusters for no gain. The quota leaves both unchanged.
 
 **Cost.** Servers beyond the quota add no disk capacity. A cluster of 3, 1 and 1 servers no longer survives the loss of its two small machines, which are a majority.
+A machine whose storing server is down also counts as failed. An independent model tester killed that server and, 9 s later, a small machine: input stalled with three of five servers running.
+With 45 s between them the repair had ended and the job continued, although `status` still counted both as failed.
 Earlier releases would undo the changes, so the quota starts at format level 3.
 
 **Test.** `SharedMachineTest`.
