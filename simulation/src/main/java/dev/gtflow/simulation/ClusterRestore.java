@@ -81,18 +81,24 @@ final class ClusterRestore {
     }
   }
 
-  /** The sink is read before and after, because a restored relay may still be adding records. */
+  /**
+   * Repeats the check until no restored relay adds records meanwhile, and it is thus an equality.
+   */
   private void checkContinuation(Read earlier) {
     List<StampedEvent> stored = readLedger(ReaderOptions.TO_END).events();
     List<StampedEvent> events = new ArrayList<>(earlier.events());
     events.addAll(readLedger(ReaderOptions.TO_END.withCursor(earlier.cursor())).events());
+    List<StampedEvent> storedAfter = readLedger(ReaderOptions.TO_END).events();
     Set<StampedEvent> distinct = new HashSet<>(events);
     if (distinct.size() != events.size()
         || !distinct.containsAll(stored)
-        || !new HashSet<>(readLedger(ReaderOptions.TO_END).events()).containsAll(events)) {
+        || !new HashSet<>(storedAfter).containsAll(events)) {
       throw new Violation(
           "a cursor continued another history after a restore: its reader has %d records, and the sink %d"
               .formatted(events.size(), stored.size()));
+    }
+    if (storedAfter.size() != stored.size()) {
+      checkContinuation(earlier);
     }
   }
 

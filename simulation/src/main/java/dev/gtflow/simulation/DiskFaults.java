@@ -168,10 +168,13 @@ final class DiskFaults {
               .limit(8)
               .forEach(write -> disk.markSectorUnreadable(write.path(), drawPosition(write)));
       case HUNG -> disk.hangFor(Duration.ofDays(1));
-      case SLOW -> disk.setMaxSyncLatency(schedule.drawDuration());
+      case SLOW -> {
+        disk.setMaxSyncLatency(schedule.drawDuration());
+        schedule.recordLastingSlowDisk();
+      }
     }
     if (fault == LastingFault.UNREADABLE_FILE || fault == LastingFault.UNREADABLE_SECTORS) {
-      schedule.markFaultLatent(server);
+      schedule.markFaultLatent();
     }
     if (random.nextInt(3) == 0) {
       server.restartProcess();

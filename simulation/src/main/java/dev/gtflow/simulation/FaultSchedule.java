@@ -26,6 +26,7 @@ final class FaultSchedule {
 
   private static final Logger LOG = LoggerFactory.getLogger(FaultSchedule.class);
   private static final Duration SCRUB_DURATION_PER_FILE = Duration.ofMillis(110);
+  private static final Duration SCRUB_PAUSE = Duration.ofSeconds(20);
   private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(8);
 
   private final Simulator simulator;
@@ -36,7 +37,6 @@ final class FaultSchedule {
   /** Servers that lost data or have a lasting fault. They count as failed until the next repair. */
   private final Set<SimulatedNode> failedServers = new LinkedHashSet<>();
 
-  private final Set<SimulatedNode> latentFaultServers = new LinkedHashSet<>();
   private final Set<Runnable> temporaryRemedies = new LinkedHashSet<>();
   private final List<Runnable> deferredActions = new ArrayList<>();
   private final Map<SimulatedNode, Runnable> lastingRemedies = new LinkedHashMap<>();
@@ -46,6 +46,8 @@ final class FaultSchedule {
 
   private boolean isMembershipChanging;
   private boolean hasLatentCorruption;
+  private boolean hasLatentFault;
+  private boolean hasLastingSlowDisk;
 
   FaultSchedule(Simulator simulator, Workload workload) {
     this.simulator = simulator;
@@ -96,14 +98,27 @@ final class FaultSchedule {
   }
 
   /** Registers a lasting fault that a server notices only when it next reads the affected data. */
-  void markFaultLatent(SimulatedNode server) {
-    latentFaultServers.add(server);
+  void markFaultLatent() {
+    hasLatentFault = true;
     hasLatentCorruption = true;
   }
 
-  /** Returns the failed servers that no status can know about. */
-  List<SimulatedNode> listLatentFaultServers() {
-    return List.copyOf(latentFaultServers);
+  /**
+   * Waits for the next scrub of the servers with a latent fault, after which status must count it.
+   */
+  void awaitLatentFaultDetection() {
+    if (hasLatentFault) {
+      workload.runFor(SCRUB_PAUSE);
+      awaitScrub();
+    }
+  }
+
+  void recordLastingSlowDisk() {
+    hasLastingSlowDisk = true;
+  }
+
+  boolean hasLastingSlowDisk() {
+    return hasLastingSlowDisk;
   }
 
   /** Postpones {@code action} to the next outage of all servers, or to the next repair. */
@@ -168,7 +183,8 @@ final class FaultSchedule {
     workload.runFor(Duration.ofSeconds(failedServers.isEmpty() ? 1 : 4));
     workload.waitUntil("repair", cluster::isRepaired, REPAIR_TIMEOUT);
     failedServers.clear();
-    latentFaultServers.clear();
+    hasLatentFault = false;
+    hasLastingSlowDisk = false;
     isMembershipChanging = false;
     tolerance = cluster.getTolerance();
   }

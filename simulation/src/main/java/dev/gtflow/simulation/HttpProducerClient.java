@@ -5,6 +5,7 @@ import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.route.RouteRequest;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.Node;
 import dev.gtflow.server.relay.NumberedRecords;
@@ -87,15 +88,22 @@ final class HttpProducerClient {
     Futures.onCompletion(
         response,
         (unused, failure) -> {
-          // Servers on wrong volumes may form a cluster of their own, which rightly knows no job.
-          long clusterId = network.getPeerFilter().getPolicy().getLocalIdentity().clusterId();
-          if (failure == null
-              || !(RequestException.from(failure).isTransient()
-                  || cluster.isForeignId(clusterId))) {
+          if (failure == null || !isRetried(RequestException.from(failure), connection, network)) {
             // A separate action, because a future would swallow a violation.
             loop.execute(() -> handleResponse(response.join(), firstIndex, endIndex, mayLeaveGap));
           }
         });
+  }
+
+  /**
+   * For an unknown job, HTTP answers 503 in a cluster that never had one, and 404 in a foreign one.
+   */
+  private boolean isRetried(
+      RequestException failure, ClusterConnection connection, Network network) {
+    long clusterId = network.getPeerFilter().getPolicy().getLocalIdentity().clusterId();
+    return failure.isTransient()
+        || (failure.getCode().equals(RouteRequest.UNKNOWN_JOB)
+            && (!connection.getDirectory().isEstablished() || cluster.isForeignId(clusterId)));
   }
 
   private static <T> CompletableFuture<T> addTimeout(EventLoop loop, CompletableFuture<T> future) {

@@ -2,6 +2,7 @@ package dev.gtflow.simulation;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -16,8 +17,12 @@ final class IdleCheck {
 
   private static final Duration WINDOW = Duration.ofSeconds(10);
 
-  /** The repair of a slow disk can take minutes. */
-  private static final int MAX_WINDOW_COUNT = 60;
+  private static final int MAX_WINDOW_COUNT = 6;
+
+  /** For files only: with a slow disk, repair and the move of shards to extents take minutes. */
+  private static final int MAX_SLOW_DISK_WINDOW_COUNT = 60;
+
+  private static final String DISK_GAUGE_PREFIX = "the disk of ";
 
   private static final long MAX_GROWTH_BYTES = 16 << 10;
 
@@ -31,11 +36,13 @@ final class IdleCheck {
     workload.runFor(SETTLING_DURATION);
     Map<String, LongSupplier> gauges = new TreeMap<>();
     for (SimulatedNode node : workload.getCluster().getNodes()) {
-      gauges.put("the disk of " + node, () -> node.getDisk().getUsedBytes());
+      gauges.put(DISK_GAUGE_PREFIX + node, () -> node.getDisk().getUsedBytes());
       gauges.put("the heap of " + node, () -> HeapMeter.measureBytes(node));
     }
     Map<String, Long> growthBytes = new TreeMap<>();
-    for (int index = 0; index < MAX_WINDOW_COUNT && !gauges.isEmpty(); index++) {
+    for (int index = 0;
+        !gauges.isEmpty() && index < getWindowLimit(schedule, gauges.keySet());
+        index++) {
       growthBytes.clear();
       gauges.forEach((name, gauge) -> growthBytes.put(name, -gauge.getAsLong()));
       workload.runFor(WINDOW);
@@ -52,5 +59,12 @@ final class IdleCheck {
               + growthBytes);
     }
     workload.resumeInput();
+  }
+
+  private static int getWindowLimit(FaultSchedule schedule, Set<String> growingGauges) {
+    return schedule.hasLastingSlowDisk()
+            && growingGauges.stream().allMatch(name -> name.startsWith(DISK_GAUGE_PREFIX))
+        ? MAX_SLOW_DISK_WINDOW_COUNT
+        : MAX_WINDOW_COUNT;
   }
 }

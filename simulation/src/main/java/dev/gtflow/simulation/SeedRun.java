@@ -156,7 +156,7 @@ final class SeedRun {
     SimulatedCluster cluster = workload.getCluster();
     List<SimulatedNode> survivors =
         schedule.leaveFailedMachines(random.nextInt(cluster.getTolerance() + 1));
-    cluster.destroyMachines(schedule.listLatentFaultServers()).forEach(SimulatedNode::decommission);
+    schedule.awaitLatentFaultDetection();
     workload.runFor(DETECTION_TIMEOUT.plus(schedule.drawLongDuration()));
     CompletableFuture<ClusterStatus> status = workload.getAdmin().getStatus();
     workload.awaitOperation("the status", status);

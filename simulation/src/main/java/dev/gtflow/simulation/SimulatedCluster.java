@@ -128,7 +128,7 @@ final class SimulatedCluster {
   }
 
   boolean isForeignId(long otherId) {
-    return clusterId != 0 && otherId != clusterId;
+    return clusterId != 0 && otherId != 0 && otherId != clusterId;
   }
 
   List<ServerAddress> getSeedServers() {

@@ -176,6 +176,33 @@ class RepartitionTest {
   }
 
   @Test
+  void reportsItsTrueOutcomeAfterAllDisksWereFull() {
+    Simulator simulator = new Simulator(5);
+    Workload workload = startWorkload(simulator);
+    ExecutionPlan oldPlan = getPlan(workload);
+    List<SimulatedNode> servers = workload.getCluster().getServers();
+    CompletableFuture<Void> operation = repartitionJob(workload, 5);
+    assertThat(simulator.runUntil(() -> getJob(workload).state() == JobState.QUIESCING, TIMEOUT))
+        .isTrue();
+    servers.forEach(server -> server.getDisk().setCapacityBytes(0));
+    workload.runFor(Duration.ofSeconds(25));
+    servers.forEach(server -> server.getDisk().setCapacityBytes(Long.MAX_VALUE));
+
+    workload.finishInput(
+        TIMEOUT, () -> operation.isDone() ? Optional.empty() : Optional.of("the repartitioning"));
+    if (operation.isCompletedExceptionally()) {
+      assertThatThrownBy(operation::join).hasMessageContaining("continues with its old partitions");
+      assertThat(getPlan(workload)).isEqualTo(oldPlan);
+    } else {
+      assertThat(getPlan(workload).chains()).extracting(ChainPlan::partitionCount).containsOnly(5);
+    }
+    workload.resumeInput();
+    workload.runFor(Duration.ofSeconds(2));
+    workload.awaitOperation("second repartition", repartitionJob(workload, 6));
+    verifyOutput(workload);
+  }
+
+  @Test
   void changesOnlyNamedStageAndRefusesUnknownOne() {
     Workload workload = startWorkload(new Simulator(6));
     int stampCount = getPlan(workload).getChainOf("stamp").partitionCount();

@@ -64,6 +64,19 @@ class RepairTest {
     assertReadableWithout(cluster.servers.subList(2, 5));
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 3", "2, 4", "3, 4"})
+  void toleratesTwoFailuresAsSoonAsItReportsTheRepair(int firstIndex, int secondIndex) {
+    startCluster(5);
+    appendEntries(300);
+
+    getServer(1).wipeDisk();
+    cluster.startServers(cluster.servers);
+    cluster.awaitRepair(getServer(0));
+
+    assertReadableWithout(List.of(getServer(firstIndex), getServer(secondIndex)));
+  }
+
   @Test
   void leavesSpaceOnASmallDiskAndResumesWhenItGrows() {
     startCluster(3);
