@@ -105,7 +105,9 @@
       <outputDirectory/>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>template/pom.xml</include>
         <include>template/src/**</include>
         <include>examples/*/data/**</include>

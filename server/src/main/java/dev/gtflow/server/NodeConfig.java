@@ -147,7 +147,11 @@ public record NodeConfig(
           () -> file.createError("address is required, because servers does not list " + nodeId));
     }
     if (role != NodeRole.SERVER) {
-      throw file.createError("role is worker, but servers lists " + nodeId);
+      throw file.createError(
+          "role is worker, but servers lists "
+              + nodeId
+              + "; remove that entry, and set address="
+              + listed.get());
     }
     if (configured.isPresent() && !configured.equals(listed)) {
       throw file.createError(

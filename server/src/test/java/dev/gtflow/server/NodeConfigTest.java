@@ -64,7 +64,7 @@ class NodeConfigTest {
           node.id=a/b                       | must have 1 to 128 characters
           node.id=c                         | address is required, because servers does not list c
           role=leader                       | role: "leader" is not one of [server, worker]
-          role=worker                       | role is worker, but servers lists a
+          role=worker                       | servers lists a; remove that entry, and set address=127.0.0.1:7400
           address=127.0.0.1:7500            | but servers lists a at 127.0.0.1:7400
           servers=a@localhost               | is not of the form HOST:PORT
           servers=a@host:1,a@host:2         | repeats the id or address

@@ -11,7 +11,10 @@ import dev.gtflow.client.ClientConfig;
 import dev.gtflow.systemtests.InstalledProduct.Result;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,21 @@ class DistributionTest {
   @Test
   void printsItsVersion() throws Exception {
     assertThat(product.runCommand("--version")).matches("gtflow [0-9]+\\..*\n");
+  }
+
+  @Test
+  void containsEveryFileThatTheManualLinksTo() throws Exception {
+    Pattern relativeLink = Pattern.compile("]\\(([^):#\\s]+)[#)]");
+    try (Stream<Path> files = Files.list(product.resolvePath("gtflow/docs"))) {
+      List<Path> targets = new ArrayList<>();
+      for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
+        relativeLink
+            .matcher(Files.readString(page))
+            .results()
+            .forEach(link -> targets.add(page.resolveSibling(link.group(1))));
+      }
+      assertThat(targets).isNotEmpty().allMatch(Files::exists);
+    }
   }
 
   @Test
