@@ -10,7 +10,7 @@
 
 | Mistake | Now |
 |---|---|
-| `deduplicate` behind an order of arrival | It stores each key's last 256 gaps, and passes a record that fills one (`IdentifierGaps`). An identifier among older gaps is an exception |
+| `deduplicate` behind an order of arrival | It stores each key's last 256 gaps, and passes a record that fills one (`IdentifierGaps`). Once one is filled, an identifier among older gaps is an exception |
 | A key of another schema, or one behind merged partitions in a job of 0.1.0 | A record from a second sender of a key with state is an exception (`KeySenders`) |
 
 **Still open.** A flow that is split and joined again, a repeat that gets another result, and two spellings that merged partitions put into one sender leave no trace at the receiver:

@@ -101,7 +101,7 @@ final class JobExecution {
             }
           }
         }
-        task.checkUpgrade(checksGrouping);
+        task.checkUpgrade(previous.plan.graph(), checksGrouping);
         task.writeSnapshot();
       }
       for (Stage sink : chain.getSinks()) {

@@ -5,6 +5,7 @@ import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.graph.JobRejectedException;
 import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
 import dev.gtflow.api.internal.plan.LoadedJob;
@@ -93,7 +94,8 @@ final class RestartingTask {
     store.finishReplay();
   }
 
-  void checkUpgrade(boolean checksGrouping) {
+  void checkUpgrade(JobGraph oldGraph, boolean checksGrouping) {
+    chain.convertKeySamples(oldGraph);
     try {
       chain.finishRestore(checksGrouping);
       chain.checkAddedProducers();

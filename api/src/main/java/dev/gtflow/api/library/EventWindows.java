@@ -19,11 +19,14 @@ public final class EventWindows {
 
   private final LongUnaryOperator endFunction;
   private final LongUnaryOperator nextStartFunction;
+  private final String description;
 
   private EventWindows(
+      String description,
       LongUnaryOperator startFunction,
       LongUnaryOperator endFunction,
       LongUnaryOperator nextStartFunction) {
+    this.description = description;
     this.startFunction = startFunction;
     this.endFunction = endFunction;
     this.nextStartFunction = nextStartFunction;
@@ -43,6 +46,7 @@ public final class EventWindows {
           "size %s must be from 1 to %d times hop %s".formatted(size, MAX_WINDOWS_PER_RECORD, hop));
     }
     return new EventWindows(
+        "%s every %s".formatted(size, hop),
         time -> time - Math.floorMod(time, hopMillis),
         start -> Math.addExact(start, sizeMillis),
         start -> start + hopMillis);
@@ -73,6 +77,11 @@ public final class EventWindows {
     return nextStartFunction.applyAsLong(startMillis);
   }
 
+  @Override
+  public String toString() {
+    return description;
+  }
+
   private static EventWindows ofCalendar(
       ZoneId zone, ChronoUnit unit, UnaryOperator<LocalDate> toFirstDay) {
     LongFunction<LocalDate> toDate =
@@ -80,6 +89,7 @@ public final class EventWindows {
     ToLongFunction<LocalDate> toMillis = date -> date.atStartOfDay(zone).toInstant().toEpochMilli();
     LongUnaryOperator toEnd = time -> toMillis.applyAsLong(toDate.apply(time).plus(1, unit));
     return new EventWindows(
+        "%s in %s".formatted(unit.name(), zone),
         time -> {
           // A clock that is set back across midnight returns to a date whose window has ended.
           long end = toEnd.applyAsLong(time);

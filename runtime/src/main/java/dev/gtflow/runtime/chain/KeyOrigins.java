@@ -1,64 +1,53 @@
 package dev.gtflow.runtime.chain;
 
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.state.ValueState;
 import dev.gtflow.runtime.state.InternalColumns;
 import dev.gtflow.runtime.state.KeyedStore;
-import dev.gtflow.runtime.state.SharedColumn;
-import java.util.HashMap;
-import java.util.Map;
+import dev.gtflow.runtime.state.TransientValues;
 
 /** Completes {@link KeySenders} in a sender that has records of several origins. */
 final class KeyOrigins {
-  private static final int ENTRY_OVERHEAD_BYTES = 96;
-
   private final InternalColumns columns;
   private final int originCount;
   private final boolean isCheckpointed;
 
-  /** By key, its origin in the low half of the value, and {@link #originCount} in the high half. */
-  private final SharedColumn entries;
+  /** A key's origin in the low half, and {@link #originCount} in the high half. */
+  private final ValueState<Long> durableOrigin;
 
-  /** Also has the keys from before the cluster was finalized, which no checkpoint holds. */
-  private final Map<Text, Integer> originsByKey = new HashMap<>();
-
-  private boolean isLoaded;
+  /** The same, while this task cannot checkpoint them. */
+  private final TransientValues transientOrigins;
 
   KeyOrigins(KeyedStore store, String channelName, int originCount, boolean isCheckpointed) {
     this.isCheckpointed = isCheckpointed;
     this.originCount = originCount;
     columns = store.getInternalColumns();
-    entries = columns.createSharedEntries("#origins/" + channelName);
+    durableOrigin = columns.createValue("#origins/" + channelName, Codecs.LONG);
+    transientOrigins = new TransientValues(store);
   }
 
   /** Returns false if {@code key} has come from another origin. No key may be active. */
   boolean tryAcceptKey(byte[] key, int origin) {
-    loadEntries();
     Text name = Text.wrap(key, 0, key.length);
-    Integer previous = originsByKey.putIfAbsent(name, origin);
-    if (previous == null) {
-      entries.addIndexBytes(ENTRY_OVERHEAD_BYTES + key.length);
-    } else if (previous != origin) {
+    boolean isDurable = isCheckpointed && columns.isWritable();
+    Long stored = null;
+    if (isDurable) {
+      columns.selectTaskLocalKey(key);
+      stored = durableOrigin.get();
+    }
+    byte[] encoded = transientOrigins.findValue(name);
+    Long previous = encoded == null ? stored : Codecs.LONG.decode(encoded, 0, encoded.length);
+    long current = ((long) originCount << Integer.SIZE) | origin;
+    if (previous != null && previous >> Integer.SIZE == originCount && previous != current) {
       return false;
     }
-    if (isCheckpointed && columns.isWritable()) {
-      entries.setEntry(name, ((long) originCount << Integer.SIZE) | origin);
+    if (!isDurable) {
+      transientOrigins.putValue(name, Codecs.LONG.encode(current));
+    } else if (stored == null || stored != current) {
+      transientOrigins.removeValue(name);
+      durableOrigin.set(current);
     }
     return true;
-  }
-
-  private void loadEntries() {
-    if (!isLoaded) {
-      isLoaded = true;
-      entries
-          .copyEntries()
-          .forEach(
-              (name, value) -> {
-                if (value >> Integer.SIZE == originCount) {
-                  originsByKey.put(name, value.intValue());
-                } else {
-                  entries.discardEntry(name);
-                }
-              });
-    }
   }
 }

@@ -6,6 +6,10 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.evolution.MigrationRules;
+import dev.gtflow.api.internal.evolution.SchemaResolver;
+import dev.gtflow.api.internal.evolution.ValueConverter;
+import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SharedColumn;
@@ -30,8 +34,13 @@ final class KeySamples {
 
   private static final int BATCHES_PER_CANDIDATE = 16;
 
-  /** The name of an entry, whose value is the {@link #hashSchema hash} of the record's schema. */
-  record Sample(String stageName, int inputIndex, byte[] key, byte[] record) {
+  /**
+   * The name of an entry, whose value is the {@link #hashSchema hash} of the record's schema.
+   *
+   * @param isConverted whether the record may have placeholders, so that a real one should replace
+   *     it
+   */
+  record Sample(String stageName, int inputIndex, byte[] key, byte[] record, boolean isConverted) {
     private static final Codec<Sample> CODEC = Codecs.ofRecord(Sample.class);
 
     static Sample decodeName(Text name) {
@@ -41,6 +50,19 @@ final class KeySamples {
     Text encodeName() {
       byte[] bytes = CODEC.encode(this);
       return Text.wrap(bytes, 0, bytes.length);
+    }
+
+    /** Returns nothing if {@code to} lacks a constant or subtype that the record has. */
+    Optional<Sample> convertRecord(
+        String newStageName, Schema from, Schema to, MigrationRules rules) {
+      ValueConverter converter = new SchemaResolver(rules).resolveSamples(newStageName, from, to);
+      try {
+        byte[] converted = converter.convertRecord(record, 0, record.length);
+        return Optional.of(
+            new Sample(newStageName, inputIndex, key, converted, isConverted || !from.equals(to)));
+      } catch (RuntimeException e) {
+        return Optional.empty();
+      }
     }
   }
 
@@ -81,7 +103,7 @@ final class KeySamples {
       byte[] encodedKey = getKeyCodec().encode(key);
       Sample previous = samplesByBucket.get(computeBucket(encodedKey));
       if (previous != null) {
-        if (store.hasState(previous.key)) {
+        if (store.hasState(previous.key) && !(previous.isConverted && store.hasState(encodedKey))) {
           return;
         }
         samplesByBucket.remove(computeBucket(encodedKey));
@@ -103,7 +125,7 @@ final class KeySamples {
         return null;
       }
       return Arrays.equals(selectKey(encoded), key)
-          ? new Sample(stageName, inputIndex, key, encoded)
+          ? new Sample(stageName, inputIndex, key, encoded, /* isConverted= */ false)
           : null;
     }
 
@@ -160,6 +182,25 @@ final class KeySamples {
         new InputId(stageName, inputIndex), id -> new Input(stageName, inputIndex, code));
   }
 
+  /** Converts the imported samples of each input whose schema was another in {@code oldGraph}. */
+  void convertSamples(JobGraph oldGraph) {
+    for (Map.Entry<Text, Long> entry : entries.copyEntries().entrySet()) {
+      Sample sample = Sample.decodeName(entry.getKey());
+      Input input = inputs.get(new InputId(sample.stageName, sample.inputIndex));
+      if (input != null && entry.getValue() != input.schemaHash) {
+        Schema to = input.code.inputCodecs().get(sample.inputIndex).getSchema();
+        entries.discardEntry(entry.getKey());
+        oldGraph
+            .findStage(sample.stageName)
+            .filter(stage -> sample.inputIndex < stage.inputs().size())
+            .map(stage -> SharedEntryMigration.getInputSchema(stage, sample.inputIndex))
+            .filter(from -> hashSchema(from) == entry.getValue())
+            .flatMap(from -> sample.convertRecord(sample.stageName, from, to, MigrationRules.NONE))
+            .ifPresent(converted -> entries.setEntry(converted.encodeName(), input.schemaHash));
+      }
+    }
+  }
+
   /** Keeps the restored samples that still apply, and describes one whose key has changed. */
   Optional<String> loadSamples() {
     String change = null;
@@ -169,7 +210,11 @@ final class KeySamples {
       if (input != null && entry.getValue() == input.schemaHash && store.hasState(sample.key)) {
         byte[] key = input.selectKey(sample.record);
         if (key != null && !Arrays.equals(key, sample.key)) {
-          change = input.describeChange(sample.key, key);
+          change =
+              input.describeChange(sample.key, key)
+                  + (sample.isConverted
+                      ? " (with a placeholder in each added or retyped field)"
+                      : "");
           // Logged, so that the next upgrade does not find it again.
           entries.setEntry(entry.getKey(), null);
         } else if (key != null && input.tryAddSample(sample)) {

@@ -9,6 +9,7 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.compile.ClassCopier;
 import dev.gtflow.api.internal.eventtime.EventCodec;
 import dev.gtflow.api.internal.graph.Channel;
+import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
@@ -48,7 +49,6 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +69,7 @@ public final class OperatorChain {
   private final ChainEnvironment environment;
   private final Invocation invocation;
   private final LeakDetector leakDetector;
+  private final WindowDefinitions windowDefinitions;
   private final Map<String, Object> operatorsByStage = new LinkedHashMap<>();
   private final Map<String, StageRunner> runnersByStage = new LinkedHashMap<>();
   private final Map<String, Set<ChainOutput>> reachableOutputsByStage = new HashMap<>();
@@ -106,6 +107,7 @@ public final class OperatorChain {
       addStage(chain.stages().get(index));
     }
     chain.getStageNames().forEach(this::addUpstreamNames);
+    windowDefinitions = new WindowDefinitions(store, operatorsByStage);
     marks =
         plan.graph().stages().stream().anyMatch(stage -> stage.kind() == StageKind.PROGRESS)
             ? new MarkTracker(
@@ -252,18 +254,21 @@ public final class OperatorChain {
     }
   }
 
+  /** Must follow the import of unconverted state from the tasks of {@code oldGraph}. */
+  public void convertKeySamples(JobGraph oldGraph) {
+    invocation.keySamples.convertSamples(oldGraph);
+  }
+
   /**
    * Must follow the replay of the store. With {@code checksGrouping}, it throws a {@link
    * StageFailure} if this code gives records other keys or windows than those of their state.
    */
   public void finishRestore(boolean checksGrouping) {
     Optional<String> changedKey = invocation.keySamples.loadSamples();
+    windowDefinitions.discardForeignEntries();
     if (checksGrouping) {
-      Stream.concat(
-              changedKey.stream(),
-              runnersByStage.values().stream()
-                  .flatMap(runner -> runner.findChangedWindow().stream()))
-          .findFirst()
+      changedKey
+          .or(windowDefinitions::findChange)
           .ifPresent(
               change -> {
                 throw StageFailure.createRefusal(
@@ -317,6 +322,7 @@ public final class OperatorChain {
 
   /** Continues a bounded number of yielded invocations, and returns whether it continued any. */
   public boolean runResumptions() {
+    windowDefinitions.storeIfWritable();
     boolean hasRun = runCallbacks((stageName, runner) -> runner.tryResume());
     MarkTracker tracker = marks;
     if (tracker != null && (hasRun || tracker.hasWork())) {

@@ -21,6 +21,7 @@ final class SharedEntryMigration {
 
   private final SharedColumn eventTimeEntries;
   private final SharedColumn samples;
+  private final SharedColumn windowDefinitions;
   private final KeyedStore target;
   private final MigrationRules rules;
   private final Map<String, StagePair> pairsByOldName = new HashMap<>();
@@ -28,6 +29,8 @@ final class SharedEntryMigration {
   SharedEntryMigration(KeyedStore source, KeyedStore target, MigrationRules rules) {
     eventTimeEntries = source.createSharedEntries(MarkTracker.COLUMN_NAME);
     samples = source.getInternalColumns().createSharedEntries(KeySamples.COLUMN_NAME);
+    windowDefinitions =
+        source.getInternalColumns().createSharedEntries(WindowDefinitions.COLUMN_NAME);
     this.target = target;
     this.rules = rules;
   }
@@ -61,6 +64,18 @@ final class SharedEntryMigration {
         .copyEntries()
         .forEach(
             (name, schemaHash) -> convertSample(KeySamples.Sample.decodeName(name), schemaHash));
+    windowDefinitions
+        .copyEntries()
+        .forEach(
+            (stageName, fingerprint) -> {
+              StagePair pair = pairsByOldName.get(stageName.toString());
+              if (pair != null) {
+                target
+                    .getInternalColumns()
+                    .getSharedEntries(WindowDefinitions.COLUMN_NAME)
+                    .setEntry(Text.of(pair.to.name()), fingerprint);
+              }
+            });
   }
 
   /** Drops the marks of channels, which the new senders state again. */
@@ -92,23 +107,18 @@ final class SharedEntryMigration {
         || schemaHash != KeySamples.hashSchema(getInputSchema(pair.from, index))) {
       return;
     }
-    byte[] record;
-    try {
-      record =
-          pair.inputConverters.get(index).convertRecord(sample.record(), 0, sample.record().length);
-    } catch (RuntimeException e) {
-      // A channel's type may change in ways that no rule converts.
-      return;
-    }
-    target
-        .getInternalColumns()
-        .getSharedEntries(KeySamples.COLUMN_NAME)
-        .setEntry(
-            new KeySamples.Sample(pair.to.name(), index, sample.key(), record).encodeName(),
-            KeySamples.hashSchema(getInputSchema(pair.to, index)));
+    Schema schema = getInputSchema(pair.to, index);
+    sample
+        .convertRecord(pair.to.name(), getInputSchema(pair.from, index), schema, rules)
+        .ifPresent(
+            converted ->
+                target
+                    .getInternalColumns()
+                    .getSharedEntries(KeySamples.COLUMN_NAME)
+                    .setEntry(converted.encodeName(), KeySamples.hashSchema(schema)));
   }
 
-  private static Schema getInputSchema(Stage stage, int inputIndex) {
+  static Schema getInputSchema(Stage stage, int inputIndex) {
     return stage.inputs().get(inputIndex).requiredType().element();
   }
 }

@@ -2,7 +2,6 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.internal.compile.ClassCopier;
-import dev.gtflow.api.internal.eventtime.EventWindowOperator;
 import dev.gtflow.api.internal.graph.Stage;
 import dev.gtflow.api.internal.graph.StageKind;
 import dev.gtflow.api.internal.graph.StateSpec;
@@ -10,7 +9,6 @@ import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.internal.plan.StageCode;
-import dev.gtflow.api.library.Window;
 import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.IdleTimer;
 import dev.gtflow.api.operator.KeyedContext;
@@ -29,7 +27,6 @@ import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.TimerColumn;
 import java.lang.invoke.MethodHandles;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -283,26 +280,6 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
       // The selector accepted this record when it arrived, so it has changed.
       return false;
     }
-  }
-
-  /** Describes a stored window that the operator's definition of windows does not have. */
-  Optional<String> findChangedWindow() {
-    if (operator instanceof EventWindowOperator<?, ?, ?, ?> windows) {
-      KeyedStore store = invocation.store;
-      for (KeyScan scan = new KeyScan(store); scan.trySelectNextKey(); ) {
-        Optional<Window> changed = windows.findChangedWindow();
-        if (changed.isPresent()) {
-          scan.close();
-          return Optional.of(
-              "stage \"%s\" has an open window from %s to %s, whose records now get other windows"
-                  .formatted(
-                      stage.name(),
-                      Instant.ofEpochMilli(changed.get().startMillis()),
-                      Instant.ofEpochMilli(changed.get().endMillis())));
-        }
-      }
-    }
-    return Optional.empty();
   }
 
   @Override

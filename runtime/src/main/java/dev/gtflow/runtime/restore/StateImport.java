@@ -115,6 +115,7 @@ public final class StateImport {
     }
     return imported
         .thenRun(store::finishReplay)
+        .thenRun(() -> operators.convertKeySamples(definition.plan().graph()))
         .thenRun(() -> reroutedMillisByStage.forEach(operators::checkReroutedEvent));
   }
 

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.FormatLevel;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,6 +49,19 @@ public final class InternalColumns {
   /** Creates a value that may always be set. It is transient until {@link #isWritable}. */
   public <T> ValueState<T> createValueWithFallback(String name, Codec<T> codec) {
     return new TransientFallbackValue<>(store, createValue(name, codec), codec);
+  }
+
+  /** Selects a key that need not belong to this partition. No other task imports its state. */
+  public void selectTaskLocalKey(byte[] key) {
+    int prefixLength = SharedColumn.KEY.getLength();
+    byte[] prefixed = Arrays.copyOf(SharedColumn.KEY.getArray(), prefixLength + 1 + key.length);
+    System.arraycopy(key, 0, prefixed, prefixLength + 1, key.length);
+    store.selectKey(prefixed, 0, prefixed.length);
+  }
+
+  static boolean isTaskLocalKey(Text key) {
+    int prefixLength = SharedColumn.KEY.getLength();
+    return key.getLength() > prefixLength && key.slice(0, prefixLength).equals(SharedColumn.KEY);
   }
 
   /** Returns whether the selected key has state outside these columns. */

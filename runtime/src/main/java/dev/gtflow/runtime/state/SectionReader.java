@@ -57,6 +57,8 @@ final class SectionReader {
     List<Column> sectionColumns =
         names.stream().map(isImport ? this::getImportedColumn : this::getRestoredColumn).toList();
     int keyCount = readRowDeltas(decoder, sectionColumns);
+    Predicate<Text> isKeptKey =
+        key -> !(isImport && InternalColumns.isTaskLocalKey(key)) && isLocalKey.test(key);
     // A section of a larger node may alone exceed this node's state limit.
     long stepBytes =
         Math.max(
@@ -64,7 +66,7 @@ final class SectionReader {
             store.getNodeMemory().getLimitBytes() / SPILL_STEP_DIVISOR);
     long startBytes = store.getUsedBytes();
     while (decoder.getRemaining() > 0) {
-      readKeyUpdate(decoder, sectionColumns, isLocalKey);
+      readKeyUpdate(decoder, sectionColumns, isKeptKey);
       if (store.getUsedBytes() - startBytes > stepBytes) {
         store.getSpillPolicy().spillState();
         JobThread.awaitFreeHeap();

@@ -29,6 +29,24 @@ class InternalColumnsTest {
     assertThat(store.getKeyCount()).isOne();
   }
 
+  @Test
+  void transientValuesLeaveMostMemoryToDeclaredState() {
+    KeyedStore store = createStore(1);
+    ValueState<Integer> value =
+        store.getInternalColumns().createValueWithFallback("sender", Codecs.INT);
+    store.open();
+
+    for (int index = 0; index < 20_000; index++) {
+      byte[] key = Codecs.INT.encode(index);
+      store.selectKey(key, 0, key.length);
+      value.set(index);
+      assertThat(value.get()).isEqualTo(index);
+      store.writeSection().onDurable().run();
+    }
+
+    assertThat(store.getUsedBytes()).isLessThan(store.getNodeMemory().getLimitBytes() / 3);
+  }
+
   private static KeyedStore createStore(long seed) {
     return new KeyedStore(
         new StateMemory(1 << 20), new SpillFile(new Simulator(0).createDisk(), "spill"), seed);

@@ -84,9 +84,34 @@ class EarlierReleaseJobTest {
     deployUnchecked(lines -> commitArrivalOrder(lines.unordered()).deduplicate("unique", Line::id));
 
     sendLines(IntStream.range(0, 300).mapToObj(index -> "7," + 2 * index).toArray(String[]::new));
+    sendLines("7,597", "7,1");
+
+    assertThat(cluster.getJob().toString()).contains("may be new or a repeat");
+  }
+
+  @Test
+  @KnownIssue(
+      title = "Jobs of 0.1.0 keep some wiring mistakes",
+      failurePattern = "may be new or a repeat")
+  void aKeysFirstLateIdentifierBehindTooManyGapsIsAnException() {
+    deployUnchecked(lines -> commitArrivalOrder(lines.unordered()).deduplicate("unique", Line::id));
+
+    sendLines(IntStream.range(0, 300).mapToObj(index -> "7," + 2 * index).toArray(String[]::new));
     sendLines("7,1");
 
     assertThat(cluster.getJob().toString()).contains("may be new or a repeat");
+  }
+
+  @Test
+  void repeatsOfAscendingSparseIdentifiersAreDropped() {
+    deployUnchecked(lines -> commitArrivalOrder(lines.unordered()).deduplicate("unique", Line::id));
+    String[] lines =
+        IntStream.range(0, 300).mapToObj(index -> "7," + 1000 * index).toArray(String[]::new);
+
+    sendLines(lines);
+    sendLines(lines);
+
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("7", 300L));
   }
 
   @Test

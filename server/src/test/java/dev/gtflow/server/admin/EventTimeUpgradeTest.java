@@ -47,6 +47,49 @@ class EventTimeUpgradeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void checksTheKeySelectorOfARecordWithOtherFields(boolean isMigration) {
+    cluster.awaitResult(cluster.deployJob(Map.of("hasAudit", Boolean.toString(isMigration))));
+    sendCharges("c%d ", 100);
+
+    assertRefusal(
+        createOptions(Map.of("isExtended", "true", "hasAudit", "false", "stripsKeys", "true"))
+            .withDataLoss(),
+        "whose records now get the key");
+    upgradeJob(createOptions(Map.of("isExtended", "true", "hasAudit", "false")).withDataLoss());
+    assertRefusal(createOptions(Map.of("stripsKeys", "true")), "whose records now get the key");
+
+    sendCharges("c%d ", 400);
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(listInvoices("c%d ", 500));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAShorterHopForOpenWindows(boolean isMigration) {
+    cluster.awaitResult(
+        cluster.deployJob(Map.of("hopDays", "4", "hasAudit", Boolean.toString(isMigration))));
+    upgradeJob(createOptions(Map.of("hopDays", "2")));
+    sendCharges("c%d", 100);
+
+    assertRefusal(
+        createOptions(Map.of("hopDays", "1", "hasAudit", "false")).withDataLoss(),
+        "whose records now get other windows");
+  }
+
+  @Test
+  void anAllowedChangeOfWindowsIsNotRefusedAgain() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    sendCharges("c%d", 100);
+    upgradeJob(createOptions(Map.of("zone", "America/New_York")).withRegrouping());
+
+    upgradeJob(createOptions(Map.of("hasAudit", "true")));
+
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(listInvoices("c%d", 100));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void anAllowedRegroupingReleasesTheWaitingRecords(boolean isFused) {
     cluster.awaitResult(
         cluster.admin.deployJob(

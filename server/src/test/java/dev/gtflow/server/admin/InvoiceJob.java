@@ -13,6 +13,8 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.format.RecordFormat;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.WindowAggregate;
+import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
@@ -24,6 +26,9 @@ final class InvoiceJob implements Job {
 
   record ReorderedCharge(long cents, Instant time, String customer, String gateway) {}
 
+  record ExtendedCharge(
+      String gateway, String account, Instant time, BigDecimal cents, int version) {}
+
   record Invoice(String customer, long cents) {}
 
   private static final Key<String> CUSTOMER = Key.ofString("customer");
@@ -33,6 +38,19 @@ final class InvoiceJob implements Job {
           stored -> new Charge(stored.gateway, stored.customer, stored.time, stored.cents),
           charge ->
               new ReorderedCharge(charge.cents, charge.time, charge.customer, charge.gateway));
+
+  private static final Codec<Charge> EXTENDED_CHARGES =
+      Codecs.ofConverted(
+          Codecs.ofRecord(ExtendedCharge.class),
+          stored ->
+              new Charge(stored.gateway, stored.account, stored.time, stored.cents.longValue()),
+          charge ->
+              new ExtendedCharge(
+                  charge.gateway,
+                  charge.customer,
+                  charge.time,
+                  BigDecimal.valueOf(charge.cents),
+                  2));
 
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
@@ -64,10 +82,13 @@ final class InvoiceJob implements Job {
     if (!sortName.isEmpty()) {
       charges = charges.sortByTime(sortName);
     }
+    long hopDays = parameters.getLong("hopDays", 0);
     var invoices =
         charges.aggregateWindows(
             "monthly",
-            EventWindows.ofMonths(ZoneId.of(parameters.getString("zone", "UTC"))),
+            hopDays > 0
+                ? EventWindows.ofHopping(Duration.ofDays(4), Duration.ofDays(hopDays))
+                : EventWindows.ofMonths(ZoneId.of(parameters.getString("zone", "UTC"))),
             new WindowAggregate<String, Charge, Long, Invoice>(
                 Codecs.LONG,
                 0L,
@@ -98,7 +119,9 @@ final class InvoiceJob implements Job {
             "convert",
             parameters.getBoolean("isReordered", false)
                 ? REORDERED_CHARGES
-                : Codecs.ofRecord(Charge.class),
+                : parameters.getBoolean("isExtended", false)
+                    ? EXTENDED_CHARGES
+                    : Codecs.ofRecord(Charge.class),
             charge -> charge);
   }
 }

@@ -15,6 +15,7 @@ import dev.gtflow.api.state.MapState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Folds each event into its windows on arrival, so it stores accumulators and no events. */
 public final class EventWindowOperator<K, T, A, R>
@@ -94,18 +95,15 @@ public final class EventWindowOperator<K, T, A, R>
     edit.run();
   }
 
-  /** Returns an open window of the selected key that {@link #windows} lacks. It only reads. */
-  public Optional<Window> findChangedWindow() {
-    List<Window> changed = new ArrayList<>();
-    accumulators.forEach(
-        (window, accumulator) -> {
-          if (changed.isEmpty()
-              && (windows.getStartMillis(window.startMillis()) != window.startMillis()
-                  || windows.getEndMillis(window.startMillis()) != window.endMillis())) {
-            changed.add(window);
-          }
-        });
-    return changed.stream().findFirst();
+  public EventWindows getWindows() {
+    return windows;
+  }
+
+  /** Returns an open window of the selected key that matches {@code predicate}. It only reads. */
+  public Optional<Window> findOpenWindow(Predicate<Window> predicate) {
+    List<Window> stored = new ArrayList<>();
+    accumulators.forEach((window, accumulator) -> stored.add(window));
+    return stored.stream().filter(predicate).findFirst();
   }
 
   static <K, A, R> void emitResult(

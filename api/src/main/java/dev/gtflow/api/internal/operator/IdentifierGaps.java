@@ -12,6 +12,7 @@ import java.util.Optional;
  */
 final class IdentifierGaps {
   private static final int MAX_GAP_COUNT = 256;
+  private static final int MAX_RECENT_COUNT = 16;
 
   /** The identifiers from {@code first} to {@code last}, both included. */
   private record Range(long first, long last) {
@@ -20,31 +21,47 @@ final class IdentifierGaps {
     }
   }
 
-  /** The ascending gaps, and the range that covers those which exceeded the limit. */
-  private record History(List<Range> gaps, Optional<Range> forgotten) {}
+  /**
+   * The ascending gaps of one key.
+   *
+   * @param forgotten covers the gaps that exceeded the limit
+   * @param isUnordered whether a record has ever filled a gap
+   */
+  private record History(List<Range> gaps, Optional<Range> forgotten, boolean isUnordered) {}
 
-  private static final History EMPTY = new History(List.of(), Optional.empty());
+  private static final History EMPTY = new History(List.of(), Optional.empty(), false);
 
   private final ValueState<History> history;
 
+  /** The gaps that follow {@link #history}. With sparse identifiers, every record adds one. */
+  private final ValueState<List<Range>> recentGaps;
+
   IdentifierGaps(InternalStates states) {
     history = states.getInternalValueWithFallback("gaps", Codecs.ofRecord(History.class));
+    recentGaps =
+        states.getInternalValueWithFallback(
+            "recent-gaps", Codecs.ofList(Codecs.ofRecord(Range.class)));
   }
 
   /** Records that the identifiers from {@code first} to before {@code end} have not arrived. */
   void addGap(long first, long end) {
     if (first < end) {
-      History current = history.getOrDefault(EMPTY);
-      List<Range> gaps = new ArrayList<>(current.gaps);
+      List<Range> gaps = new ArrayList<>(recentGaps.getOrDefault(List.of()));
       gaps.add(new Range(first, end - 1));
-      storeGaps(gaps, current.forgotten);
+      recentGaps.set(gaps);
+      if (gaps.size() == MAX_RECENT_COUNT) {
+        storeHistory(loadHistory());
+      }
     }
   }
 
-  /** Returns whether {@code id} arrives for the first time, or throws if that is unknown. */
+  /**
+   * Returns whether {@code id} arrives for the first time. Among forgotten gaps, it is a repeat if
+   * the key's identifiers have always ascended, and otherwise an exception.
+   */
   boolean tryFillGap(long id) {
-    History current = history.getOrDefault(EMPTY);
-    if (current.forgotten.filter(range -> range.contains(id)).isPresent()) {
+    History current = loadHistory();
+    if (current.isUnordered && current.forgotten.filter(range -> range.contains(id)).isPresent()) {
       throw new IllegalStateException(
           "identifier %d is more than %d gaps behind its key's highest, and may be new or a repeat, since the input has the order of arrival; enable this stage's dead letters, and then correct the violation that status names"
               .formatted(id, MAX_GAP_COUNT));
@@ -61,21 +78,31 @@ final class IdentifierGaps {
         gaps.add(new Range(Math.max(gap.first, id + 1), gap.last));
       }
     }
-    storeGaps(gaps, current.forgotten);
+    storeHistory(new History(gaps, current.forgotten, true));
     return true;
   }
 
   void clearGaps() {
     history.clear();
+    recentGaps.clear();
   }
 
-  private void storeGaps(List<Range> gaps, Optional<Range> forgotten) {
-    if (gaps.size() <= MAX_GAP_COUNT) {
-      history.set(new History(gaps, forgotten));
-    } else {
-      Range oldest = gaps.remove(0);
-      history.set(
-          new History(gaps, Optional.of(new Range(forgotten.orElse(oldest).first, oldest.last))));
-    }
+  private History loadHistory() {
+    History stored = history.getOrDefault(EMPTY);
+    List<Range> gaps = new ArrayList<>(stored.gaps);
+    gaps.addAll(recentGaps.getOrDefault(List.of()));
+    int excessCount = Math.max(0, gaps.size() - MAX_GAP_COUNT);
+    Optional<Range> forgotten =
+        excessCount == 0
+            ? stored.forgotten
+            : Optional.of(
+                new Range(
+                    stored.forgotten.orElse(gaps.get(0)).first, gaps.get(excessCount - 1).last));
+    return new History(gaps.subList(excessCount, gaps.size()), forgotten, stored.isUnordered);
+  }
+
+  private void storeHistory(History current) {
+    history.set(current);
+    recentGaps.clear();
   }
 }

@@ -1,0 +1,13 @@
+# Sparse identifiers slowed and suspended an exact job of 0.1.0
+
+**Found by** a model reviewer of the fix for the wiring mistakes of earlier releases, which caused it.
+
+**Symptom.** With timestamps as identifiers, `deduplicate` behind an order of arrival was about 8 times slower, and a true repeat suspended the job.
+
+**Cause.** Every record opened a gap. So each encoded 256 ranges, and all but the last 256 identifiers lay among forgotten gaps.
+
+**Fix.** New gaps collect in a small value, and join the history 16 at a time. An identifier among forgotten gaps is an exception only if a record of its key has ever filled a gap, which never happens in a job that was exact.
+
+**Still open.** A key's first late record is dropped as a repeat, as in 0.1.0, if it is more than 256 gaps behind. Telling it from a repeat needs every identifier forever.
+
+**Test.** `EarlierReleaseJobTest.repeatsOfAscendingSparseIdentifiersAreDropped`; `aKeysFirstLateIdentifierBehindTooManyGapsIsAnException` shows what is open.

@@ -1,0 +1,108 @@
+package dev.gtflow.runtime.chain;
+
+import dev.gtflow.api.codec.Text;
+import dev.gtflow.api.internal.eventtime.EventWindowOperator;
+import dev.gtflow.api.library.EventWindows;
+import dev.gtflow.api.library.Window;
+import dev.gtflow.runtime.state.KeyScan;
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.SharedColumn;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a task's open event-time windows against the definitions of an upgrade. The windows show
+ * neither their hop nor an earlier allowed change, so the definitions are checkpointed too.
+ */
+final class WindowDefinitions {
+  static final String COLUMN_NAME = "#window-definitions";
+
+  private final KeyedStore store;
+
+  /** By stage name, the result of {@link #computeFingerprint}. */
+  private final SharedColumn entries;
+
+  private final Map<Text, EventWindowOperator<?, ?, ?, ?>> operatorsByStage = new LinkedHashMap<>();
+  private boolean isStored;
+
+  WindowDefinitions(KeyedStore store, Map<String, Object> allOperatorsByStage) {
+    this.store = store;
+    entries = store.getInternalColumns().createSharedEntries(COLUMN_NAME);
+    allOperatorsByStage.forEach(
+        (stageName, operator) -> {
+          if (operator instanceof EventWindowOperator<?, ?, ?, ?> windowOperator) {
+            operatorsByStage.put(Text.of(stageName), windowOperator);
+          }
+        });
+  }
+
+  /** Drops the restored definitions of other tasks' stages, which would become outdated. */
+  void discardForeignEntries() {
+    entries.copyEntries().keySet().stream()
+        .filter(stageName -> !operatorsByStage.containsKey(stageName))
+        .forEach(entries::discardEntry);
+  }
+
+  /** Replaces the restored definitions once the cluster is finalized. No key may be active. */
+  void storeIfWritable() {
+    if (!isStored && store.getInternalColumns().isWritable()) {
+      isStored = true;
+      operatorsByStage.forEach(
+          (stageName, operator) ->
+              entries.setEntry(stageName, computeFingerprint(operator.getWindows())));
+    }
+  }
+
+  /** Describes a restored window whose records would now get other windows. */
+  Optional<String> findChange() {
+    Map<Text, Long> fingerprints = entries.copyEntries();
+    return operatorsByStage.entrySet().stream()
+        .flatMap(
+            stage ->
+                findChange(stage.getKey(), stage.getValue(), fingerprints.get(stage.getKey()))
+                    .stream())
+        .findFirst();
+  }
+
+  private Optional<String> findChange(
+      Text stageName, EventWindowOperator<?, ?, ?, ?> operator, @Nullable Long oldFingerprint) {
+    EventWindows windows = operator.getWindows();
+    long fingerprint = computeFingerprint(windows);
+    if (oldFingerprint != null && oldFingerprint == fingerprint) {
+      return Optional.empty();
+    }
+    boolean hasOtherOverlap =
+        oldFingerprint != null && oldFingerprint.intValue() != (int) fingerprint;
+    Predicate<Window> isChanged =
+        window ->
+            hasOtherOverlap
+                || windows.getStartMillis(window.startMillis()) != window.startMillis()
+                || windows.getEndMillis(window.startMillis()) != window.endMillis();
+    for (KeyScan scan = new KeyScan(store); scan.trySelectNextKey(); ) {
+      Optional<Window> changed = operator.findOpenWindow(isChanged);
+      if (changed.isPresent()) {
+        scan.close();
+        return Optional.of(
+            "stage \"%s\" has an open window from %s to %s, whose records now get other windows"
+                .formatted(
+                    stageName,
+                    Instant.ofEpochMilli(changed.get().startMillis()),
+                    Instant.ofEpochMilli(changed.get().endMillis())));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Hashes the definition into the high half, and the overlap of two windows into the low half. */
+  private static long computeFingerprint(EventWindows windows) {
+    long startMillis = windows.getStartMillis(0);
+    long overlapMillis =
+        windows.getEndMillis(startMillis) - windows.getNextStartMillis(startMillis);
+    return ((long) windows.toString().hashCode() << Integer.SIZE)
+        | Integer.toUnsignedLong(Long.hashCode(overlapMillis));
+  }
+}
