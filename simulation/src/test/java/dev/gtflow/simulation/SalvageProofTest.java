@@ -62,6 +62,21 @@ class SalvageProofTest {
   }
 
   @Test
+  void aJournalThatLacksWitnessedWritesProvesNoEnd() throws IOException {
+    SimulatedNode owner = job.findOwner();
+    SimulatedNode lagging = job.listOtherServers(owner).get(0);
+    lagging.getProcess().kill();
+    sendLine("second");
+    SimulatedDisk truncated = owner.getDisk().copy();
+    sendLine("third");
+    truncated.replaceFile(
+        "journal/positions", owner.getDisk().readFile("journal/positions").orElseThrow());
+
+    assertThat(salvageLines(truncated, lagging.getDisk()))
+        .anyMatch(text -> text.contains("may have committed records from offset 2 on"));
+  }
+
+  @Test
   void aRecordWithoutAQuorumIsReported() throws IOException {
     SimulatedNode owner = job.findOwner();
     AsyncProducer producer = job.sendLines(List.of("second"));

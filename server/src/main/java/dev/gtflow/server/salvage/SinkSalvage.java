@@ -13,6 +13,7 @@ import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Disk;
+import dev.gtflow.protocol.identity.WriteCounts;
 import dev.gtflow.runtime.route.RouteService;
 import dev.gtflow.runtime.sink.PartitionSalvage;
 import dev.gtflow.server.identity.DirectoryOwner;
@@ -45,11 +46,14 @@ public final class SinkSalvage {
   public SinkSalvage(Map<String, Disk> disksByName, String jobName) throws IOException {
     List<Metadata> candidates = new ArrayList<>();
     Map<String, Metadata> committedByName = new LinkedHashMap<>();
+    Map<Member, WriteCounts> witnessedCounts =
+        DirectoryOwner.readWitnessedCounts(disksByName.values());
     Map<Long, String> namesByClusterId = new LinkedHashMap<>();
     for (Map.Entry<String, Disk> disk : disksByName.entrySet()) {
       StoredMetadata.readCommittedVersion(disk.getValue())
           .ifPresent(committed -> committedByName.put(disk.getKey(), committed));
       Optional<Member> member = DirectoryOwner.findJournalMember(disk.getValue());
+      WriteCounts counts = member.map(witnessedCounts::get).orElse(WriteCounts.ZERO);
       StoredMetadata.readVersions(disk.getValue()).stream()
           .filter(stored -> !stored.getJobTable().getJobs().isEmpty())
           .forEach(
@@ -59,6 +63,11 @@ public final class SinkSalvage {
               });
       for (LogId.Kind kind : LogId.Kind.values()) {
         OfflineJournal journal = new OfflineJournal(disk.getValue(), kind, member);
+        long witnessedPosition =
+            kind == LogId.Kind.CHECKPOINT ? counts.checkpoint() : counts.output();
+        if (journal.findDamage().isEmpty() && journal.getPosition() < witnessedPosition) {
+          journal.markTruncated(witnessedPosition);
+        }
         journals.computeIfAbsent(kind, unused -> new ArrayList<>()).add(journal);
         namesByClusterId.putIfAbsent(journal.getClusterId(), disk.getKey());
         journal.findDamage().ifPresent(damage -> damages.add(disk.getKey() + ": " + damage));

@@ -15,12 +15,14 @@ public final class OfflineJournal {
   private final JournalDirectory directory;
   private final JournalScanner.Result scan;
   private final Optional<Member> member;
+  private Optional<String> damage;
 
   /** {@code member} is the server and incarnation that wrote the journal, if known. */
   public OfflineJournal(Disk disk, LogId.Kind kind, Optional<Member> member) throws IOException {
     this.member = member;
     directory = JournalDirectory.ofKind(disk, kind);
     scan = JournalScanner.scanJournal(directory, true);
+    damage = scan.damage();
   }
 
   /** Returns the cluster that wrote the journal, or 0 if that is unknown. */
@@ -29,12 +31,25 @@ public final class OfflineJournal {
   }
 
   public Optional<String> findDamage() {
-    return scan.damage();
+    return damage;
   }
 
   /** Returns the member all of whose writes the journal holds; none if it is damaged or missing. */
   public Optional<Member> findIntactMember() {
-    return member.filter(unused -> scan.damage().isEmpty() && scan.index().getLastFileId() != 0);
+    return member.filter(unused -> damage.isEmpty() && scan.index().getLastFileId() != 0);
+  }
+
+  /** Returns the count of synced writes. */
+  public long getPosition() {
+    return scan.index().getPosition();
+  }
+
+  /** Records that a witness has seen the higher position {@code witnessedPosition}. */
+  public void markTruncated(long witnessedPosition) {
+    damage =
+        Optional.of(
+            "%s is old or truncated: it has %d writes, but had %d"
+                .formatted(directory.path(), getPosition(), witnessedPosition));
   }
 
   public LogMarks getMarks(LogId log) {
