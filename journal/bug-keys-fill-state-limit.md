@@ -16,7 +16,7 @@ Large values of all tasks now go first.
 **Cost.** Below the limit, a comparison for each new key and each look at a timer. Above it, each new key reads a page, and each spilled or loaded one rewrites a page.
 A restore of such state is correspondingly slow.
 
-**What remains.** Handles stay in memory: about 200 bytes for each page of up to 4 KiB, 112 for each 2 KiB of a list, and those of a map's buckets. So do broadcast tables.
+**What remains.** Handles stay in memory: about 200 bytes for each page of up to 4 KiB, and those of the chunks and buckets of a list or map above 64 KiB. So do broadcast tables.
 
 **Test.** `StateLimitTest.manySmallKeysExpireAndTheTaskContinues`, `KeySpillerTest`, `SpilledStateTest`. With a temporary change that spilled every key after every checkpoint,
 the simulation seeds of `mvn verify` and the tests of generated jobs, event time, idle timers, migrations and backups passed too.

@@ -86,6 +86,10 @@ final class BucketTable {
     }
   }
 
+  boolean canSpillWithKey() {
+ return isSnapshotComplete() && usedBytes <= KeySpiller.MAX_CELL_BYTES;
+}
+
   void beginSnapshot() {
     snapshotIndex = 0;
   }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeySpiller {
 
+  /** A key with a larger list or map stays in memory, and only their content is spilled. */
+  static final int MAX_CELL_BYTES = 64 << 10;
+
   /** Larger updates get their own block, so that a page has many keys. */
   private static final int MAX_INLINE_BYTES = 256;
 
@@ -42,6 +45,9 @@ final class KeySpiller {
   final List<KeyScan> scans = new ArrayList<>();
 
   final SpilledKeyIndex index;
+
+  /** While true, a full update must not be sliced. */
+  boolean isWritingKey;
 
   private final KeyedStore store;
   private final ColumnSet columns;
@@ -183,6 +189,7 @@ final class KeySpiller {
   private Entry removeKey(int slot) {
     long[] deadlines = timers.stream().mapToLong(timer -> timer.getDeadline(slot)).toArray();
     Encoder updates = new Encoder();
+ isWritingKey = true;
     for (int columnIndex = 0; columnIndex < columns.getNames().size(); columnIndex++) {
       Column column = columns.getColumn(columnIndex);
       if (!column.isEmpty(slot)) {
@@ -192,6 +199,7 @@ final class KeySpiller {
         column.discard(slot);
       }
     }
+    isWritingKey = false;
     updates.writeUnsigned(0);
     timers.forEach(timer -> timer.updateQueue(slot));
 

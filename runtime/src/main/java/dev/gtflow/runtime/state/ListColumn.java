@@ -130,7 +130,7 @@ final class ListColumn<T> extends CellColumn<Object> implements ListState<T> {
 
   @Override
   boolean canSpillKey(int slot) {
-    return !(cells.get(slot) instanceof ChunkedCell);
+    return !(cells.get(slot) instanceof ChunkedCell large) || (large.snapshotEndIndex <= large.elements.getHeadIndex() && large.elements.canSpillWithKey());
   }
 
   @Override

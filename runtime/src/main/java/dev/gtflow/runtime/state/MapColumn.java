@@ -104,7 +104,7 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
 
   @Override
   boolean canSpillKey(int slot) {
-    return !(cells.get(slot) instanceof BucketTable);
+    return !(cells.get(slot) instanceof BucketTable table) || table.canSpillWithKey();
   }
 
   @Override
@@ -164,10 +164,7 @@ final class MapColumn<M, V> extends CellColumn<Object> implements MapState<M, V>
   public void readUpdate(int slot, Decoder decoder) {
     for (int remaining = decoder.readLength(); remaining > 0; remaining--) {
       putEntry(slot, Codecs.TEXT.read(decoder), readOptionalBytes(decoder), /* isChange= */ false);
-      // A key that an invocation loads has no table.
-      if (cells.get(slot) instanceof BucketTable) {
-        store.spiller.freeReleasedBlocks();
-      }
+      store.spiller.freeReleasedBlocks();
     }
     if (countEntries(cells.get(slot)) == 0) {
       discard(slot);

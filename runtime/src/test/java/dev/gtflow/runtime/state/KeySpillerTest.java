@@ -135,6 +135,22 @@ class KeySpillerTest {
   }
 
   @Test
+  void keysWithMapsAndListsOfSeveralBlocksSpill() {
+    States states = new States(1, 200_000);
+    for (int index = 0; index < 600; index++) {
+      states.selectKey("key-" + index);
+      for (long number = 0; number < 300; number++) {
+        states.map.put(number % 40, number);
+        states.list.add(Long.MAX_VALUE);
+      }
+      states.writeSection();
+    }
+
+    assertThat(states.store.getNodeMemory().isExhausted()).isFalse();
+    assertThat(states.store.getMapSize("map")).isEqualTo(600 * 40);
+  }
+
+  @Test
   void rowsCountAsUncommittedChangesOnANodeWithMuchState() {
     States states = new States(1, 4 << 20);
     for (int index = 0; index < 50_000; index++) {
@@ -207,12 +223,16 @@ class KeySpillerTest {
         model.text.replace(0, model.text.length(), text);
       }
       case 1 -> {
-        states.list.add(number);
-        model.list.add(number);
+        for (int count = random.nextInt(40) == 0 ? 2500 : 1; count > 0; count--) {
+        states.list.add(number + count);
+        model.list.add(number + count);
+        }
       }
       case 2 -> {
-        states.map.put(number % 4, number);
-        model.map.put(number % 4, number);
+        for (int index = random.nextInt(40) == 0 ? 800 : 0; index >= 0; index--) {
+        states.map.put(number % 4 + index, number);
+        model.map.put(number % 4 + index, number);
+        }
       }
       case 3 -> {
         states.timer.set(number);

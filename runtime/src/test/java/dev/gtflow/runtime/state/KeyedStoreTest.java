@@ -331,6 +331,7 @@ class KeyedStoreTest {
       active.writeSection();
       assertThat(idle.memory.isExhausted()).isFalse();
     }
+    assertThat(idle.store.getUsedBytes()).isLessThan(800_000);
   }
 
   @Test
