@@ -282,19 +282,14 @@ class LoadTest {
   }
 
   @Test
+  void nodeThatSpillsMustBeSlowForLongerBeforeItsTasksMove() {
+    assertThat(slowDownFullNode(92 * MEBIBYTE).getLeader().getView().getSlowNodes()).isEmpty();
+  }
+
+  @Test
   void taskSpillsOnAFullNodeForADrainButNotForASlowOwner() {
-    TestCluster full = new TestCluster(1, 3, 0);
-    full.nodes.forEach(node -> node.profile = new NodeProfile("", 1, 100 * MEBIBYTE));
-    full.nodes.forEach(TestNode::startProcess);
-    full.waitUntilConnected();
-    full.createJob("job", 3);
+    TestCluster full = slowDownFullNode(80 * MEBIBYTE);
     TestNode slow = full.listFollowers().get(0);
-    reportLoads(
-        full,
-        owner ->
-            createLoad(owner, owner.nodeId().equals(slow.id) ? 2000 : 300, 100, 92 * MEBIBYTE));
-    full.simulator.getNetwork().slowDownInterface(slow.address, 50_000, Duration.ZERO);
-    full.simulator.runFor(Duration.ofSeconds(30));
     assertThat(slow.getView().getSlowNodes()).containsKey(slow.id);
     assertThat(full.listTaskCounts()).containsOnly(1);
 
@@ -333,6 +328,21 @@ class LoadTest {
 
     assertThat(90 / 7.5 / maxWork).as("share of the summed capacity").isGreaterThan(0.85);
     assertThat(mixed.listEpochs(mixedJob)).isEqualTo(epochs);
+  }
+
+  private static TestCluster slowDownFullNode(long stateBytes) {
+    TestCluster full = new TestCluster(1, 3, 0);
+    full.nodes.forEach(node -> node.profile = new NodeProfile("", 1, 100 * MEBIBYTE));
+    full.nodes.forEach(TestNode::startProcess);
+    full.waitUntilConnected();
+    full.createJob("job", 3);
+    TestNode slow = full.listFollowers().get(0);
+    reportLoads(
+        full,
+        owner -> createLoad(owner, owner.nodeId().equals(slow.id) ? 2000 : 300, 100, stateBytes));
+    full.simulator.getNetwork().slowDownInterface(slow.address, 50_000, Duration.ZERO);
+    full.simulator.runFor(Duration.ofSeconds(30));
+    return full;
   }
 
   private static TaskLoad createLoad(

@@ -12,6 +12,7 @@ import dev.gtflow.control.metadata.StateLimits;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.wire.FormatLevel;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,9 @@ import org.slf4j.LoggerFactory;
  */
 final class SlowNodeTracker {
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeTracker.class);
+
+  /** See journal/bug-slow-node-interrupts-spilled-restore.md. */
+  private static final int SPILLED_RESTORE_FACTOR = 100;
 
   private final ControlContext context;
   private final EventLoop loop;
@@ -135,11 +139,20 @@ final class SlowNodeTracker {
   }
 
   private long estimateRestoreNanos(String nodeId) {
-    return StateLimits.estimateRestoreNanos(
+    long stateBytes =
         replica.getMetadata().getJobTable().getAssignments().stream()
             .filter(owner -> owner.nodeId().equals(nodeId))
             .mapToLong(owner -> replica.getResidentStateBytes(owner.task()))
-            .sum());
+            .sum();
+    // Spilling keeps a node at 15/16 of its limit, and recorded sizes are approximate.
+    boolean mayHaveSpilled =
+        replica.getFeatureLevel() >= FormatLevel.V3
+            && replica
+                .findNode(nodeId)
+                .filter(node -> stateBytes > node.profile().stateLimitBytes() / 8 * 7)
+                .isPresent();
+    return StateLimits.estimateRestoreNanos(stateBytes)
+        * (mayHaveSpilled ? SPILLED_RESTORE_FACTOR : 1);
   }
 
   private Optional<String> findCause(LeaderInput.Load report, List<TaskLoad> lateTasks) {

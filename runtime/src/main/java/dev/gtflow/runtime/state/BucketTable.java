@@ -87,8 +87,8 @@ final class BucketTable {
   }
 
   boolean canSpillWithKey() {
- return isSnapshotComplete() && usedBytes <= KeySpiller.MAX_CELL_BYTES;
-}
+    return isSnapshotComplete() && usedBytes <= KeySpiller.MAX_CELL_BYTES;
+  }
 
   void beginSnapshot() {
     snapshotIndex = 0;

@@ -133,8 +133,10 @@ final class ChunkedList {
   }
 
   boolean canSpillWithKey() {
- return chunks.size() <= KeySpiller.MAX_CELL_BYTES / CHUNK_BYTES && chunks.values().stream().mapToLong(ListChunk::getLength).sum() <= KeySpiller.MAX_CELL_BYTES;
-}
+    return chunks.size() <= KeySpiller.MAX_CELL_BYTES / CHUNK_BYTES
+        && chunks.values().stream().mapToLong(ListChunk::getLength).sum()
+            <= KeySpiller.MAX_CELL_BYTES;
+  }
 
   /** Also spills the last chunk, and those that were sealed while memory was plentiful. */
   void spillChunks() {

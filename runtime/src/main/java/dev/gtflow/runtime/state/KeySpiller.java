@@ -189,7 +189,7 @@ final class KeySpiller {
   private Entry removeKey(int slot) {
     long[] deadlines = timers.stream().mapToLong(timer -> timer.getDeadline(slot)).toArray();
     Encoder updates = new Encoder();
- isWritingKey = true;
+    isWritingKey = true;
     for (int columnIndex = 0; columnIndex < columns.getNames().size(); columnIndex++) {
       Column column = columns.getColumn(columnIndex);
       if (!column.isEmpty(slot)) {

@@ -497,9 +497,9 @@ public final class KeyedStore implements CheckpointParticipant {
 
   /** Returns a large list's or map's slice, which must outpace the changes to bound the log. */
   int getSnapshotSliceBytes() {
- if (keySpiller.isWritingKey) {
- return Integer.MAX_VALUE;
-}
+    if (keySpiller.isWritingKey) {
+      return Integer.MAX_VALUE;
+    }
     long totalBytes =
         Math.min(changes.getChangedBytes(), (long) MAX_SLICE_GROWTH * snapshotSliceBytes);
     return (int) Math.max(snapshotSliceBytes, totalBytes - writtenSliceBytes);

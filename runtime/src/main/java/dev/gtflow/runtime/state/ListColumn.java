@@ -130,7 +130,9 @@ final class ListColumn<T> extends CellColumn<Object> implements ListState<T> {
 
   @Override
   boolean canSpillKey(int slot) {
-    return !(cells.get(slot) instanceof ChunkedCell large) || (large.snapshotEndIndex <= large.elements.getHeadIndex() && large.elements.canSpillWithKey());
+    return !(cells.get(slot) instanceof ChunkedCell large)
+        || (large.snapshotEndIndex <= large.elements.getHeadIndex()
+            && large.elements.canSpillWithKey());
   }
 
   @Override

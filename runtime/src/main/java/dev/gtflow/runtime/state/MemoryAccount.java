@@ -42,8 +42,12 @@ final class MemoryAccount {
   void addBytes(long byteCount) {
     usedBytes += byteCount;
     if (Math.abs(usedBytes - reportedBytes) >= REPORT_STEP_BYTES || usedBytes == 0) {
-      memory.addBytes(usedBytes - reportedBytes);
-      reportedBytes = usedBytes;
+      reportBytes();
     }
+  }
+
+  void reportBytes() {
+    memory.addBytes(usedBytes - reportedBytes);
+    reportedBytes = usedBytes;
   }
 }

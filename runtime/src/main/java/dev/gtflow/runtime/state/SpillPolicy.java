@@ -89,6 +89,7 @@ public final class SpillPolicy {
 
   private void spillState(boolean mayDeferKeys) {
     store.spiller.freeReleasedBlocks();
+    store.account.reportBytes();
     if (areKeysRequested) {
       areKeysRequested = false;
       settledBytes -= settledBytes / YIELD_DIVISOR;
@@ -106,6 +107,7 @@ public final class SpillPolicy {
     if (hadSpilledKeys && getGrowthBytes() > settledBytes / SWEEP_GROWTH_DIVISOR) {
       spillCells();
     }
+    store.account.reportBytes();
     if (!memory.isShareNearlyExhausted() || store.getUsedBytes() < settledBytes) {
       settledBytes = store.getUsedBytes();
     }

@@ -224,14 +224,14 @@ class KeySpillerTest {
       }
       case 1 -> {
         for (int count = random.nextInt(40) == 0 ? 2500 : 1; count > 0; count--) {
-        states.list.add(number + count);
-        model.list.add(number + count);
+          states.list.add(number + count);
+          model.list.add(number + count);
         }
       }
       case 2 -> {
         for (int index = random.nextInt(40) == 0 ? 800 : 0; index >= 0; index--) {
-        states.map.put(number % 4 + index, number);
-        model.map.put(number % 4 + index, number);
+          states.map.put(number % 4 + index, number);
+          model.map.put(number % 4 + index, number);
         }
       }
       case 3 -> {
