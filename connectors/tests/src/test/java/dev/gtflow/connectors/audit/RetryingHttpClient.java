@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gtflow.client.ClientConfig;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -31,7 +32,9 @@ public final class RetryingHttpClient {
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     if (config.tlsAuthority().isPresent()) {
       SslContextBuilder tls =
-          SslContextBuilder.forClient().trustManager(config.tlsAuthority().get().toFile());
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .trustManager(config.tlsAuthority().get().toFile());
       builder.sslContext(((JdkSslContext) tls.build()).context());
     }
     String scheme = config.tlsAuthority().isPresent() ? "https" : "http";
