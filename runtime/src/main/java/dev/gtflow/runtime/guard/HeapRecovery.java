@@ -22,6 +22,9 @@ public final class HeapRecovery {
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long MAX_USED_BYTES = MAX_HEAP_BYTES / 100 * 93;
 
+  /** In its other full collections, the serial collector leaves up to 5% of dead objects. */
+  private static final int COLLECTIONS_PER_COMPACTION = 4;
+
   private static volatile @Nullable Evictor evictor;
 
   /** The node's side of a recovery. Any thread may call it. */
@@ -86,7 +89,7 @@ public final class HeapRecovery {
     }
     Evictor jobs = evictor;
     // With the reserve consumed, any thread may have lost an OutOfMemoryError in a future.
-    if (jobs == null || MAX_HEAP_BYTES - usedBytes < HeapReserve.RESERVE_BYTES / 8) {
+    if (jobs == null || isReserveConsumed(usedBytes)) {
       throw createFullHeapError();
     }
     ExitSuspects.beforeEviction = ExitSuspects.ofFullHeap();
@@ -120,8 +123,17 @@ public final class HeapRecovery {
   }
 
   private static long measureLiveBytes() {
-    System.gc();
-    return getUsedBytes();
+    int collectionCount = 0;
+    long usedBytes;
+    do {
+      System.gc();
+      usedBytes = getUsedBytes();
+    } while (isReserveConsumed(usedBytes) && ++collectionCount < COLLECTIONS_PER_COMPACTION);
+    return usedBytes;
+  }
+
+  private static boolean isReserveConsumed(long usedBytes) {
+    return MAX_HEAP_BYTES - usedBytes < HeapReserve.RESERVE_BYTES / 8;
   }
 
   private static long getUsedBytes() {
