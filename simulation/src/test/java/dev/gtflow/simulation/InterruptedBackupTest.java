@@ -17,6 +17,7 @@ import dev.gtflow.simulator.Simulator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,49 @@ class InterruptedBackupTest {
       assertThat(repository.openBackup(Optional.empty()).id())
           .isEqualTo(backup.join().manifest().id());
     }
+  }
+
+  /** The other job's backup and deletion run before each request of this one in turn. */
+  @Test
+  void onlyOneOfTwoJobsGetsAnEmptyLocation() throws IOException {
+    job.backUpJob(repository);
+    job.awaitResult(
+        job.cluster.startBackupClient(repository).restoreJob(Optional.empty(), "other", false));
+    for (int requestIndex = 0; requestIndex < 24; requestIndex++) {
+      for (String directory : List.of("backups", "chunks", "pending")) {
+        store.listObjects(directory).keySet().forEach(name -> store.deleteObject(directory, name));
+      }
+      List<CompletableFuture<BackupClient.Result>> backups =
+          new ArrayList<>(List.of(startBackupWithoutManifest()));
+      store.scheduleInterruption(
+          requestIndex,
+          () -> {
+            backups.add(job.cluster.startBackupClient(repository).backUpJob("other"));
+            assertThat(simulator.runUntil(backups.get(1)::isDone, CopyJobDriver.TIMEOUT)).isTrue();
+            assertThatCode(() -> repository.deleteOldBackups(1)).doesNotThrowAnyException();
+          });
+      runCallsUntil(backups.get(0)::isDone);
+      store.scheduleInterruption(0, () -> {});
+
+      backups.removeIf(CompletableFuture::isCompletedExceptionally);
+      assertThat(backups).hasSize(1);
+      assertThat(repository.listBackupIds()).containsExactly(backups.get(0).join().manifest().id());
+      assertThat(repository.openBackup(Optional.empty()).id())
+          .isEqualTo(backups.get(0).join().manifest().id());
+    }
+  }
+
+  @Test
+  void aDeletionKeepsTheBackupOfAnotherJobWithTheSameSequenceNumber() throws IOException {
+    String id = job.backUpJob(repository).id();
+    job.changeJob(ChangeJob.Action.DELETE);
+    job.deployJob(Map.of());
+    BackupManifest other = job.backUpJob(new BackupRepository(new MemoryStore()));
+    store.putObject("backups", other.id(), other.encode());
+
+    repository.deleteOldBackups(1);
+
+    assertThat(repository.openBackup(Optional.of(id)).id()).isEqualTo(id);
   }
 
   @Test

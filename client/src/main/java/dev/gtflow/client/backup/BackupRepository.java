@@ -122,7 +122,14 @@ public final class BackupRepository {
         store.deleteObject(PENDING_DIRECTORY, name);
       }
     }
-    for (String id : ids.subList(0, deletedCount)) {
+    List<String> deletedIds = new ArrayList<>(ids.subList(0, deletedCount));
+    // Of two jobs that raced for one sequence number, the later may still withdraw its manifest.
+    Optional<BackupManifest> oldestKept = findManifest(MANIFEST_DIRECTORY, ids.get(deletedCount));
+    if (oldestKept.isEmpty()) {
+      return;
+    }
+    deletedIds.removeAll(selectForeignNames(oldestKept.get(), MANIFEST_DIRECTORY, deletedIds));
+    for (String id : deletedIds) {
       store.deleteObject(MANIFEST_DIRECTORY, id);
     }
     if (unusedNames.isEmpty()) {
@@ -157,7 +164,7 @@ public final class BackupRepository {
     List<String> ids = listBackupIds();
     Optional<BackupManifest> manifest = Optional.empty();
     for (int index = ids.size() - 1; index >= 0 && manifest.isEmpty(); index--) {
-      manifest = findIntactManifest(ids.get(index));
+      manifest = findIntactManifest(MANIFEST_DIRECTORY, ids.get(index));
     }
     return manifest;
   }
@@ -178,7 +185,10 @@ public final class BackupRepository {
         content.length());
   }
 
-  /** Completes a backup, or returns empty if a concurrent deletion may take one of its chunks. */
+  /**
+   * Completes a backup, or returns empty if a concurrent deletion may take one of its chunks, or
+   * another job may take the location.
+   */
   Optional<BackupManifest> writeManifest(
       long runId, long sequence, JobCut cut, Map<LogId, List<BackupManifest.Chunk>> chunksByLog)
       throws IOException {
@@ -192,10 +202,13 @@ public final class BackupRepository {
     Bytes content = manifest.encode();
     String pendingName = appendRunId(id, runId);
     store.putObject(PENDING_DIRECTORY, pendingName, content);
-    boolean isComplete = manifest.listChunks().stream().allMatch(findUsableChunks());
+    boolean isComplete =
+        manifest.listChunks().stream().allMatch(findUsableChunks())
+            && tryExcludeOtherJobs(manifest);
     if (isComplete) {
       store.putObject(MANIFEST_DIRECTORY, id, content);
-      // A deletion removes the pending copies that are older than all the backups that it keeps.
+      // A deletion removes the pending copies that are older than all the backups that it keeps,
+      // and a backup those of other jobs.
       isComplete = listPendingNames().contains(pendingName);
       if (!isComplete) {
         store.deleteObject(MANIFEST_DIRECTORY, id);
@@ -203,6 +216,33 @@ public final class BackupRepository {
     }
     store.deleteObject(PENDING_DIRECTORY, pendingName);
     return isComplete ? Optional.of(manifest) : Optional.empty();
+  }
+
+  /** Cancels other jobs' pending backups since the cut, and returns false if one has a manifest. */
+  private boolean tryExcludeOtherJobs(BackupManifest manifest) throws IOException {
+    for (String name : selectForeignNames(manifest, PENDING_DIRECTORY, listPendingNames())) {
+      store.deleteObject(PENDING_DIRECTORY, name);
+    }
+    return selectForeignNames(manifest, MANIFEST_DIRECTORY, listBackupIds()).isEmpty();
+  }
+
+  /** Selects the manifests of other jobs whose sequence number is not below that of {@code own}. */
+  private List<String> selectForeignNames(BackupManifest own, String directory, List<String> names)
+      throws IOException {
+    List<String> selected = new ArrayList<>();
+    for (String name : names) {
+      if (parseSequence(name) >= parseSequence(own.id())
+          && findIntactManifest(directory, name)
+              .map(BackupManifest::cut)
+              .filter(
+                  cut ->
+                      cut.clusterId() != own.cut().clusterId()
+                          || cut.job().id() != own.cut().job().id())
+              .isPresent()) {
+        selected.add(name);
+      }
+    }
+    return selected;
   }
 
   private BackupManifest decodeManifest(String directory, String name, Bytes content)
@@ -239,9 +279,10 @@ public final class BackupRepository {
         .toList();
   }
 
-  private Optional<BackupManifest> findIntactManifest(String backupId) throws IOException {
+  private Optional<BackupManifest> findIntactManifest(String directory, String name)
+      throws IOException {
     try {
-      return findManifest(MANIFEST_DIRECTORY, backupId);
+      return findManifest(directory, name);
     } catch (DamagedBackupException e) {
       return Optional.empty();
     }
