@@ -12,6 +12,7 @@ import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.control.ControlSettings;
+import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.wire.Bytes;
@@ -75,6 +76,25 @@ class UnfinalizedJobTest {
     sendLines(producer, "t%d,1");
 
     assertThat(job.getSummary().toString()).contains("its earlier records came from another");
+  }
+
+  @Test
+  void equalPartitionCountsDoNotFuseAChangedKey() {
+    simulator.await(job.startChange(ChangeJob.Action.DELETE), TIMEOUT);
+    job =
+        new DeployedJob(
+            simulator,
+            cluster,
+            new DeployOptions(Map.of(), Optional.of(2), Map.of("arrival", 3), true, Map.of()));
+    AsyncProducer producer = job.openProducer("in");
+
+    simulator.await(job.startRepartition(Optional.empty(), Map.of("arrival", 2)), TIMEOUT);
+    sendLines(producer, "T%d,1");
+    assertThat(job.getSummary().toString()).doesNotContain("does not belong");
+    simulator.await(job.startUpgrade(Map.of("stage", "unique")), TIMEOUT);
+    sendLines(producer, "T%d,2");
+
+    assertThat(job.readSink("out", Codecs.STRING)).hasSize(40);
   }
 
   private void sendLines(AsyncProducer producer, String format) {

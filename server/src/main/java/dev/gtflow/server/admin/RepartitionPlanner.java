@@ -22,7 +22,7 @@ final class RepartitionPlanner {
     ExecutionPlan plan;
     try {
       plan =
-          Planner.createPlan(oldPlan.graph(), createOptions(definition, request), oldPlan.graph());
+          Planner.createSuccessorPlan(oldPlan.graph(), createOptions(definition, request), oldPlan);
     } catch (IllegalArgumentException e) {
       throw createRefusal(String.valueOf(e.getMessage()));
     }

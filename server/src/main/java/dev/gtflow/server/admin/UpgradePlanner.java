@@ -58,7 +58,7 @@ final class UpgradePlanner {
         .forEach((stage, count) -> stageCounts.put(rules.mapStageName(stage), count));
     stageCounts.keySet().removeIf(stage -> graph.findStage(stage).isEmpty());
     addInsertedStages(oldPlan, graph, stageCounts);
-    return Planner.createPlan(
+    return Planner.createSuccessorPlan(
         graph,
         new PlanOptions(
             options.defaultPartitionCount(),
@@ -66,7 +66,7 @@ final class UpgradePlanner {
             options.fusion(),
             definition.computeNextGroupId(),
             options.checksRecords()),
-        oldPlan.graph());
+        oldPlan);
   }
 
   /**

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Turns a job graph into an {@link ExecutionPlan}. Equal arguments give equal plans. */
@@ -26,9 +27,9 @@ public final class Planner {
   private final Map<String, Integer> groupIdByStage = new HashMap<>();
   private final Set<Integer> groupsWithoutCheckpoints = new HashSet<>();
 
-  private Planner(JobGraph graph, PlanOptions options) {
+  private Planner(JobGraph graph, PlanOptions options, Set<String> unfusedReceivers) {
     this.graph = graph;
-    this.grouper = new StageGrouper(graph, options);
+    this.grouper = new StageGrouper(graph, options, unfusedReceivers);
   }
 
   /**
@@ -40,20 +41,43 @@ public final class Planner {
   public static ExecutionPlan createPlan(JobGraph graph, PlanOptions options)
       throws JobRejectedException {
     TypeChecker.checkGraph(graph);
-    return planCheckedGraph(graph, options);
+    return planCheckedGraph(graph, options, Set.of());
   }
 
   /** Plans the successor of {@code deployedGraph}, which may keep that graph's violations. */
   public static ExecutionPlan createPlan(
       JobGraph graph, PlanOptions options, JobGraph deployedGraph) throws JobRejectedException {
     TypeChecker.checkGraph(graph, TypeChecker.findViolations(deployedGraph));
-    return planCheckedGraph(graph, options);
+    return planCheckedGraph(graph, options, Set.of());
   }
 
-  private static ExecutionPlan planCheckedGraph(JobGraph graph, PlanOptions options) {
+  /**
+   * Like {@link #createPlan(JobGraph, PlanOptions, JobGraph)}, but fuses no channel of {@code
+   * deployedPlan} that accepts a changed key only while it is unfused.
+   */
+  public static ExecutionPlan createSuccessorPlan(
+      JobGraph graph, PlanOptions options, ExecutionPlan deployedPlan) throws JobRejectedException {
+    JobGraph deployedGraph = deployedPlan.graph();
+    TypeChecker.checkGraph(graph, TypeChecker.findViolations(deployedGraph));
+    return planCheckedGraph(
+        graph,
+        options,
+        deployedPlan.chains().stream()
+            .flatMap(chain -> chain.inboundChannels().stream())
+            .map(ChannelPlan::channel)
+            .filter(deployedGraph::needsKeyOrder)
+            .map(Channel::toStage)
+            .filter(name -> deployedGraph.getStage(name).kind().commitsArrivalOrder())
+            .collect(Collectors.toSet()));
+  }
+
+  private static ExecutionPlan planCheckedGraph(
+      JobGraph graph, PlanOptions options, Set<String> unfusedReceivers) {
     options.stagePartitionCounts().keySet().forEach(graph::getStage);
     return new ExecutionPlan(
-        graph, options, new Planner(graph, options).planChains(options.firstGroupId()));
+        graph,
+        options,
+        new Planner(graph, options, unfusedReceivers).planChains(options.firstGroupId()));
   }
 
   private List<ChainPlan> planChains(int firstGroupId) {

@@ -23,13 +23,15 @@ import java.util.function.UnaryOperator;
 final class StageGrouper {
   private final JobGraph graph;
   private final PlanOptions options;
+  private final Set<String> unfusedReceivers;
   private final List<Stage> sortedStages;
   private final Map<String, Integer> groupByStage = new HashMap<>();
 
   /** The key whose hash gives the partition of every record in a stage, where one is known. */
   private final Map<String, Optional<KeySpec>> partitionKeyByStage = new HashMap<>();
 
-  StageGrouper(JobGraph graph, PlanOptions options) {
+  StageGrouper(JobGraph graph, PlanOptions options, Set<String> unfusedReceivers) {
+    this.unfusedReceivers = unfusedReceivers;
     this.graph = graph;
     this.options = options;
     this.sortedStages = TopologicalOrder.sortStages(graph);
@@ -114,6 +116,7 @@ final class StageGrouper {
     return (options.fusion() || isAttached)
         && hasEqualCounts(channel)
         && isPartitioned
+        && !unfusedReceivers.contains(channel.toStage())
         && Routing.of(graph, channel) != Routing.BROADCAST;
   }
 
