@@ -2,6 +2,7 @@ package dev.gtflow.api.internal.operator;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.state.ValueState;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,12 +25,24 @@ final class IdentifierGaps {
   /**
    * The ascending gaps of one key.
    *
+   * @param bounds two fixed-width numbers for each, which a repeat searches without decoding
    * @param forgotten covers the gaps that exceeded the limit
    * @param isUnordered whether a record has ever filled a gap
    */
-  private record History(List<Range> gaps, Optional<Range> forgotten, boolean isUnordered) {}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record History(byte[] bounds, Optional<Range> forgotten, boolean isUnordered) {
+    boolean hasGapAt(long id) {
+      for (ByteBuffer buffer = ByteBuffer.wrap(bounds);
+          buffer.hasRemaining() && buffer.getLong() <= id; ) {
+        if (id <= buffer.getLong()) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
 
-  private static final History EMPTY = new History(List.of(), Optional.empty(), false);
+  private static final History EMPTY = new History(new byte[0], Optional.empty(), false);
 
   private final ValueState<History> history;
 
@@ -50,7 +63,8 @@ final class IdentifierGaps {
       gaps.add(new Range(first, end - 1));
       recentGaps.set(gaps);
       if (gaps.size() == MAX_RECENT_COUNT) {
-        storeHistory(loadHistory());
+        History current = history.getOrDefault(EMPTY);
+        storeGaps(listGaps(current), current.forgotten, current.isUnordered);
       }
     }
   }
@@ -60,17 +74,18 @@ final class IdentifierGaps {
    * the key's identifiers have always ascended, and otherwise an exception.
    */
   boolean tryFillGap(long id) {
-    History current = loadHistory();
+    History current = history.getOrDefault(EMPTY);
     if (current.isUnordered && current.forgotten.filter(range -> range.contains(id)).isPresent()) {
       throw new IllegalStateException(
           "identifier %d is more than %d gaps behind its key's highest, and may be new or a repeat, since the input has the order of arrival; enable this stage's dead letters, and then correct the violation that status names"
               .formatted(id, MAX_GAP_COUNT));
     }
-    if (current.gaps.stream().noneMatch(gap -> gap.contains(id))) {
+    if (!current.hasGapAt(id)
+        && recentGaps.getOrDefault(List.of()).stream().noneMatch(gap -> gap.contains(id))) {
       return false;
     }
     List<Range> gaps = new ArrayList<>();
-    for (Range gap : current.gaps) {
+    for (Range gap : listGaps(current)) {
       if (gap.first < id) {
         gaps.add(new Range(gap.first, Math.min(gap.last, id - 1)));
       }
@@ -78,7 +93,7 @@ final class IdentifierGaps {
         gaps.add(new Range(Math.max(gap.first, id + 1), gap.last));
       }
     }
-    storeHistory(new History(gaps, current.forgotten, true));
+    storeGaps(gaps, current.forgotten, /* isUnordered= */ true);
     return true;
   }
 
@@ -87,22 +102,28 @@ final class IdentifierGaps {
     recentGaps.clear();
   }
 
-  private History loadHistory() {
-    History stored = history.getOrDefault(EMPTY);
-    List<Range> gaps = new ArrayList<>(stored.gaps);
+  private List<Range> listGaps(History current) {
+    List<Range> gaps = new ArrayList<>();
+    for (ByteBuffer buffer = ByteBuffer.wrap(current.bounds); buffer.hasRemaining(); ) {
+      gaps.add(new Range(buffer.getLong(), buffer.getLong()));
+    }
     gaps.addAll(recentGaps.getOrDefault(List.of()));
-    int excessCount = Math.max(0, gaps.size() - MAX_GAP_COUNT);
-    Optional<Range> forgotten =
-        excessCount == 0
-            ? stored.forgotten
-            : Optional.of(
-                new Range(
-                    stored.forgotten.orElse(gaps.get(0)).first, gaps.get(excessCount - 1).last));
-    return new History(gaps.subList(excessCount, gaps.size()), forgotten, stored.isUnordered);
+    return gaps;
   }
 
-  private void storeHistory(History current) {
-    history.set(current);
+  private void storeGaps(List<Range> gaps, Optional<Range> forgotten, boolean isUnordered) {
+    int excessCount = Math.max(0, gaps.size() - MAX_GAP_COUNT);
+    ByteBuffer bounds = ByteBuffer.allocate((gaps.size() - excessCount) * 2 * Long.BYTES);
+    gaps.subList(excessCount, gaps.size())
+        .forEach(gap -> bounds.putLong(gap.first).putLong(gap.last));
+    history.set(
+        new History(
+            bounds.array(),
+            excessCount == 0
+                ? forgotten
+                : Optional.of(
+                    new Range(forgotten.orElse(gaps.get(0)).first, gaps.get(excessCount - 1).last)),
+            isUnordered));
     recentGaps.clear();
   }
 }
