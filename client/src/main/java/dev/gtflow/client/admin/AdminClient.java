@@ -22,6 +22,7 @@ import dev.gtflow.protocol.admin.UploadChunk;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.Peer;
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.protocol.wire.Bytes;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
@@ -102,19 +104,39 @@ public final class AdminClient {
 
   /** Replaces a job's code and keeps its state. A refusal leaves the job untouched. */
   public CompletableFuture<Void> upgradeJob(String name, Bytes jar, UpgradeOptions options) {
-    return findJob(name)
-        .thenCompose(
-            job -> runWithJar(jar, operationId -> new UpgradeJob(operationId, job, true, options)));
+    return runUpgrade(
+        name,
+        options,
+        (job, sent) ->
+            runWithJar(jar, operationId -> new UpgradeJob(operationId, job, true, sent)));
   }
 
   /** Changes a job's parameters or retention, and keeps its jar. */
   public CompletableFuture<Void> upgradeJob(String name, UpgradeOptions options) {
+    return runUpgrade(
+        name,
+        options,
+        (job, sent) ->
+            runOperation(
+                CHANGE_TIMEOUT, operationId -> new UpgradeJob(operationId, job, false, sent)));
+  }
+
+  private CompletableFuture<Void> runUpgrade(
+      String name,
+      UpgradeOptions options,
+      BiFunction<JobVersion, UpgradeOptions, CompletableFuture<Void>> attempt) {
     return findJob(name)
         .thenCompose(
             job ->
-                runOperation(
-                    CHANGE_TIMEOUT,
-                    operationId -> new UpgradeJob(operationId, job, false, options)));
+                attempt
+                    .apply(job, options)
+                    .exceptionallyCompose(
+                        cause ->
+                            options
+                                .findFallback(
+                                    String.valueOf(RequestException.from(cause).getMessage()))
+                                .map(fallback -> attempt.apply(job, fallback))
+                                .orElseGet(() -> CompletableFuture.failedFuture(cause))));
   }
 
   /** Completes when the job has committed the output of all input acknowledged so far. */
@@ -146,7 +168,39 @@ public final class AdminClient {
   /** Drains or removes a node. The cluster continues the change after {@code timeout}. */
   public CompletableFuture<Void> changeNode(
       String nodeId, ChangeNode.Action action, Duration timeout) {
-    return runOperation(timeout, operationId -> new ChangeNode(operationId, nodeId, action));
+    return runOperation(timeout, operationId -> new ChangeNode(operationId, nodeId, action))
+        .exceptionallyCompose(
+            cause ->
+                RequestException.from(cause).getCode().equals(RequestException.TIMEOUT)
+                    ? explainTimeout(nodeId, RequestException.from(cause))
+                    : CompletableFuture.failedFuture(cause));
+  }
+
+  /** Fails with {@code timeout}, and adds what keeps the tasks of {@code nodeId} from moving. */
+  private CompletableFuture<Void> explainTimeout(String nodeId, RequestException timeout) {
+    return getStatus()
+        .handle(
+            (status, failure) -> {
+              StringBuilder message = new StringBuilder(String.valueOf(timeout.getMessage()));
+              for (JobSummary job : failure == null ? status.jobs() : List.<JobSummary>of()) {
+                if (job.tasks().stream().anyMatch(task -> nodeId.equals(task.node()))) {
+                  message.append(
+                      "\n  job %s still has tasks on %s; they need another healthy node with memory for their keyed state, or only disk space after \"cluster finalize\""
+                          .formatted(job.name(), nodeId));
+                }
+                job.tasks().stream()
+                    .filter(task -> task.state().equals("restoring"))
+                    .findFirst()
+                    .ifPresent(
+                        task ->
+                            message
+                                .append(
+                                    "\n  job %s is still restoring task %s on %s"
+                                        .formatted(job.name(), task.name(), task.node()))
+                                .append(task.stallCause() == null ? "" : ": " + task.stallCause()));
+              }
+              throw new RequestException(RequestException.TIMEOUT, message.toString());
+            });
   }
 
   /** Ends a rolling upgrade of gtflow. No node can return to the previous release afterwards. */

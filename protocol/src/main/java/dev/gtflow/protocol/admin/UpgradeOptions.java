@@ -2,6 +2,7 @@ package dev.gtflow.protocol.admin;
 
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -60,8 +61,22 @@ public record UpgradeOptions(
   public UpgradeOptions withRegrouping() {
     Map<String, String> extended = new TreeMap<>(parameters);
     extended.put(REGROUPING_PARAMETER, "true");
+    return withParameters(extended);
+  }
+
+  /**
+   * Returns the options to repeat with, if {@code refusal} is that of a release which allows every
+   * regrouping.
+   */
+  public Optional<UpgradeOptions> findFallback(String refusal) {
+    return allowsRegrouping() && refusal.contains("no parameter \"" + REGROUPING_PARAMETER + "\"")
+        ? Optional.of(withParameters(selectJobParameters()))
+        : Optional.empty();
+  }
+
+  private UpgradeOptions withParameters(Map<String, String> newParameters) {
     return new UpgradeOptions(
-        extended,
+        newParameters,
         retentionMillis,
         isReset,
         allowsDataLoss,
