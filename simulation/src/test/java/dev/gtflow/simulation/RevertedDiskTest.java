@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,9 +22,15 @@ class RevertedDiskTest {
   private final CopyJobDriver job = new CopyJobDriver(simulator, "");
 
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true"})
+  @CsvSource({
+    "false, false, false",
+    "true, false, false",
+    "false, true, false",
+    "false, false, true"
+  })
   void theWitnessReportsTheLossAndKeepsTheRecordsForSalvage(
-      boolean isWitnessRunning, boolean isRevertedServerUnreachable) throws IOException {
+      boolean isWitnessRunning, boolean isRevertedServerUnreachable, boolean isArchivingInterrupted)
+      throws IOException {
     job.deployJob(Map.of());
     job.sendLines(List.of("first"));
     simulator.runFor(Duration.ofSeconds(3));
@@ -43,7 +50,15 @@ class RevertedDiskTest {
     lagging.ensureRunning();
     job.sendLines(List.of("second"));
 
-    witness.expectExits(SupersededException.class::isInstance);
+    witness.expectExits(
+        cause ->
+            cause instanceof SupersededException
+                || (isArchivingInterrupted && cause instanceof IOException));
+    AtomicBoolean isFaultPending = new AtomicBoolean(isArchivingInterrupted);
+    witness
+        .getDisk()
+        .failWritesIf(
+            path -> path.matches("abandoned/\\d+/journal") && isFaultPending.getAndSet(false));
     simulator.getNetwork().heal();
     if (isRevertedServerUnreachable) {
       simulator
@@ -56,6 +71,7 @@ class RevertedDiskTest {
     simulator.getNetwork().heal();
     simulator.runFor(Duration.ofSeconds(15));
 
+    assertThat(isFaultPending).isFalse();
     assertThat(job.awaitResult(job.admin.getStatus()).warnings())
         .anyMatch(warning -> warning.contains("acknowledged records may be missing"));
     SimulatedDisk archive = removeArchive(witness.getDisk());
@@ -70,6 +86,7 @@ class RevertedDiskTest {
 
   /** Moves the files of the only directory in {@code abandoned} to a new disk. */
   private SimulatedDisk removeArchive(SimulatedDisk disk) throws IOException {
+    assertThat(disk.listDirectories("abandoned")).hasSize(1);
     SimulatedDisk archive = simulator.createDisk();
     for (String path : List.copyOf(disk.listAllFiles())) {
       if (path.startsWith("abandoned/")) {

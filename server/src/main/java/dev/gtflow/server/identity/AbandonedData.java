@@ -57,22 +57,22 @@ final class AbandonedData {
     }
   }
 
-  /**
-   * Moves the stores into a directory named after {@code incarnation}, and restarts the node. The
-   * result never completes.
-   */
+  /** Moves the stores into an archive, and restarts the node. The result never completes. */
   CompletableFuture<Void> archiveStores(long incarnation) {
-    String archivePath = DIRECTORY + "/" + incarnation;
     diskLoop.execute(
         () -> {
           try {
+            String archivePath = chooseArchivePath(incarnation);
             // The marker moves last, so that a crash cannot leave the journals in use.
             disk.open(MARKER_PATH).close();
             // A directory is created only with a file.
             disk.open(archivePath + "/archive").close();
             for (String store : List.of("controller", "journal")) {
               if (!disk.list(store).isEmpty()) {
-                disk.rename(store, archivePath + "/" + store);
+                // After an interruption, this start has created the archived store anew.
+                String suffix =
+                    disk.listDirectories(archivePath).contains(store) ? "-" + incarnation : "";
+                disk.rename(store, archivePath + "/" + store + suffix);
               }
             }
             environment.halt(
@@ -82,6 +82,17 @@ final class AbandonedData {
           }
         });
     return new CompletableFuture<>();
+  }
+
+  /** Continues an archive that an earlier process left without its journals, if there is one. */
+  private String chooseArchivePath(long incarnation) throws IOException {
+    for (String name : disk.listDirectories(DIRECTORY)) {
+      String archivePath = DIRECTORY + "/" + name;
+      if (!disk.exists(archivePath + "/" + MARKER_PATH)) {
+        return archivePath;
+      }
+    }
+    return DIRECTORY + "/" + incarnation;
   }
 
   /** Lists the archives, and repeats that for as long as there are any. */
