@@ -23,11 +23,13 @@ final class NodeLauncher {
   private static final int LOG_TAIL_LINES = 10;
 
   private final LocalNode node;
+  private final Path runDirectory;
   private final Path pidFile;
   private final Path readyFile;
 
   NodeLauncher(LocalNode node, Path runDirectory) {
     this.node = node;
+    this.runDirectory = runDirectory;
     pidFile = runDirectory.resolve(node.id() + ".pid");
     readyFile = runDirectory.resolve(node.id() + ".ready");
   }
@@ -63,6 +65,8 @@ final class NodeLauncher {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(PrivateFiles.createFile(node.logFile()).toFile()));
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    // The servers' host markers must not outlive the cluster's directory.
+    builder.environment().put("XDG_STATE_HOME", runDirectory.toAbsolutePath().toString());
     Process process = builder.start();
     process.getOutputStream().close();
     Files.writeString(PrivateFiles.createFile(pidFile), Long.toString(process.pid()));
