@@ -10,9 +10,13 @@
 **Fix.** From format level 3 on, the metadata keeps the steps of the time of day, and T means its first occurrence. While the time is provisional, T is also moved back by
 the distance to the latest clock that no majority contradicts. The cost: after a backward step, a time that occurred twice returns the records since its first occurrence.
 
-Each such restart had also added its error to the age of all records, so that retention deleted them early. Retention now uses the same conversion. Until the correction,
+Each such restart had also added its error to the age of all records, so that retention deleted them early. [The correction now takes that back](bug-retention-stopped-after-backward-step.md). Until the correction,
 fast clocks are indistinguishable from an outage, and records can still expire up to an hour early.
 
-The first version kept only backward steps. A step of a year that was undone then made `--since` return everything for a year, so periods that lie wholly in the future are dropped.
+The first version kept only backward steps. A step of a year that was undone then made `--since` return everything for a year, so the second deleted periods that lie wholly in the future.
+An independent model reviewer found two more omissions:
+
+- **A second error.** Clocks that were a day behind for 12 s deleted every correct period. A query now only skips a period that starts after both T and the present.
+- **A restore into another cluster.** The steps were not in the backup. They are now part of the job's `SinkClock`, through any number of restores.
 
 **Test.** `TimeCursorTest`.

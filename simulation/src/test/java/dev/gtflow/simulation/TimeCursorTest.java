@@ -2,6 +2,7 @@ package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.List;
@@ -64,19 +65,78 @@ class TimeCursorTest {
   @Test
   void forwardStepThatWasUndoneAddsNoRecords() {
     for (Duration offset : List.of(Duration.ofDays(365), Duration.ZERO)) {
-      servers.forEach(server -> server.setClockOffset(offset));
-      simulator.runFor(Duration.ofSeconds(20));
+      stepClocks(offset);
     }
 
     assertThat(job.readLinesAfter(job.findCursor(sendNewRecord()))).containsExactly("new");
   }
 
-  /** The clocks are corrected afterwards. */
+  @Test
+  void includesLaterRecordsDuringAndAfterASecondClockError() {
+    long timeMillis = sendNewRecord();
+    restartWithFastClocks();
+
+    for (Duration offset : List.of(Duration.ofDays(-1), Duration.ZERO)) {
+      stepClocks(offset);
+      assertThat(job.readLinesAfter(job.findCursor(timeMillis))).containsExactly("new");
+    }
+  }
+
+  @Test
+  void includesLaterRecordsAfterRestoresIntoOtherClusters() {
+    long timeMillis = sendNewRecord();
+    restartWithFastClocks();
+    job.sendLines(List.of("later"));
+    simulator.runFor(Duration.ofSeconds(3));
+
+    CopyJobDriver current = job;
+    for (String hostPrefix : List.of("second-", "third-")) {
+      BackupRepository repository = new BackupRepository(new MemoryStore());
+      current.backUpJob(repository);
+      current = new CopyJobDriver(simulator, hostPrefix);
+      current.restoreJob(repository, /* isStopped= */ false);
+      assertThat(current.readLinesAfter(current.findCursor(timeMillis)))
+          .containsExactly("new", "later");
+    }
+  }
+
+  @Test
+  void recordsAfterACorrectedRestartExpireOnTime() {
+    restartWithFastClocks(Duration.ofMinutes(30));
+    job.sendLines(List.of("new"));
+
+    simulator.runFor(RETENTION.minusSeconds(10));
+    assertThat(job.readLines()).containsExactly("new");
+    simulator.runFor(Duration.ofSeconds(20));
+    assertThat(job.readLines()).isEmpty();
+  }
+
+  @Test
+  void backwardStepWithoutARestartDelaysNoExpiry() {
+    stepClocks(Duration.ofSeconds(-35));
+
+    simulator.runFor(RETENTION.minusSeconds(70));
+    assertThat(job.readLines()).containsExactly("old");
+    simulator.runFor(Duration.ofSeconds(20));
+    assertThat(job.readLines()).isEmpty();
+  }
+
   private void restartWithFastClocks() {
-    servers.forEach(server -> server.setClockOffset(RETENTION.dividedBy(2)));
+    restartWithFastClocks(RETENTION.dividedBy(2));
+  }
+
+  /** The clocks are corrected afterwards. */
+  private void restartWithFastClocks(Duration offset) {
+    // A commit whose time is not stored yet would get that of the restart.
+    simulator.runFor(Duration.ofSeconds(3));
+    servers.forEach(server -> server.setClockOffset(offset));
     job.restartServers();
     simulator.runFor(Duration.ofSeconds(5));
-    servers.forEach(server -> server.setClockOffset(Duration.ZERO));
+    stepClocks(Duration.ZERO);
+  }
+
+  private void stepClocks(Duration offset) {
+    servers.forEach(server -> server.setClockOffset(offset));
     simulator.runFor(Duration.ofSeconds(20));
   }
 

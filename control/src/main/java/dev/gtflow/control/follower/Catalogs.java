@@ -92,8 +92,10 @@ public final class Catalogs implements LogCatalog, JobCatalog, NodeCatalog {
   }
 
   @Override
-  public CompletableFuture<Void> recordTime(ClockReading reading) {
-    return client.submitChange(new Change.RecordTime(reading)).thenAccept(outcome -> {});
+  public CompletableFuture<Void> recordTime(ClockReading reading, boolean isAfterOutage) {
+    return client
+        .submitChange(new Change.RecordTime(reading, isAfterOutage))
+        .thenAccept(outcome -> {});
   }
 
   @Override

@@ -8,6 +8,8 @@ import dev.gtflow.protocol.cluster.Segment;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
 import dev.gtflow.protocol.wire.Tag;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +40,8 @@ public sealed interface Change {
 
   /** See {@code JobCatalog.recordTime}. */
   @Tag(20)
-  record RecordTime(ClockReading reading) implements Change {}
+  record RecordTime(ClockReading reading, @Since(FormatLevel.V3) boolean isAfterOutage)
+      implements Change {}
 
   /** See {@code LogCatalog.publishSegments}. */
   @Tag(3)

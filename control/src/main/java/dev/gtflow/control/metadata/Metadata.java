@@ -1,5 +1,6 @@
 package dev.gtflow.control.metadata;
 
+import dev.gtflow.protocol.cluster.ClockReading;
 import dev.gtflow.protocol.cluster.ClockSteps;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.MachineQuota;
@@ -333,10 +334,11 @@ public final class Metadata {
       return raiseFeatureLevel(raise.level());
     } else if (change instanceof Change.RecordTime time) {
       if (featureLevel >= FormatLevel.V3) {
-        clockSteps =
-            clockSteps
-                .withReading(jobs.findRecordedTime().orElse(time.reading()))
-                .withReading(time.reading());
+        ClockReading last = jobs.findRecordedTime().orElse(time.reading());
+        clockSteps = clockSteps.withReading(last).withReading(time.reading());
+        if (time.isAfterOutage()) {
+          clockSteps = clockSteps.withOutage(last, time.reading());
+        }
       }
       return jobs.recordTime(time);
     }

@@ -66,7 +66,7 @@ final class ClockAuthority {
     clock.setReading(new ClockReading(timeMillis, steadyMillis));
     clearDisagreement();
     // Also if it is not due: this time orders the histories that a restore from copies has forked.
-    recording = catalog.recordTime(clock.getReading());
+    recording = catalog.recordTime(clock.getReading(), /* isAfterOutage= */ recorded.isPresent());
     return true;
   }
 
@@ -104,7 +104,7 @@ final class ClockAuthority {
     ClockReading now = clock.getReading();
     if (recording.isDone()
         && catalog.findRecordedTime().filter(last -> isCurrent(last, now)).isEmpty()) {
-      recording = catalog.recordTime(now);
+      recording = catalog.recordTime(now, /* isAfterOutage= */ false);
     }
   }
 

@@ -46,9 +46,13 @@ public interface JobCatalog {
   /** Gives each task of the job that has an owner at least the epoch {@code minEpoch}. */
   CompletableFuture<Void> raiseEpochs(long jobId, long minEpoch);
 
-  /** Stores the reading from which the age of the jobs' records continues after a full restart. */
-  CompletableFuture<Void> recordTime(ClockReading reading);
+  /**
+   * Stores the reading from which the age of the jobs' records continues after a full restart.
+   *
+   * @param isAfterOutage whether wall clocks measured the steady time since the last stored reading
+   */
+  CompletableFuture<Void> recordTime(ClockReading reading, boolean isAfterOutage);
 
-  /** Returns the last argument of {@link #recordTime} that the local view shows. */
+  /** Returns the last reading of {@link #recordTime} that the local view shows. */
   Optional<ClockReading> findRecordedTime();
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.api.internal.plan.SinkClock;
+import dev.gtflow.protocol.cluster.ClockReading;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
 import dev.gtflow.protocol.cluster.TaskAssignment;
@@ -48,19 +49,17 @@ final class RetentionSchedule {
    * Converts a time of day to the earliest time of the job's {@link SinkClock} that it may mean.
    */
   long convertTime(long jobId, long timeMillis) {
-    long offsetMillis =
+    SinkClock clock =
         services
             .cluster()
             .findJob(jobId)
-            .map(job -> JobDefinitions.decodeDefinition(job).sinkClock().offsetMillis())
-            .orElse(0L);
-    long maxClockOffsetMillis =
-        services.clock().getOffsetMillis() + services.clock().getMaxLagMillis();
-    return services
-            .cluster()
-            .getClockSteps()
-            .toEarliestSteadyMillis(timeMillis, maxClockOffsetMillis)
-        + offsetMillis;
+            .map(job -> JobDefinitions.decodeDefinition(job).sinkClock())
+            .orElse(SinkClock.DEFAULT);
+    return SinkClocks.toEarliestJobMillis(
+        clock,
+        services.cluster().getClockSteps(),
+        timeMillis,
+        readClock(services.clock().getMaxLagMillis()));
   }
 
   /**
@@ -76,11 +75,15 @@ final class RetentionSchedule {
         .orElse(Long.MIN_VALUE);
   }
 
-  /** Clocks that were ahead at a restart have added time, which their correction takes back. */
   private long computeSteadyMillisAtAge(long ageMillis) {
-    long offsetMillis = services.clock().getOffsetMillis();
-    long timeMillis = services.clock().getSteadyMillis() + offsetMillis - ageMillis;
-    return services.cluster().getClockSteps().toEarliestSteadyMillis(timeMillis, offsetMillis);
+    return services.cluster().getClockSteps().computeSteadyMillisAtAge(ageMillis, readClock(0));
+  }
+
+  /** Returns the present reading, with {@code lagMillis} added to its time of day. */
+  private ClockReading readClock(long lagMillis) {
+    long steadyMillis = services.clock().getSteadyMillis();
+    return new ClockReading(
+        steadyMillis + services.clock().getOffsetMillis() + lagMillis, steadyMillis);
   }
 
   private void updateJobs(Trimmer trimmer) {

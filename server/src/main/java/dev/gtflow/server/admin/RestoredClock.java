@@ -33,7 +33,7 @@ final class RestoredClock {
   SinkClock createClock(JobCut cut) {
     SinkClock original = JobDefinitions.decodeDefinition(cut.job()).sinkClock();
     if (cut.clusterId() == context.getCluster().getClusterId()) {
-      return new SinkClock(original.offsetMillis(), Optional.empty(), true);
+      return new SinkClock(original.offsetMillis(), Optional.empty(), true, original.history());
     }
     ClusterClock clock = context.services().clock();
     long cutMillis =
@@ -45,8 +45,9 @@ final class RestoredClock {
                 new SinkClock(
                     original.offsetMillis() + originalCutMillis - cutMillis,
                     Optional.empty(),
-                    true))
-        .orElseGet(() -> new SinkClock(0, Optional.of(cutMillis), true));
+                    true,
+                    original.history()))
+        .orElseGet(() -> new SinkClock(0, Optional.of(cutMillis), true, List.of()));
   }
 
   /**
@@ -71,7 +72,8 @@ final class RestoredClock {
             offsetMillis ->
                 context.encodeDefinition(
                     definition.withSinkClock(
-                        new SinkClock(offsetMillis, Optional.empty(), isRetentionPaused))));
+                        new SinkClock(
+                            offsetMillis, Optional.empty(), isRetentionPaused, clock.history()))));
   }
 
   private CompletableFuture<Long> findLastWrite(JobInfo job, BooleanSupplier isActive) {

@@ -25,6 +25,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.node.NodeServices;
+import dev.gtflow.runtime.sink.SinkClocks;
 import dev.gtflow.runtime.spec.JobDefinitions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -198,7 +199,8 @@ final class JobCutter {
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     Bytes cutDefinition =
         JobDefinitions.encodeDefinition(
-            definition.withSinkClock(definition.sinkClock().withCutMillis(time.steadyMillis())),
+            definition.withSinkClock(
+                SinkClocks.cutClock(definition.sinkClock(), cluster.getClockSteps(), time)),
             cluster.getFeatureLevel());
     return new JobCut(
         cluster.getClusterId(),

@@ -1,5 +1,6 @@
 package dev.gtflow.api.internal.plan;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -10,19 +11,24 @@ import java.util.Optional;
  * @param cutMillis the steady time of the cut: in a backup, and in a job whose restore has yet to
  *     estimate {@code offsetMillis}
  * @param isRetentionPaused whether no record expires, because the restored job has not run yet
+ * @param history the start of each period between the clock steps before a cut, and then that cut
  */
-public record SinkClock(long offsetMillis, Optional<Long> cutMillis, boolean isRetentionPaused) {
-  public static final SinkClock DEFAULT = new SinkClock(0, Optional.empty(), false);
+public record SinkClock(
+    long offsetMillis, Optional<Long> cutMillis, boolean isRetentionPaused, List<Reading> history) {
+  public static final SinkClock DEFAULT = new SinkClock(0, Optional.empty(), false, List.of());
+
+  /** The time of day and the job's time at one instant. */
+  public record Reading(long timeMillis, long jobMillis) {}
 
   public boolean isOffsetKnown() {
     return cutMillis.isEmpty();
   }
 
-  public SinkClock withCutMillis(long steadyMillis) {
-    return new SinkClock(offsetMillis, Optional.of(steadyMillis), isRetentionPaused);
+  public SinkClock withCut(long steadyMillis, List<Reading> cutHistory) {
+    return new SinkClock(offsetMillis, Optional.of(steadyMillis), isRetentionPaused, cutHistory);
   }
 
   public SinkClock withRetentionPaused(boolean isPaused) {
-    return new SinkClock(offsetMillis, cutMillis, isPaused);
+    return new SinkClock(offsetMillis, cutMillis, isPaused, history);
   }
 }
