@@ -276,6 +276,10 @@ public final class OperatorChain {
                     "Undo that change, or pass --allow-regrouping: the state then stays where it is, and the new keys or windows start empty");
               });
     }
+    if (changedKey.isPresent()) {
+      windowDefinitions.recordRegrouping();
+    }
+    windowDefinitions.markObsoleteResults(invocation);
   }
 
   /** Throws a {@link StageFailure} if an event that an upgrade moves here has a final time. */

@@ -22,6 +22,7 @@ final class SharedEntryMigration {
   private final SharedColumn eventTimeEntries;
   private final SharedColumn samples;
   private final SharedColumn windowDefinitions;
+  private final SharedColumn regroupings;
   private final KeyedStore target;
   private final MigrationRules rules;
   private final Map<String, StagePair> pairsByOldName = new HashMap<>();
@@ -31,6 +32,8 @@ final class SharedEntryMigration {
     samples = source.getInternalColumns().createSharedEntries(KeySamples.COLUMN_NAME);
     windowDefinitions =
         source.getInternalColumns().createSharedEntries(WindowDefinitions.COLUMN_NAME);
+    regroupings =
+        source.getInternalColumns().createSharedEntries(WindowDefinitions.REGROUPINGS_COLUMN_NAME);
     this.target = target;
     this.rules = rules;
   }
@@ -64,6 +67,14 @@ final class SharedEntryMigration {
         .copyEntries()
         .forEach(
             (name, schemaHash) -> convertSample(KeySamples.Sample.decodeName(name), schemaHash));
+    regroupings
+        .copyEntries()
+        .forEach(
+            (name, endMillis) ->
+                target
+                    .getInternalColumns()
+                    .getSharedEntries(WindowDefinitions.REGROUPINGS_COLUMN_NAME)
+                    .setEntry(name, endMillis));
     windowDefinitions
         .copyEntries()
         .forEach(

@@ -20,11 +20,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowDefinitions {
   static final String COLUMN_NAME = "#window-definitions";
+  static final String REGROUPINGS_COLUMN_NAME = "#window-regroupings";
 
   private final KeyedStore store;
 
   /** By stage name, the result of {@link #computeFingerprint}. */
   private final SharedColumn entries;
+
+  /** For each allowed change of keys, the latest end of the windows that were open. */
+  private final SharedColumn regroupings;
 
   private final Map<Text, EventWindowOperator<?, ?, ?, ?>> operatorsByStage = new LinkedHashMap<>();
   private boolean isStored;
@@ -32,6 +36,7 @@ final class WindowDefinitions {
   WindowDefinitions(KeyedStore store, Map<String, Object> allOperatorsByStage) {
     this.store = store;
     entries = store.getInternalColumns().createSharedEntries(COLUMN_NAME);
+    regroupings = store.getInternalColumns().createSharedEntries(REGROUPINGS_COLUMN_NAME);
     allOperatorsByStage.forEach(
         (stageName, operator) -> {
           if (operator instanceof EventWindowOperator<?, ?, ?, ?> windowOperator) {
@@ -54,6 +59,36 @@ final class WindowDefinitions {
       operatorsByStage.forEach(
           (stageName, operator) ->
               entries.setEntry(stageName, computeFingerprint(operator.getWindows())));
+    }
+  }
+
+  /** Records that the keys of the open windows may no longer be those of their records. */
+  void recordRegrouping() {
+    if (operatorsByStage.isEmpty()) {
+      return;
+    }
+    long endMillis = Long.MIN_VALUE;
+    for (KeyScan scan = new KeyScan(store); scan.trySelectNextKey(); ) {
+      for (EventWindowOperator<?, ?, ?, ?> operator : operatorsByStage.values()) {
+        for (Window window : operator.listOpenWindows()) {
+          endMillis = Math.max(endMillis, window.endMillis());
+        }
+      }
+    }
+    // The value is also the name, so that an import keeps that of every predecessor.
+    regroupings.setEntry(Text.of(Long.toString(endMillis)), endMillis);
+  }
+
+  /** Lets later stages accept the results of the windows that a regrouping has affected. */
+  void markObsoleteResults(Invocation invocation) {
+    long endMillis = regroupings.copyEntries().values().stream().reduce(Long.MIN_VALUE, Math::max);
+    for (EventWindowOperator<?, ?, ?, ?> operator : operatorsByStage.values()) {
+      operator.setResultListener(
+          window -> {
+            if (window.startMillis() < endMillis) {
+              invocation.markKeyObsolete();
+            }
+          });
     }
   }
 
@@ -83,7 +118,7 @@ final class WindowDefinitions {
                 || windows.getStartMillis(window.startMillis()) != window.startMillis()
                 || windows.getEndMillis(window.startMillis()) != window.endMillis();
     for (KeyScan scan = new KeyScan(store); scan.trySelectNextKey(); ) {
-      Optional<Window> changed = operator.findOpenWindow(isChanged);
+      Optional<Window> changed = operator.listOpenWindows().stream().filter(isChanged).findFirst();
       if (changed.isPresent()) {
         scan.close();
         return Optional.of(

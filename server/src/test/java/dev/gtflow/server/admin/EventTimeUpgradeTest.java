@@ -108,6 +108,29 @@ class EventTimeUpgradeTest {
         .isEqualTo(500L * CUSTOMER_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterStagesAcceptTheResultsOfRegroupedWindows(boolean isFused) {
+    cluster.awaitResult(
+        cluster.admin.deployJob(
+            AdminCluster.JOB,
+            AdminCluster.JAR,
+            new DeployOptions(
+                Map.of("sortsInvoices", "true", "hasAudit", "true"),
+                Optional.of(3),
+                Map.of(),
+                isFused,
+                Map.of())));
+    sendCharges("c%d ", 100);
+
+    upgradeJob(createOptions(Map.of("stripsKeys", "true")).withRegrouping());
+    upgradeJob(createOptions(Map.of("hasAudit", "false")).withDataLoss());
+    cluster.awaitResult(cluster.admin.repartitionJob(AdminCluster.JOB, Optional.of(2), Map.of()));
+
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(listInvoices("c%d ", 100));
+  }
+
   @Test
   @KnownIssue(
       title = "A key selector that changes only a few keys can pass unnoticed",

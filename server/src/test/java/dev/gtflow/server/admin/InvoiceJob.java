@@ -100,7 +100,13 @@ final class InvoiceJob implements Job {
                 },
                 Codecs.ofRecord(Invoice.class),
                 (customer, window, sum) -> new Invoice(customer, sum)));
-    invoices.writeTo("invoices", Guarantee.orderedBy(CUSTOMER).exactlyOnce());
+    (parameters.getBoolean("sortsInvoices", false)
+            ? invoices
+                .keyBy(
+                    CUSTOMER, invoice -> stripsKeys ? invoice.customer.strip() : invoice.customer)
+                .sortByTime("sort-invoices")
+            : invoices)
+        .writeTo("invoices", Guarantee.orderedBy(CUSTOMER).exactlyOnce());
     if (parameters.getBoolean("hasAudit", false)) {
       invoices.writeTo("audit", Guarantee.orderedBy(CUSTOMER).exactlyOnce());
     }

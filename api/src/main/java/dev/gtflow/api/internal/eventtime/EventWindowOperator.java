@@ -14,8 +14,7 @@ import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.state.MapState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /** Folds each event into its windows on arrival, so it stores accumulators and no events. */
 public final class EventWindowOperator<K, T, A, R>
@@ -34,6 +33,7 @@ public final class EventWindowOperator<K, T, A, R>
 
   private long cacheStartMillis;
   private long cacheEndMillis;
+  private Consumer<Window> resultListener = window -> {};
 
   public EventWindowOperator(
       KeyedContext<K> stage,
@@ -75,6 +75,7 @@ public final class EventWindowOperator<K, T, A, R>
       Window window = new Window(entry.value(), entry.timeMillis(), Window.Trigger.COMPLETE);
       A accumulator = requireNonNull(accumulators.get(window));
       accumulators.remove(window);
+      resultListener.accept(window);
       emitResult(
           stage,
           aggregate,
@@ -95,15 +96,20 @@ public final class EventWindowOperator<K, T, A, R>
     edit.run();
   }
 
+  /** {@code listener} runs before the result of each window, with its key active. */
+  public void setResultListener(Consumer<Window> listener) {
+    resultListener = listener;
+  }
+
   public EventWindows getWindows() {
     return windows;
   }
 
-  /** Returns an open window of the selected key that matches {@code predicate}. It only reads. */
-  public Optional<Window> findOpenWindow(Predicate<Window> predicate) {
+  /** Returns the open windows of the selected key. It only reads. */
+  public List<Window> listOpenWindows() {
     List<Window> stored = new ArrayList<>();
     accumulators.forEach((window, accumulator) -> stored.add(window));
-    return stored.stream().filter(predicate).findFirst();
+    return stored;
   }
 
   static <K, A, R> void emitResult(
