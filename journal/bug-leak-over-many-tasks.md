@@ -15,7 +15,7 @@ returned, since rebalancing moves only running tasks. With half, it resumed by i
 the three cores, their tasks were suspended until the node returned.
 
 A node halts if even the reserve is consumed. That check first trusted one collection, and ended nodes in three of seven runs of the tester's case, of which three more were cut short. The probable cause is that the serial
-collector leaves dead objects, such as the reserve, in three of four full collections, so the check now collects up to four times. Two shortened runs then had 15 recoveries and no exit.
+collector leaves dead objects, such as the reserve, in three of four full collections, so the check now collects up to four times. Three full runs of both cases then had no exit. `HeapRecoveryTest` shows that behaviour of the collector.
 
 **Cost.** A reserve of a 32nd of a small heap, or 16 MiB to a 256th of a large one. A recovery pauses the node's tasks for one full collection, and one more for each job that it stops.
 Each step of 64 records, and each array of 4 KiB or more in job code, reads the soft reference.

@@ -122,7 +122,7 @@ public final class HeapRecovery {
     jobs.restartJobs(largestJobId, Math.max(0, largestBytes));
   }
 
-  private static long measureLiveBytes() {
+  static long measureLiveBytes() {
     int collectionCount = 0;
     long usedBytes;
     do {
@@ -132,11 +132,11 @@ public final class HeapRecovery {
     return usedBytes;
   }
 
-  private static boolean isReserveConsumed(long usedBytes) {
+  static boolean isReserveConsumed(long usedBytes) {
     return MAX_HEAP_BYTES - usedBytes < HeapReserve.RESERVE_BYTES / 8;
   }
 
-  private static long getUsedBytes() {
+  static long getUsedBytes() {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 

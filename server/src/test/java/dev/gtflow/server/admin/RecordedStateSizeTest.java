@@ -10,8 +10,8 @@ import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.operator.Output;
 import dev.gtflow.protocol.admin.ChangeJob;
-import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.NodeProfile;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.TaskSettings;
 import java.time.Duration;
 import java.util.List;
@@ -25,20 +25,9 @@ class RecordedStateSizeTest {
   private static final String JOB = AdminCluster.JOB;
   private static final Duration SETTLE_TIME = Duration.ofSeconds(15);
 
-  private final AdminCluster cluster =
-      new AdminCluster(
-          1, false, TaskSettings.DEFAULT, simulator -> RecordedStateSizeTest::defineJob);
-
-  RecordedStateSizeTest() {
-    List.of("a", "b", "c")
-        .forEach(nodeId -> cluster.restartNode(nodeId, new NodeProfile("", 1, 10 << 20)));
-    cluster.simulator.runFor(SETTLE_TIME);
-    cluster.awaitResult(cluster.deployJob(Map.of()));
-  }
-
   @Test
   void retiredTasksDoNotBlockAFailover() {
-    storeKeys(200);
+    AdminCluster cluster = createCluster(FormatLevel.CURRENT, 200);
     for (int partitionCount : new int[] {6, 9, 12}) {
       cluster.awaitResult(cluster.admin.repartitionJob(JOB, Optional.of(partitionCount), Map.of()));
       cluster.simulator.runFor(SETTLE_TIME);
@@ -51,29 +40,58 @@ class RecordedStateSizeTest {
   }
 
   @Test
-  void stoppedJobReservesNoMemoryAndMustFitOnlyIfItCannotSpill() {
-    storeKeys(450);
-    cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.STOP));
-    assertThat(cluster.getStatus().tolerance().present()).isEqualTo(1);
-
-    cluster.restartNode("a", new NodeProfile("", 1, 3 << 20));
-    cluster.simulator.runFor(SETTLE_TIME);
-    cluster.getProcess("c").kill();
-    assertThat(cluster.readTotals("sums")).hasSize(450);
-    ClusterView view = cluster.getNode("a").getControl().getClusterView();
-    assertThatThrownBy(() -> TaskLimit.checkResumedState(view, view.findJob(JOB).orElseThrow()))
+  void stoppedJobThatCannotSpillResumesOnlyIfItFits() {
+    AdminCluster cluster = createUndersizedCluster(FormatLevel.V2);
+    assertThatThrownBy(
+            () -> cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.RESUME)))
         .hasMessageContaining("resuming the job would bring the keyed state");
 
+    NodeProfile profile =
+        new NodeProfile("", 1, NodeProfile.DEFAULT.stateLimitBytes(), FormatLevel.V2);
+    List.of("a", "c").forEach(nodeId -> cluster.restartNode(nodeId, profile));
+    cluster.simulator.runFor(Duration.ofMinutes(2));
+    assertJobResumes(cluster);
+  }
+
+  @Test
+  void stoppedJobThatCanSpillResumesWithoutFitting() {
+    assertJobResumes(createUndersizedCluster(FormatLevel.V3));
+  }
+
+  private static void assertJobResumes(AdminCluster cluster) {
     cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.RESUME));
     cluster.awaitResult(cluster.sendLines("last"));
     assertThat(cluster.flushAndReadTotals()).hasSize(451);
   }
 
-  private void storeKeys(int keyCount) {
+  /** Stops the job, which then reserves no memory, and leaves too little memory for its state. */
+  private static AdminCluster createUndersizedCluster(int formatLevel) {
+    AdminCluster cluster = createCluster(formatLevel, 450);
+    cluster.awaitResult(cluster.admin.changeJob(JOB, ChangeJob.Action.STOP));
+    assertThat(cluster.getStatus().tolerance().present()).isEqualTo(1);
+
+    cluster.restartNode("a", new NodeProfile("", 1, 3 << 20, formatLevel));
+    cluster.simulator.runFor(SETTLE_TIME);
+    cluster.getProcess("c").kill();
+    assertThat(cluster.readTotals("sums")).hasSize(450);
+    return cluster;
+  }
+
+  private static AdminCluster createCluster(int formatLevel, int keyCount) {
+    AdminCluster cluster =
+        new AdminCluster(
+            1,
+            false,
+            TaskSettings.DEFAULT,
+            simulator -> RecordedStateSizeTest::defineJob,
+            new NodeProfile("", 1, 10 << 20, formatLevel));
+    cluster.simulator.runFor(SETTLE_TIME);
+    cluster.awaitResult(cluster.deployJob(Map.of()));
     cluster.awaitResult(
         cluster.sendLines(
             IntStream.range(0, keyCount).mapToObj(index -> "k" + index).toArray(String[]::new)));
     cluster.simulator.runFor(SETTLE_TIME);
+    return cluster;
   }
 
   private static void defineJob(Pipeline pipeline, JobParameters parameters) {
