@@ -6,6 +6,7 @@
 
 **Cause.** The cost of a move was estimated from the resident state at 100 MiB/s. A restore that spills took about 90 s with 92 MiB resident.
 
-**Fix.** For a node at its state limit, the estimate is 100 times as high. Such a node therefore keeps its tasks for longer when it is really slow.
+**Fix.** Load reports carry each task's count of spilled keys (format level 3), and the estimate adds [their restore time](bug-status-ignores-spilled-keys.md). Such a node therefore keeps its tasks for longer when it is really slow.
+The first fix multiplied the estimate by 100 for every node near its state limit, which also delayed the evacuation of nodes that had spilled nothing. That factor remains only while the leader has no report of a task, as after an election during its restore.
 
-**Test.** `LoadTest.nodeThatSpillsMustBeSlowForLongerBeforeItsTasksMove`.
+**Test.** `LoadTest.nodeThatSpillsMustBeSlowForLongerBeforeItsTasksMove`, and `taskSpillsOnAFullNodeForADrainButNotForASlowOwner` for a full node without spilled keys.

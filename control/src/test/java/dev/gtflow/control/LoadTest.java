@@ -150,7 +150,7 @@ class LoadTest {
   }
 
   private static TaskLoad createCommitLoad(TaskAssignment owner, long commitMillis) {
-    return new TaskLoad(owner.task(), owner.epoch(), 300, MEBIBYTE, commitMillis, 100, 0);
+    return new TaskLoad(owner.task(), owner.epoch(), 300, MEBIBYTE, commitMillis, 100, 0, 0);
   }
 
   @Test
@@ -210,6 +210,7 @@ class LoadTest {
                 50_000,
                 owner.nodeId().equals(survivor.id) ? 2000 : 10,
                 100,
+                0,
                 0));
     cluster.listFollowers().forEach(node -> node.getProcess().pause());
     cluster.simulator.runFor(Duration.ofMillis(2500));
@@ -283,12 +284,16 @@ class LoadTest {
 
   @Test
   void nodeThatSpillsMustBeSlowForLongerBeforeItsTasksMove() {
-    assertThat(slowDownFullNode(92 * MEBIBYTE).getLeader().getView().getSlowNodes()).isEmpty();
+    TestCluster full = slowDownFullNode(600_000);
+    assertThat(full.getLeader().getView().getSlowNodes()).isEmpty();
+
+    full.simulator.runFor(Duration.ofSeconds(60));
+    assertThat(full.getLeader().getView().getSlowNodes()).hasSize(1);
   }
 
   @Test
   void taskSpillsOnAFullNodeForADrainButNotForASlowOwner() {
-    TestCluster full = slowDownFullNode(80 * MEBIBYTE);
+    TestCluster full = slowDownFullNode(0);
     TestNode slow = full.listFollowers().get(0);
     assertThat(slow.getView().getSlowNodes()).containsKey(slow.id);
     assertThat(full.listTaskCounts()).containsOnly(1);
@@ -330,7 +335,7 @@ class LoadTest {
     assertThat(mixed.listEpochs(mixedJob)).isEqualTo(epochs);
   }
 
-  private static TestCluster slowDownFullNode(long stateBytes) {
+  private static TestCluster slowDownFullNode(long spilledKeyCount) {
     TestCluster full = new TestCluster(1, 3, 0);
     full.nodes.forEach(node -> node.profile = new NodeProfile("", 1, 100 * MEBIBYTE));
     full.nodes.forEach(TestNode::startProcess);
@@ -339,7 +344,16 @@ class LoadTest {
     TestNode slow = full.listFollowers().get(0);
     reportLoads(
         full,
-        owner -> createLoad(owner, owner.nodeId().equals(slow.id) ? 2000 : 300, 100, stateBytes));
+        owner ->
+            new TaskLoad(
+                owner.task(),
+                owner.epoch(),
+                owner.nodeId().equals(slow.id) ? 2000 : 300,
+                50_000,
+                10,
+                100,
+                92 * MEBIBYTE,
+                spilledKeyCount));
     full.simulator.getNetwork().slowDownInterface(slow.address, 50_000, Duration.ZERO);
     full.simulator.runFor(Duration.ofSeconds(30));
     return full;
@@ -348,7 +362,7 @@ class LoadTest {
   private static TaskLoad createLoad(
       TaskAssignment owner, long lagMillis, int busyPermille, long stateBytes) {
     return new TaskLoad(
-        owner.task(), owner.epoch(), lagMillis, 50_000, 10, busyPermille, stateBytes);
+        owner.task(), owner.epoch(), lagMillis, 50_000, 10, busyPermille, stateBytes, 0);
   }
 
   private static void reportLoads(TestCluster target, Function<TaskAssignment, TaskLoad> loads) {

@@ -143,7 +143,8 @@ public final class Node {
                     findProblem(),
                     storage.getDiskUsage(),
                     control.listNodesUnreachableFromClients(),
-                    taskHost.getStateMemory().getSpilledBytes()));
+                    taskHost.getStateMemory().getSpilledBytes(),
+                    taskHost.getStateMemory().getSpilledKeyCount()));
     statusService =
         new StatusService(services, control, storage, statuses, identity::listKnownServers);
     adminContext = new AdminContext(services, control, artifacts, builder, statuses);

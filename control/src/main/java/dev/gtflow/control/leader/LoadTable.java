@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -184,6 +185,11 @@ final class LoadTable {
         && report != null
         && entry.nodeId().equals(owner.nodeId())
         && report.tasks().stream().noneMatch(load -> load.task().equals(owner.task()));
+  }
+
+  /** Returns the task's last load, also that of an earlier owner, if this leader has got one. */
+  Optional<TaskLoad> findLoad(TaskId task) {
+    return Optional.ofNullable(tasks.get(task)).map(TaskEntry::load);
   }
 
   int getBusyPermille(TaskId task) {

@@ -10,6 +10,8 @@ import dev.gtflow.control.metadata.Metadata;
 import dev.gtflow.control.metadata.Replica;
 import dev.gtflow.control.metadata.StateLimits;
 import dev.gtflow.protocol.cluster.NodeInfo;
+import dev.gtflow.protocol.cluster.TaskAssignment;
+import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.wire.FormatLevel;
@@ -139,20 +141,27 @@ final class SlowNodeTracker {
   }
 
   private long estimateRestoreNanos(String nodeId) {
-    long stateBytes =
+    List<TaskId> tasks =
         replica.getMetadata().getJobTable().getAssignments().stream()
             .filter(owner -> owner.nodeId().equals(nodeId))
-            .mapToLong(owner -> replica.getResidentStateBytes(owner.task()))
-            .sum();
-    // Spilling keeps a node at 15/16 of its limit, and recorded sizes are approximate.
-    boolean mayHaveSpilled =
-        replica.getFeatureLevel() >= FormatLevel.V3
+            .map(TaskAssignment::task)
+            .filter(task -> replica.getResidentStateBytes(task) > 0)
+            .toList();
+    long stateBytes = tasks.stream().mapToLong(replica::getResidentStateBytes).sum();
+    List<TaskLoad> knownLoads =
+        tasks.stream().flatMap(task -> loads.findLoad(task).stream()).toList();
+    // A new leader has no load of a restoring task. Spilling keeps a node at 15/16 of its limit.
+    boolean mayHaveUnreportedSpills =
+        knownLoads.size() < tasks.size()
+            && replica.getFeatureLevel() >= FormatLevel.V3
             && replica
                 .findNode(nodeId)
                 .filter(node -> stateBytes > node.profile().stateLimitBytes() / 8 * 7)
                 .isPresent();
     return StateLimits.estimateRestoreNanos(stateBytes)
-        * (mayHaveSpilled ? SPILLED_RESTORE_FACTOR : 1);
+            * (mayHaveUnreportedSpills ? SPILLED_RESTORE_FACTOR : 1)
+        + StateLimits.estimateSpilledRestoreNanos(
+            knownLoads.stream().mapToLong(TaskLoad::spilledKeyCount).sum());
   }
 
   private Optional<String> findCause(LeaderInput.Load report, List<TaskLoad> lateTasks) {

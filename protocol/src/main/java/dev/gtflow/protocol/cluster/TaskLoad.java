@@ -1,5 +1,8 @@
 package dev.gtflow.protocol.cluster;
 
+import dev.gtflow.protocol.wire.FormatLevel;
+import dev.gtflow.protocol.wire.Since;
+
 /**
  * One sample of a running task, from which the controller judges its node.
  *
@@ -15,7 +18,8 @@ public record TaskLoad(
     long inputBytesPerSecond,
     long commitMillis,
     int busyPermille,
-    long stateBytes) {
+    long stateBytes,
+    @Since(FormatLevel.V3) long spilledKeyCount) {
   public boolean isActive() {
     return commitMillis > 0 || inputBytesPerSecond > 0;
   }

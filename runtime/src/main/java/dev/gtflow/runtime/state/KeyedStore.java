@@ -495,6 +495,10 @@ public final class KeyedStore implements CheckpointParticipant {
     changes.addBytes(byteCount);
   }
 
+  public long getSpilledKeyCount() {
+    return keySpiller.index.getEntryCount();
+  }
+
   /** Returns a large list's or map's slice, which must outpace the changes to bound the log. */
   int getSnapshotSliceBytes() {
     if (keySpiller.isWritingKey) {

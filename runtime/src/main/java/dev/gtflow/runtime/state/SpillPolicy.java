@@ -23,6 +23,7 @@ public final class SpillPolicy {
 
   private long sweptBytes;
   private long reportedFileBytes;
+  private long reportedKeyCount;
   private Runnable requestListener = () -> {};
   private volatile boolean mayHaveCells;
   private volatile boolean areKeysRequested;
@@ -78,8 +79,7 @@ public final class SpillPolicy {
 
   void close() {
     memory.spillPolicies.remove(this);
-    memory.addSpilledBytes(-reportedFileBytes);
-    reportedFileBytes = 0;
+    reportSpilledState(0, 0);
   }
 
   /** Follows each written, restored or imported section. */
@@ -113,8 +113,14 @@ public final class SpillPolicy {
     }
     mayHaveCells =
         store.getUsedBytes() > 0 && store.spiller.mayHaveCells() && !store.keySpiller.hasKeys();
-    memory.addSpilledBytes(store.spillFile.getSize() - reportedFileBytes);
-    reportedFileBytes = store.spillFile.getSize();
+    reportSpilledState(store.spillFile.getSize(), store.getSpilledKeyCount());
+  }
+
+  private void reportSpilledState(long fileBytes, long keyCount) {
+    memory.addSpilledBytes(fileBytes - reportedFileBytes);
+    memory.addSpilledKeys(keyCount - reportedKeyCount);
+    reportedFileBytes = fileBytes;
+    reportedKeyCount = keyCount;
   }
 
   /** An idle task writes no section, so it spills only on request. */

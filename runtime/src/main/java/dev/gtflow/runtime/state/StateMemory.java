@@ -26,6 +26,7 @@ public final class StateMemory {
   private final AtomicLong usedBytes;
   private final AtomicLong uncommittedBytes;
   private final AtomicLong spilledBytes;
+  private final AtomicLong spilledKeyCount;
   private final AtomicLong largeValueBytes;
   private final Map<String, Long> bytesByJob;
   private final String jobName;
@@ -35,6 +36,7 @@ public final class StateMemory {
     usedBytes = new AtomicLong();
     uncommittedBytes = new AtomicLong();
     spilledBytes = new AtomicLong();
+    spilledKeyCount = new AtomicLong();
     largeValueBytes = new AtomicLong();
     spillPolicies = new CopyOnWriteArraySet<>();
     bytesByJob = new ConcurrentSkipListMap<>();
@@ -46,6 +48,7 @@ public final class StateMemory {
     usedBytes = shared.usedBytes;
     uncommittedBytes = shared.uncommittedBytes;
     spilledBytes = shared.spilledBytes;
+    spilledKeyCount = shared.spilledKeyCount;
     largeValueBytes = shared.largeValueBytes;
     spillPolicies = shared.spillPolicies;
     bytesByJob = shared.bytesByJob;
@@ -101,6 +104,10 @@ public final class StateMemory {
     return spilledBytes.get();
   }
 
+  public long getSpilledKeyCount() {
+    return spilledKeyCount.get();
+  }
+
   /** State and the copies of each store's largest value may take 7/4 of the limit together. */
   boolean tryAddLargeValueBytes(long byteCount) {
     long copyBytes = COPIES_PER_LARGE_VALUE * largeValueBytes.addAndGet(byteCount);
@@ -117,6 +124,10 @@ public final class StateMemory {
 
   void addSpilledBytes(long byteCount) {
     spilledBytes.addAndGet(byteCount);
+  }
+
+  void addSpilledKeys(long keyCount) {
+    spilledKeyCount.addAndGet(keyCount);
   }
 
   private boolean exceedsShare(long maxBytes) {

@@ -509,6 +509,7 @@ public final class Task implements TaskContext, ChannelContext {
           .recordWork(
               loop.nowNanos() - startNanos,
               chain == null ? 0 : chain.getStore().getUsedBytes(),
+              chain == null ? 0 : chain.getStore().getSpilledKeyCount(),
               scheduler.getTiming());
     }
     monitor.publish(

@@ -62,11 +62,25 @@ final class StateCapacity {
     }
   }
 
-  /** Returns the tolerated count, up to {@code maxCount}, if the fullest machines fail. */
+  /**
+   * Returns the tolerated count, up to {@code maxCount}, if the machines with the most resident
+   * state, or those with the most spilled keys, fail.
+   */
   int countToleratedFailures(int maxCount) {
+    Map<String, Long> spilledKeysByMachine = new HashMap<>();
+    for (NodeInfo node : cluster.getNodes()) {
+      spilledKeysByMachine.merge(node.machine(), getSpilledKeyCount(node), Long::sum);
+    }
+    int count = countToleratedFailures(maxCount, bytesByMachine);
+    return spilledKeysByMachine.values().stream().allMatch(keyCount -> keyCount == 0)
+        ? count
+        : countToleratedFailures(count, spilledKeysByMachine);
+  }
+
+  private int countToleratedFailures(int maxCount, Map<String, Long> sizesByMachine) {
     List<String> machines =
         bytesByMachine.keySet().stream()
-            .sorted(Comparator.comparingLong(machine -> -bytesByMachine.getOrDefault(machine, 0L)))
+            .sorted(Comparator.comparingLong(machine -> -sizesByMachine.getOrDefault(machine, 0L)))
             .toList();
     int count = maxCount;
     while (count > 0
@@ -97,6 +111,7 @@ final class StateCapacity {
                 node -> node.state() == NodeState.UP && !failedMachines.contains(node.machine()))
             .toList();
     Map<String, Long> restoredBytes = new HashMap<>();
+    Map<String, Long> restoreNanos = new HashMap<>();
     ToLongFunction<NodeInfo> usedBytes =
         node ->
             bytesByNodeId.getOrDefault(node.id(), 0L) + restoredBytes.getOrDefault(node.id(), 0L);
@@ -109,14 +124,34 @@ final class StateCapacity {
                         StateLimits.canHold(node, usedBytes.applyAsLong(node), task.stateBytes()))
                 .min(Comparator.comparingLong(usedBytes));
         if (target.isEmpty()
-            || StateLimits.estimateRestoreNanos(
-                    restoredBytes.merge(target.get().id(), task.stateBytes(), Long::sum))
+            || restoreNanos.merge(target.get().id(), estimateRestoreNanos(task), Long::sum)
                 > MAX_RESTORE_NANOS) {
           return false;
         }
+        restoredBytes.merge(target.get().id(), task.stateBytes(), Long::sum);
       }
     }
     return canSpill(failedMachines, survivors);
+  }
+
+  /** Divides the owner's spilled keys among its tasks in proportion to their resident state. */
+  private long estimateRestoreNanos(TaskSize task) {
+    long spilledKeyCount =
+        task.owner()
+            .map(
+                owner ->
+                    Math.round(
+                        (double) getSpilledKeyCount(owner)
+                            * task.stateBytes()
+                            / bytesByNodeId.getOrDefault(owner.id(), task.stateBytes())))
+            .orElse(0L);
+    return StateLimits.estimateRestoreNanos(task.stateBytes())
+        + StateLimits.estimateSpilledRestoreNanos(spilledKeyCount);
+  }
+
+  private long getSpilledKeyCount(NodeInfo node) {
+    StatusCollector.NodeReport report = reports.get(node.id());
+    return report == null ? 0 : report.spilledKeyCount();
   }
 
   /** Placement knows nothing of disks, so every survivor needs room for an equal share. */

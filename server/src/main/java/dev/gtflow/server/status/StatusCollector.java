@@ -64,7 +64,8 @@ public final class StatusCollector {
       Optional<String> problem,
       DiskUsage disk,
       List<String> unreachableNodeIds,
-      @Since(FormatLevel.V3) long spilledStateBytes) {}
+      @Since(FormatLevel.V3) long spilledStateBytes,
+      @Since(FormatLevel.V3) long spilledKeyCount) {}
 
   private final ClusterView cluster;
   private final Messenger messenger;

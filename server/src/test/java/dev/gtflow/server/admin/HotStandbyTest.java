@@ -42,7 +42,9 @@ class HotStandbyTest {
           () ->
               control.getClusterView().getLocalAssignments().stream()
                   .filter(owner -> owner.task().groupId() <= 1)
-                  .map(owner -> new TaskLoad(owner.task(), owner.epoch(), 0, 0, 0, 0, 1500L << 20))
+                  .map(
+                      owner ->
+                          new TaskLoad(owner.task(), owner.epoch(), 0, 0, 0, 0, 1500L << 20, 0))
                   .toList());
     }
     cluster.awaitResult(cluster.deployJob(Map.of()));

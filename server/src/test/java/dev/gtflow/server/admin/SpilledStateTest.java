@@ -2,6 +2,8 @@ package dev.gtflow.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.runtime.spec.TaskSettings;
@@ -80,6 +82,38 @@ class SpilledStateTest {
     cluster.simulator.runFor(Duration.ofSeconds(5));
 
     assertThat(cluster.getStatus().tolerance().present()).isZero();
+  }
+
+  @Test
+  void statusCountsTheRestoreTimeOfSpilledKeys() {
+    AdminCluster large =
+        new AdminCluster(
+            1, /* hasHotStandbys= */ false, TaskSettings.DEFAULT.limitToHeap(16 << 20));
+    large.awaitResult(
+        large.admin.deployJob(
+            AdminCluster.JOB,
+            AdminCluster.JAR,
+            new DeployOptions(Map.of(), Optional.of(1), Map.of(), true, Map.of())));
+    storeKeys(large, 0, 150_000);
+    assertThat(large.getStatus().tolerance().present()).isOne();
+
+    storeKeys(large, 150_000, 300_000);
+    assertThat(large.getStatus().tolerance().present()).isZero();
+    assertThat(large.getStatus().warnings())
+        .anyMatch(warning -> warning.contains("could not hold or restore"));
+
+    large.awaitResult(large.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.STOP));
+    assertThat(large.getStatus().tolerance().present()).isOne();
+  }
+
+  private static void storeKeys(AdminCluster target, int startIndex, int endIndex) {
+    target.awaitResult(
+        target.sendLines(
+            IntStream.range(startIndex, endIndex)
+                .mapToObj(index -> "k" + index + ",1")
+                .toArray(String[]::new)));
+    target.awaitResult(target.admin.flushJob(AdminCluster.JOB, AdminCluster.TIMEOUT));
+    target.simulator.runFor(Duration.ofSeconds(15));
   }
 
   private void setDiskCapacity(long capacityBytes) {
