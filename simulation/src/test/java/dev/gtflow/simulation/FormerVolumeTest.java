@@ -7,6 +7,7 @@ import dev.gtflow.protocol.identity.SupersededException;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,14 +142,37 @@ class FormerVolumeTest {
 
   @Test
   void aMajorityOnFormerVolumesWaitsInsteadOfReplacingTheLaterHistory() {
+    checkFormerMajorityWaits(Duration.ZERO, Duration.ZERO);
+  }
+
+  @Test
+  void aMajorityOnFormerVolumesWaitsAlthoughItsClocksWereAhead() {
+    checkFormerMajorityWaits(Duration.ofMinutes(30), Duration.ZERO);
+  }
+
+  @Test
+  @KnownIssue(
+      title = "Wrong clocks can let former volumes undo a restore",
+      failurePattern = "of a history that a majority has abandoned")
+  void aMajorityOnFormerVolumesWaitsAfterTheTimeOfItsFastClocksHasPassed() {
+    checkFormerMajorityWaits(Duration.ofMinutes(1), Duration.ofMinutes(1));
+  }
+
+  /**
+   * The former volumes ran with {@code clockOffset}, and return {@code delay} after the last input.
+   */
+  private void checkFormerMajorityWaits(Duration clockOffset, Duration delay) {
     job.deployJob(Map.of());
     List<String> expected = new ArrayList<>(sendBlocks("before-copy"));
     List<SimulatedDisk> copies = servers.stream().map(node -> node.getDisk().copy()).toList();
+    servers.forEach(server -> server.setClockOffset(clockOffset));
     job.restartServers();
     sendBlocks("abandoned");
+    servers.forEach(server -> server.setClockOffset(Duration.ZERO));
     List<SimulatedDisk> formerVolumes = servers.stream().map(SimulatedNode::getDisk).toList();
     restartWithDisks(servers, copies);
     expected.addAll(sendBlocks("after-restore"));
+    simulator.runFor(delay);
 
     restartWithDisks(servers.subList(0, 2), formerVolumes);
     simulator.runFor(Duration.ofSeconds(30));

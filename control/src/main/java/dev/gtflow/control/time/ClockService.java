@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * ClockAuthority}. Main loop only.
  */
 public final class ClockService {
-  static final long MAX_CLOCK_ERROR_MILLIS = 5_000;
+  public static final long MAX_CLOCK_ERROR_MILLIS = 5_000;
   static final long REPORT_LIFETIME_NANOS = SECONDS.toNanos(5);
 
   private static final Logger LOG = LoggerFactory.getLogger(ClockService.class);

@@ -1,5 +1,6 @@
 package dev.gtflow.server.identity;
 
+import dev.gtflow.control.time.ClockService;
 import dev.gtflow.protocol.identity.Observation;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.server.identity.WitnessMessages.WitnessReply;
@@ -52,15 +53,20 @@ final class HistoryComparison {
                 witness.reply().hasController() && local.isUnverifiableBy(witness.history()));
   }
 
-  /** Returns why this server must wait until a controller shows which history continues. */
-  Optional<String> findWaitCause() {
+  /**
+   * Returns why this server must wait until a controller shows which history continues.
+   *
+   * @param startTimeMillis the wall clock at this server's start
+   */
+  Optional<String> findWaitCause(long startTimeMillis) {
     List<Witness> conflicts =
         witnesses.stream()
             .filter(other -> isContradicted(other) || hasMissedLossOf(other))
             .toList();
     int compatibleCount = 1 + witnesses.size() - conflicts.size();
     if (witnesses.stream().anyMatch(witness -> witness.reply().hasController())
-        || conflicts.stream().allMatch(other -> takesPrecedenceOver(other, compatibleCount))) {
+        || conflicts.stream()
+            .allMatch(other -> takesPrecedenceOver(other, compatibleCount, startTimeMillis))) {
       return Optional.empty();
     }
     return Optional.of(
@@ -121,12 +127,16 @@ final class HistoryComparison {
         .hasServedWithLoss(local, localObservations.apply(witness.history().nodeId()));
   }
 
-  private boolean takesPrecedenceOver(Witness other, int compatibleCount) {
+  private boolean takesPrecedenceOver(Witness other, int compatibleCount, long startTimeMillis) {
     if (compatibleCount <= serverCount / 2) {
       return false;
     }
     if (!local.isForkOf(other.history())) {
       return !hasMissedLossOf(other);
+    }
+    // A recorded time in the future shows wrong clocks, which order no histories.
+    if (local.timeMillis() > startTimeMillis + ClockService.MAX_CLOCK_ERROR_MILLIS) {
+      return false;
     }
     if (local.timeMillis() != other.history().timeMillis()) {
       return local.timeMillis() > other.history().timeMillis();

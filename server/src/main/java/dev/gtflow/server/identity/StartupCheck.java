@@ -55,6 +55,7 @@ final class StartupCheck {
   private final Supplier<DiskHistory> localHistory;
   private final WitnessPoll poll;
   private final long startNanos;
+  private final long startTimeMillis;
   private final boolean wasInCluster;
   private final CompletableFuture<Decision> result = new CompletableFuture<>();
   private final Set<String> callerIds = new HashSet<>();
@@ -84,6 +85,7 @@ final class StartupCheck {
     ownObservations = localObservations.apply(identity.getLocalNode().nodeId());
     loop = environment.getMainLoop();
     startNanos = loop.nowNanos();
+    startTimeMillis = environment.getWallClockMillis();
     wasInCluster = identity.getClusterId() != 0;
     poll = new WitnessPoll(environment, messenger, identity, this::advanceCheck);
     identity.addMembershipListener(this::updateWitnesses);
@@ -302,7 +304,7 @@ final class StartupCheck {
   }
 
   private Optional<Decision> decideJoining(DiskState state, HistoryComparison histories) {
-    Optional<String> waitCause = histories.findWaitCause();
+    Optional<String> waitCause = histories.findWaitCause(startTimeMillis);
     if (waitCause.isPresent()) {
       return deferDecision(waitCause.get());
     }
