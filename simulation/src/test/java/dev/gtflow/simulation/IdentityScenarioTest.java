@@ -483,6 +483,21 @@ class IdentityScenarioTest {
     assertThat(fetchPresentTolerance()).isZero();
   }
 
+  @Test
+  void workerThatRestartsAsServerOnItsOwnMachineBecomesAVoter() {
+    startCluster(3);
+    SimulatedNode worker = cluster.addWorker(0);
+    workload.waitUntil("the worker's start", worker::isConnected, TIMEOUT);
+
+    worker.setPlacement(
+        "own-machine", worker.getView().findNode(worker.getId()).orElseThrow().profile());
+    worker.changeConfiguration(NodeRole.SERVER, cluster.getSeedServers());
+    worker.restartProcess();
+    workload.runFor(Duration.ofSeconds(5));
+
+    assertThat(worker.getNode().getControl().isVoter()).isTrue();
+  }
+
   private SimulatedNode startClusterWithAllTasksOnWorker() {
     startCluster(3);
     SimulatedNode worker = cluster.addWorker(0);
