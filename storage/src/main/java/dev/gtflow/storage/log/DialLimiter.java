@@ -17,8 +17,10 @@ import java.util.concurrent.TimeUnit;
  * stripe at once would block the loop for longer than the failure timeout.
  */
 final class DialLimiter {
-  private static final int BATCH_SIZE = 16;
-  private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** A batch of TLS handshakes must be shorter than the pauses that mark a node as slow. */
+  private static final int BATCH_SIZE = 2;
+
+  private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
 
   /** A member that has no connection after this time waits for another batch. */
   private static final long DIAL_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
