@@ -29,6 +29,7 @@ The table has the means of three seeds over five minutes, with syncs of up to 3 
 Three seeds hardly separate the output figures: single seeds range from 97 to 642. Over 12 seeds with all changes of this page, moves fell
 from 25 to 6 a minute, and output rose from 386 to 476. Nine seeds improved and three got worse. The other moves happen when fewer
 nodes have reported recently. A longer window was not tried, because it delays the move of a task whose own node is faulty.
+The cause of the long stalls was [found later](bug-slow-disks-replace-members-endlessly.md).
 
 ## One node cannot commit
 

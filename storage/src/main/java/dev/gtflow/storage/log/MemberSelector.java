@@ -30,6 +30,7 @@ final class MemberSelector {
   private static final long MIN_EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long MAX_EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(24);
   private static final long MIN_SLOW_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+  private static final long MAX_SLOW_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Exclusion(long startNanos, long durationNanos, boolean isFull) {
     long getEndNanos() {
@@ -139,13 +140,18 @@ final class MemberSelector {
     return loop.nowNanos() < lastExclusionEndNanos;
   }
 
-  void recordCommitLatency(long nanos) {
-    meanCommitNanos += (Math.min(nanos, getSlowTimeoutNanos()) - meanCommitNanos) / 16;
+  /** A latency that remains {@code isAfterRetries} with other members is no outlier. */
+  void recordCommitLatency(long nanos, boolean isAfterRetries) {
+    long maxNanos = isAfterRetries ? MAX_SLOW_TIMEOUT_NANOS : getSlowTimeoutNanos();
+    meanCommitNanos += (Math.min(nanos, maxNanos) - meanCommitNanos) / 16;
   }
 
   /** Returns the silence after which a member that delays a quorum counts as slow. */
   long getSlowTimeoutNanos() {
-    return Math.max(MIN_SLOW_TIMEOUT_NANOS, Math.min(5 * meanCommitNanos, MIN_EXCLUSION_NANOS / 2));
+    long timeoutNanos =
+        Math.max(MIN_SLOW_TIMEOUT_NANOS, Math.min(5 * meanCommitNanos, MIN_EXCLUSION_NANOS / 2));
+    // A timeout near the usual latency would exclude every member in turn.
+    return Math.max(timeoutNanos, Math.min(3 * meanCommitNanos, MAX_SLOW_TIMEOUT_NANOS));
   }
 
   /** Returns whether all members of {@code segment} belong to one of the present stripe groups. */

@@ -172,7 +172,9 @@ final class SegmentWriter {
     InFlightEntry oldest = window.get(quorumIndex);
     while (oldest != null && oldest.confirmedMask.cardinality() >= segment.writeQuorum()) {
       long latencyNanos = context.loop().nowNanos() - oldest.startNanos;
-      context.selector().recordCommitLatency(latencyNanos);
+      context
+          .selector()
+          .recordCommitLatency(latencyNanos, /* isAfterRetries= */ maxWindowEntries == 1);
       context.repairs().recordAppendLatency(latencyNanos);
       maxWindowEntries = MAX_WINDOW_ENTRIES;
       window.remove(quorumIndex++);
@@ -198,7 +200,10 @@ final class SegmentWriter {
               code.encodeEntry(data),
               context.loop().nowNanos());
       // Retransmitting shortly before members count as slow repairs a lost message in time.
-      entry.retransmitTick = (int) (context.selector().getSlowTimeoutNanos() / TICK_NANOS) - 1;
+      entry.retransmitTick =
+          Math.min(
+              MAX_RETRANSMIT_TICKS,
+              (int) (context.selector().getSlowTimeoutNanos() / TICK_NANOS) - 1);
       window.put(entry.index, entry);
       windowBytes += entry.length;
       sendShards(entry);

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StripedLog implements Log, SegmentWriter.Listener {
   private static final long TRIM_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final long MAX_RESERVE_BYTES = 64 << 10;
 
@@ -48,6 +50,8 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   private @Nullable LogRecovery recovery;
   private @Nullable SegmentWriter writer;
   private long segmentStartNanos;
+  private long attemptStartNanos;
+  private long backoffNanos;
   private long rewriteEndIndex;
   private long reserveEndIndex;
   private long trimIndex;
@@ -317,6 +321,9 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   /** Continues the log in a new segment, from the first entry that has not been released. */
   void startSegment(List<Member> members) {
     boolean isRetry = writer != null && findPublishedSegment().isEmpty();
+    attemptStartNanos = context.loop().nowNanos();
+    backoffNanos =
+        isRetry ? Math.max(MIN_BACKOFF_NANOS, Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS)) : 0;
     if (findPublishedSegment().isPresent()) {
       segmentStartNanos = context.loop().nowNanos();
     }
@@ -368,7 +375,9 @@ final class StripedLog implements Log, SegmentWriter.Listener {
     // A slow member delays no idle log, and each replacement costs a metadata commit.
     boolean isIdle = pendingEntries.isEmpty() && confirmer.findDelay().isEmpty();
     Predicate<Member> isUsable =
-        isIdle ? context.selector()::isAvailable : context.selector()::isPreferred;
+        isIdle || isBackingOff()
+            ? context.selector()::isAvailable
+            : context.selector()::isPreferred;
     if (writer == null
         || current.stream().filter(isUsable).count() < writer.getSegment().writeQuorum()) {
       List<Member> members = context.selector().selectMembers();
@@ -376,6 +385,18 @@ final class StripedLog implements Log, SegmentWriter.Listener {
         startSegment(members);
       }
     }
+  }
+
+  /**
+   * Returns whether an unpublished segment keeps its slow members. While all disks are slow, the
+   * preferred members change faster than any attempt completes.
+   */
+  private boolean isBackingOff() {
+    return writer != null
+        && findPublishedSegment().isEmpty()
+        && writer.findDelay().filter(delay -> !delay.fullMask().isEmpty()).isEmpty()
+        && (writer.getQuorumIndex() >= rewriteEndIndex
+            || context.loop().nowNanos() - attemptStartNanos < backoffNanos);
   }
 
   // A subset of the members that is a write quorum already can gain nothing from a new segment.
