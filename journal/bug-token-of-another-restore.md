@@ -7,8 +7,7 @@ restored again.
 
 **Cause.** Its token names the first restored job, which is no origin of the second.
 
-**Fix.** A restored job accepts any token of that source whose partitions existed at the backup, and verifies it like a repeat, by each partition's
-count and checksum. An unrelated job's token therefore fails there with `input_mismatch` instead of `position_ahead` if the job has at least as many
-records of that id. A lineage in the token would avoid that, but earlier clients could not read it, and stored tokens lack it.
+**Fix.** A restored job accepts any token of that source whose partitions existed at the backup, if its count and checksum
+equal those of one partition and contradict none. A lineage in the token would need no comparison, but earlier clients could not read it, and stored tokens lack it.
 
 **Test.** `RestoredPositionTest.aTokenThatARestoredJobCreatedAtTheCutContinuesInASecondRestore`.

@@ -6,7 +6,10 @@ import dev.gtflow.client.producer.SequencePrefix;
 import dev.gtflow.client.route.ClusterConnection;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.ingest.ProducerRequest;
+import dev.gtflow.protocol.ingest.StreamPosition;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
 
 /** The non-blocking form of {@link Producer}. Main loop only. */
@@ -57,6 +60,35 @@ public final class AsyncProducer extends PartitioningProducer {
         .map(prefix -> new StoredRecords(indexes, createToken(prefix)));
   }
 
+  /**
+   * A token that another restore of the backup created ends at the cut of at least one partition,
+   * and contradicts none. Any other job's token is refused.
+   */
+  @Override
+  protected void checkProbes(Map<TaskId, ProducerRequest.Response> probes) {
+    ResumeToken token = initialToken.orElse(null);
+    if (token != null
+        && !hasClaimedPartitions()
+        && routes.findOrigin(token.clusterId(), token.jobId()).isEmpty()
+        && !matchesProbes(token, probes)) {
+      token.checkSource(routes.getClusterId(), routes.getJobId(), sourceName);
+    }
+  }
+
+  private boolean matchesProbes(ResumeToken token, Map<TaskId, ProducerRequest.Response> probes) {
+    boolean hasEqualPosition = false;
+    for (Map.Entry<TaskId, StreamPosition> entry : token.positions().entrySet()) {
+      ProducerRequest.Response probe = probes.get(entry.getKey().withJobId(routes.getJobId()));
+      StreamPosition stored = probe == null ? StreamPosition.START : probe.position();
+      if (stored.equals(entry.getValue())) {
+        hasEqualPosition |= stored.recordCount() > 0;
+      } else if (stored.recordCount() <= entry.getValue().recordCount()) {
+        return false;
+      }
+    }
+    return hasEqualPosition;
+  }
+
   /** Such a token is also valid in every other job that is restored from the same backup. */
   private boolean isAtTokenOfOrigin(ResumeToken token) {
     return token.recordCount() == getAcknowledgedCount()
@@ -75,7 +107,7 @@ public final class AsyncProducer extends PartitioningProducer {
 
   /**
    * Another job that was restored from the same backup is no origin of this one. Its token is
-   * verified like any repeat, by the count and checksum at each partition.
+   * verified by {@link #checkProbes}.
    */
   private static boolean mayDescribeBackup(
       ResumeToken token, RouteWatcher routes, String sourceName) {

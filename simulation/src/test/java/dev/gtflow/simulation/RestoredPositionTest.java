@@ -12,6 +12,8 @@ import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.client.producer.ProducerIds;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
@@ -88,11 +90,35 @@ class RestoredPositionTest {
     ResumeToken token = producer.getResumeToken();
     replaceJob();
 
-    assertThatThrownBy(() -> continueProducer(token)).hasMessageContaining("were acknowledged");
+    assertThatThrownBy(() -> continueProducer(token))
+        .hasMessageContaining("the resume token is for");
     continueProducer(tokenAtCut);
     assertThatThrownBy(() -> continueProducer(token))
-        .hasMessageFindingMatch("were acknowledged|differs from");
+        .hasMessageContaining("the resume token is for");
     assertThat(job.readLines()).containsExactly("before", "after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void anUnrelatedTokenDoesNotFenceTheRunningProducer(long recordCount) {
+    replaceJob();
+    AsyncProducer producer = job.openProducer(ProducerOptions.DEFAULT.withResumeToken(tokenAtCut));
+    producer.append(List.of(Bytes.encodeUtf8("before")));
+    job.awaitResult(producer.flush());
+    TaskId task = tokenAtCut.positions().keySet().iterator().next().withJobId(99);
+    ResumeToken unrelated =
+        new ResumeToken(
+            tokenAtCut.clusterId(),
+            task.jobId(),
+            tokenAtCut.sourceName(),
+            tokenAtCut.producerId(),
+            recordCount,
+            Map.of(task, new StreamPosition(recordCount, 1)));
+
+    assertThatThrownBy(() -> job.openProducer(ProducerOptions.DEFAULT.withResumeToken(unrelated)))
+        .hasMessageContaining("of job 99");
+    producer.append(List.of(Bytes.encodeUtf8("after")));
+    job.awaitResult(producer.flush());
   }
 
   @Test

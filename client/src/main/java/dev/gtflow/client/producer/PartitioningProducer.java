@@ -188,6 +188,9 @@ public abstract class PartitioningProducer {
     return sequence.getOverlapCount();
   }
 
+  /** May throw to end a handshake before it fences the running instance. */
+  protected abstract void checkProbes(Map<TaskId, ProducerRequest.Response> probes);
+
   protected String getProducerId() {
     return session.producerId;
   }
@@ -254,7 +257,7 @@ public abstract class PartitioningProducer {
       source = current;
       stopSenders();
       Futures.onCompletion(
-          session.claimPartitions(current),
+          session.claimPartitions(current, this::checkProbes),
           (states, cause) ->
               loop.execute(() -> runGuarded(() -> finishHandshake(current, states, cause))));
     } else if (senders != null) {

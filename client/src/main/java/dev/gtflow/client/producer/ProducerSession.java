@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The identity of one producer instance, and the handshake by which it takes an epoch. */
 final class ProducerSession {
@@ -88,13 +89,14 @@ final class ProducerSession {
    * A previous handshake that is still running is abandoned.
    */
   CompletableFuture<Map<TaskId, ProducerRequest.Response>> claimPartitions(
-      JobEndpoints.Endpoint source) {
+      JobEndpoints.Endpoint source, Consumer<Map<TaskId, ProducerRequest.Response>> probeCheck) {
     cancelHandshake();
     // Among many producers, the handshake already goes through a proxy.
     bundler.recordAppend(0);
     return callAll(new ProducerIds(routes, source).listAllTasks(), Action.PROBE)
         .thenCompose(
             probes -> {
+              probeCheck.accept(probes);
               boolean isFirstChoice = epoch == 0;
               selectEpoch(probes.values());
               return callAll(
@@ -111,7 +113,7 @@ final class ProducerSession {
                         }
                         // This instance has sent no record, so it may start again like a new one.
                         epoch = 0;
-                        return claimPartitions(source);
+                        return claimPartitions(source, probeCheck);
                       });
             });
   }
