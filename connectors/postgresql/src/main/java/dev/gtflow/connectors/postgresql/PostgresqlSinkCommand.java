@@ -92,7 +92,7 @@ public final class PostgresqlSinkCommand extends SinkCommand {
         // Another cursor table may have been created since the check.
         row.requireLatestPosition(database, TableMapping.identifyTarget(database, tableName));
       }
-      Optional<SinkPosition> start = row.findSavedPosition();
+      Optional<SinkPosition> start = findStartPosition(row);
       TableWriter writer =
           new TableWriter(
               database,
@@ -125,8 +125,16 @@ public final class PostgresqlSinkCommand extends SinkCommand {
     String target = TableMapping.identifyTarget(database, tableName);
     row.requireLatestPosition(database, target);
     if (claimedEpoch == CursorRow.NEW_INSTANCE) {
-      checkStart(client, row.findSavedPosition(), target);
+      checkStart(client, findStartPosition(row), target);
     }
+  }
+
+  /** The one --continue-from that confirms an exchange of names also allows another table. */
+  private Optional<SinkPosition> findStartPosition(CursorRow row) {
+    boolean allowsAnyTable =
+        row.decodeSavedTarget().isConfirmedBy(Optional.ofNullable(previousTarget));
+    return row.findSavedPosition()
+        .map(saved -> allowsAnyTable ? new SinkPosition(saved.cursor(), "") : saved);
   }
 
   private Set<AllowedChange> listAllowedChanges() {

@@ -104,9 +104,12 @@ final class TableMapping {
     if (listColumns(database, table).isEmpty()) {
       createTable(database, table, fields, key);
     }
-    TableTarget target =
-        new TableTarget(
-            identifyTarget(database, table), FieldHistory.findLastExchange(fields, history));
+    // A later rename hides an exchange, whose confirmation must not become valid again.
+    int lastExchange =
+        Math.max(
+            FieldHistory.findLastExchange(fields, history),
+            Math.min(savedTarget.lastExchange(), history.steps().size()));
+    TableTarget target = new TableTarget(identifyTarget(database, table), lastExchange);
     target.requireSameNames(savedTarget, previousTarget);
     requireLoggedTable(database, table);
     if (target.table().equals(savedTarget.table())) {

@@ -32,15 +32,20 @@ record TableTarget(String table, int lastExchange) {
    * @param previousTarget the value of --continue-from, which confirms that the table was adapted
    */
   void requireSameNames(TableTarget saved, Optional<String> previousTarget) {
-    if (table.equals(saved.table)
+    if (!saved.table.isEmpty()
         && lastExchange > saved.lastExchange
-        && !previousTarget.equals(Optional.of(saved.formatWithExchange()))) {
+        && !saved.isConfirmedBy(previousTarget)) {
       throw new ConnectorException(
           ("an upgrade has given one field's name to another, so new rows would differ in meaning from"
                   + " stored ones. Use ALTER TABLE RENAME COLUMN to give each column its field's current name,"
                   + " then add --continue-from '%s'")
               .formatted(saved.formatWithExchange()));
     }
+  }
+
+  /** Returns whether {@code previousTarget} names both this table and its last exchange. */
+  boolean isConfirmedBy(Optional<String> previousTarget) {
+    return previousTarget.equals(Optional.of(formatWithExchange()));
   }
 
   private String formatWithExchange() {

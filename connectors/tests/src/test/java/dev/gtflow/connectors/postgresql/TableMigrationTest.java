@@ -44,6 +44,8 @@ class TableMigrationTest extends PostgresqlTestBase {
 
   record RenamedPrice(int base, int net) {}
 
+  record Range(int low, int high) {}
+
   record Gross(int gross) {}
 
   record Net(int net) {}
@@ -175,6 +177,51 @@ class TableMigrationTest extends PostgresqlTestBase {
     assertThat(server.executeStatement("SELECT net, gross FROM exchanged"))
         .hasSize(3)
         .containsOnly(List.of("100", "119"));
+  }
+
+  @Test
+  void stopsAfterAnExchangeOfNamesInARestoredTable() throws SQLException {
+    Codec<Price> codec = Codecs.ofRecord(Price.class);
+    writeRecord("dumped", false, codec, new Price(119, 100));
+    SinkBatch batch = createBatches(codec, List.of(new Price(100, 119))).get(0);
+    String oid = server.executeStatement("SELECT 'dumped'::regclass::oid").get(0).get(0);
+    String table = "public.dumped:" + oid;
+    server.executeStatement("ALTER TABLE dumped RENAME TO dump");
+    server.executeStatement("CREATE TABLE dumped AS TABLE dump");
+
+    assertThatThrownBy(() -> writeMigratedBatch("dumped", Optional.of(table), batch, EXCHANGE))
+        .hasMessageContaining("--continue-from '" + table + "@0'");
+    writeMigratedBatch("dumped", Optional.of(table + "@0"), batch, EXCHANGE);
+  }
+
+  @Test
+  void confirmationOfAnExchangeStaysInvalidAfterAPlainRename() throws SQLException {
+    Codec<Price> codec = Codecs.ofRecord(Price.class);
+    writeRecord("retained", false, codec, new Price(119, 100));
+    SinkBatch batch = createBatches(codec, List.of(new Price(100, 119))).get(0);
+    SinkBatch range = createBatches(Codecs.ofRecord(Range.class), List.of(new Range(1, 2))).get(0);
+    String oid = server.executeStatement("SELECT 'retained'::regclass::oid").get(0).get(0);
+    Optional<String> confirmation = Optional.of("public.retained:" + oid + "@0");
+    SchemaHistory.Step rename =
+        new SchemaHistory.Step(
+            batch.schema(),
+            range.schema(),
+            new MigrationRules(Map.of("Price.net", "low", "Price.gross", "high"), Map.of()));
+    SchemaHistory.Step secondExchange =
+        new SchemaHistory.Step(
+            range.schema(),
+            range.schema(),
+            new MigrationRules(Map.of("Range.low", "high", "Range.high", "low"), Map.of()));
+    writeMigratedBatch("retained", confirmation, batch, EXCHANGE);
+    server.executeStatement("ALTER TABLE retained RENAME net TO low");
+    server.executeStatement("ALTER TABLE retained RENAME gross TO high");
+    writeMigratedBatch("retained", confirmation, range, EXCHANGE, rename);
+
+    assertThatThrownBy(
+            () ->
+                writeMigratedBatch(
+                    "retained", confirmation, range, EXCHANGE, rename, secondExchange))
+        .hasMessageContaining("@1'");
   }
 
   @Test
