@@ -7,7 +7,6 @@
 **Cause.** The state was read up to the end offset that any broker reported, and a former leader reports its old one.
 
 **Fix.** Each session first commits a record to the state topic, and reads up to the offset in its acknowledgment. A read without progress for
-`request.timeout.ms` is retried with new clients. It costs one transaction for each connection. `kafka-source --until-end` cannot write to its data
-topic, so it may still end at a former leader's offset; the next run sends the rest.
+`request.timeout.ms` is retried with new clients. It costs one transaction for each connection.
 
 **Test.** `KafkaInstanceTest.sessionDoesNotTakeItsStateFromAFormerLeader`.

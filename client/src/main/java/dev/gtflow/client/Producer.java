@@ -110,6 +110,11 @@ public final class Producer implements AutoCloseable {
     return source.keyRule().kind() != SourceKeyRule.Kind.NONE;
   }
 
+  /** Returns the partitions that took new records when this producer was opened. */
+  public JobEndpoints.Generation getGeneration() {
+    return source.getCurrentGeneration();
+  }
+
   /** Returns the format of a source of JSON or CSV. */
   public Optional<SourceFormat> findFormat() {
     return source.keyRule().format();
@@ -217,11 +222,14 @@ public final class Producer implements AutoCloseable {
   }
 
   /**
-   * Throws like {@link #flush} if an earlier instance sent more, but waits for no acknowledgment.
+   * Throws like {@link #flush} if an earlier instance sent different or more records, but waits for
+   * no acknowledgment.
    */
   public void requireCompleteRepeat() {
     handOverBuffer();
-    if (bridge.compute(loop, producer::getOverlapCount) > 0) {
+    if (bridge.compute(
+        loop,
+        () -> producer.getOverlapCount() > 0 || producer.whenClosed().isCompletedExceptionally())) {
       flush();
     }
   }

@@ -62,9 +62,9 @@ public final class WordCountCluster implements AutoCloseable {
     return new RetryingHttpClient(ClientConfig.load(cluster.getClientConfigFile()), "words");
   }
 
-  /** Deploys a jar of this project. */
-  public void deployJar(String relativePath, String... options) {
-    Path jar = Path.of(System.getProperty("gtflow.projectDirectory"), relativePath);
+  /** Deploys a jar, whose {@code path} is absolute or relative to this project. */
+  public void deployJar(String path, String... options) {
+    Path jar = Path.of(System.getProperty("gtflow.projectDirectory")).resolve(path);
     String[] arguments =
         Stream.concat(Stream.of("deploy", jar.toString(), getConfigOption()), Stream.of(options))
             .toArray(String[]::new);

@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -30,7 +29,6 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /**
@@ -39,7 +37,6 @@ import org.apache.kafka.common.errors.UnsupportedVersionException;
  */
 final class KafkaInstance {
   private static final String OWNER_KEY = "owner";
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   // Brokers report even a lost race between transactions as an unknown error, so all else is
   // retried.
   private static final List<Class<? extends Exception>> PERMANENT_FAILURES =
@@ -139,27 +136,18 @@ final class KafkaInstance {
   private static Map<String, String> readState(
       KafkaOptions options, TopicPartition partition, IsolationLevel isolation, long endOffset)
       throws IOException {
-    long timeoutNanos = options.getRequestTimeout().toNanos();
-    try (KafkaConsumer<String, byte[]> consumer = options.createConsumer(isolation)) {
-      consumer.assign(List.of(partition));
-      consumer.seekToBeginning(List.of(partition));
+    try (PartitionScanner scanner = options.createScanner(partition, isolation)) {
       Map<String, String> state = new LinkedHashMap<>();
-      long offset = -1;
-      long progressNanos = 0;
-      while (consumer.position(partition) < endOffset) {
-        if (consumer.position(partition) > offset) {
-          offset = consumer.position(partition);
-          progressNanos = System.nanoTime();
-        } else if (System.nanoTime() - progressNanos > timeoutNanos) {
-          throw new TimeoutException(
-              "the broker returns no records of %s from offset %d; it may be a former leader"
-                  .formatted(partition, offset));
-        }
-        for (ConsumerRecord<String, byte[]> record : consumer.poll(POLL_TIMEOUT)) {
-          state.remove(record.key());
-          state.put(record.key(), new String(record.value(), StandardCharsets.UTF_8));
-        }
-      }
+      scanner.scanRecords(
+          0,
+          endOffset,
+          records -> {
+            for (ConsumerRecord<String, byte[]> record : records) {
+              state.remove(record.key());
+              state.put(record.key(), new String(record.value(), StandardCharsets.UTF_8));
+            }
+            return true;
+          });
       return state;
     }
   }

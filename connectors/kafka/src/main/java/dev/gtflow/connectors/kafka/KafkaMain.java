@@ -8,6 +8,11 @@ public final class KafkaMain {
 
   public static void main(String[] arguments) {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
+    // It logs an error for each poll that SizeLimitedConsumer ends.
+    System.getProperties()
+        .putIfAbsent(
+            "org.slf4j.simpleLogger.log.org.apache.kafka.clients.consumer.internals.CompletedFetch",
+            "off");
     ConnectorCommand.runCommand(arguments, new KafkaSourceCommand(), new KafkaSinkCommand());
   }
 }

@@ -4,24 +4,28 @@ import dev.gtflow.connectors.common.ConnectorCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that name a Kafka topic, and the clients that they configure. */
 final class KafkaOptions {
   private static final String TIMEOUT_MILLIS = "15000";
+  private static final int MAX_QUERIED_REPLICA_COUNT = 5;
 
   @Option(
       names = "--bootstrap-servers",
@@ -73,28 +77,34 @@ final class KafkaOptions {
   }
 
   KafkaConsumer<String, byte[]> createConsumer(IsolationLevel isolation) throws IOException {
-    return new KafkaConsumer<>(
-        mergeProperties(
-            Map.of(
-                "max.poll.records",
-                "100000",
-                "max.partition.fetch.bytes",
-                "8388608",
-                "metadata.max.age.ms",
-                "5000",
-                "fetch.max.wait.ms",
-                "100"),
-            Map.of(
-                "isolation.level",
-                isolation.toString(),
-                "auto.offset.reset",
-                "none",
-                "enable.auto.commit",
-                "false",
-                "allow.auto.create.topics",
-                "false")),
-        new StringDeserializer(),
-        new ByteArrayDeserializer());
+    return new SizeLimitedConsumer(createConsumerProperties(isolation));
+  }
+
+  PartitionScanner createScanner(TopicPartition partition, IsolationLevel isolation)
+      throws IOException {
+    return new PartitionScanner(createConsumer(isolation), partition, getRequestTimeout());
+  }
+
+  private Properties createConsumerProperties(IsolationLevel isolation) throws IOException {
+    return mergeProperties(
+        Map.of(
+            "max.poll.records",
+            "100000",
+            "max.partition.fetch.bytes",
+            "8388608",
+            "metadata.max.age.ms",
+            "5000",
+            "fetch.max.wait.ms",
+            "100"),
+        Map.of(
+            "isolation.level",
+            isolation.toString(),
+            "auto.offset.reset",
+            "none",
+            "enable.auto.commit",
+            "false",
+            "allow.auto.create.topics",
+            "false"));
   }
 
   /** Returns high watermarks, or for {@code READ_COMMITTED} the starts of open transactions. */
@@ -103,6 +113,45 @@ final class KafkaOptions {
     try (KafkaConsumer<String, byte[]> consumer = createConsumer(isolation)) {
       return consumer.endOffsets(partitions);
     }
+  }
+
+  /**
+   * Returns the high watermarks of one topic's {@code partitions}. A broker that is cut off from
+   * its controller names itself as their leader and reports old ones, so other replicas are asked
+   * too.
+   */
+  Map<TopicPartition, Long> fetchLatestEndOffsets(List<TopicPartition> partitions)
+      throws IOException {
+    Map<TopicPartition, Long> endOffsets;
+    List<Node> replicas;
+    try (KafkaConsumer<String, byte[]> consumer = createConsumer(IsolationLevel.READ_UNCOMMITTED)) {
+      endOffsets = new HashMap<>(consumer.endOffsets(partitions));
+      replicas =
+          consumer.partitionsFor(partitions.get(0).topic()).stream()
+              .filter(info -> info.replicas().length > 1)
+              .flatMap(info -> Stream.of(info.replicas()))
+              .filter(replica -> !replica.isEmpty())
+              .distinct()
+              .limit(MAX_QUERIED_REPLICA_COUNT)
+              .toList();
+    }
+    int timeoutCount = 0;
+    for (Node replica : replicas) {
+      String address = Utils.formatAddress(replica.host(), replica.port());
+      Properties properties = createConsumerProperties(IsolationLevel.READ_UNCOMMITTED);
+      properties.put("bootstrap.servers", address);
+      try (KafkaConsumer<String, byte[]> consumer = new SizeLimitedConsumer(properties)) {
+        consumer
+            .endOffsets(partitions)
+            .forEach((partition, offset) -> endOffsets.merge(partition, offset, Math::max));
+      } catch (TimeoutException e) {
+        // One unreachable follower must not stop the connector.
+        if (++timeoutCount > replicas.size() / 2) {
+          throw e;
+        }
+      }
+    }
+    return endOffsets;
   }
 
   /** The user's file overrides {@code defaults}, but not what exactly-once delivery requires. */

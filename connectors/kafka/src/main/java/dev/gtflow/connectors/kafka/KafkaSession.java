@@ -15,6 +15,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
 
 /**
  * A connector's connection to Kafka. Its position is kept in a compacted topic of its own, which
@@ -62,6 +63,10 @@ final class KafkaSession {
   /** Returns the topic that the connector reads or writes. */
   TopicDescription getTopic() {
     return topic;
+  }
+
+  boolean isTopicCompacted() {
+    return topics.fetchCleanupPolicy(topic.name()).contains(TopicConfig.CLEANUP_POLICY_COMPACT);
   }
 
   /** Includes the new {@code consumer} in {@link #requireSameTopic}. */

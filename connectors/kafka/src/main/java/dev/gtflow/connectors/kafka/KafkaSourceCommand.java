@@ -11,6 +11,7 @@ import dev.gtflow.protocol.ingest.ProducerErrors;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.RecordCursor;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,6 +54,10 @@ final class KafkaSourceCommand extends ConnectorCommand {
   private final KafkaInstance instance = new KafkaInstance();
   private final Map<TopicPartition, PartitionForwarder> forwarders = new HashMap<>();
   private final Map<TopicPartition, Long> endOffsets = new HashMap<>();
+
+  /** Where paused partitions continue once the job has acknowledged their truncated records. */
+  private final Map<TopicPartition, OffsetAndMetadata> deferredOffsets = new HashMap<>();
+
   private final Set<String> mismatchedProducerIds = new HashSet<>();
   private List<Integer> offlinePartitions = List.of();
   private boolean hasClaimedProducers;
@@ -144,7 +149,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
         } else {
           prepareRecords(session, consumer);
         }
-        resolveSkippedReplays(consumer);
+        resumePartitions(consumer);
         stalls.checkProgress(forwarders, isFull);
         saveState(session);
         forwarders.values().forEach(PartitionForwarder::sendPreparedRecords);
@@ -167,6 +172,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
       forwarders.values().forEach(PartitionForwarder::abortProducer);
       forwarders.clear();
       endOffsets.clear();
+      deferredOffsets.clear();
     }
   }
 
@@ -185,13 +191,39 @@ final class KafkaSourceCommand extends ConnectorCommand {
                 + " a new --name sends all that Kafka has, and the job gets twice those already sent");
   }
 
-  private void resolveSkippedReplays(KafkaConsumer<String, byte[]> consumer) {
-    forwarders.forEach(
-        (partition, forwarder) -> {
-          if (forwarder.resolveSkippedReplay(getEndOffset(partition))) {
-            consumer.seek(partition, forwarder.getNextOffset());
-          }
-        });
+  /** Replaces a replay for which Kafka lacks records, as far as the options allow. */
+  private void resolveReplay(KafkaSession session, TopicPartition partition, long firstOffset)
+      throws IOException {
+    PartitionForwarder forwarder = getForwarder(partition);
+    boolean skipsPrefix = skipsDeletedRecords && firstOffset > forwarder.getNextOffset().offset();
+    boolean isMismatched = mismatchedProducerIds.contains(forwarder.getProducerId());
+    if (!forwarder.isReplaying() || !(skipsPrefix || isMismatched)) {
+      return;
+    }
+    try (PartitionScanner scanner = kafka.createScanner(partition, IsolationLevel.READ_COMMITTED)) {
+      session.monitorConsumer(scanner.consumer());
+      if (isMismatched) {
+        forwarder.skipReplay(scanner, getEndOffset(partition));
+      } else if (!session.isTopicCompacted()) {
+        forwarder.findCutAmongDeletedRecords(scanner, getEndOffset(partition));
+      }
+      session.requireSameTopic();
+    }
+  }
+
+  private void resumePartitions(KafkaConsumer<String, byte[]> consumer) {
+    Map.copyOf(deferredOffsets)
+        .forEach(
+            (partition, offset) -> {
+              PartitionForwarder forwarder = getForwarder(partition);
+              if (forwarder.isMoveBlocked(offset)) {
+                forwarder.reportWaitingInput();
+              } else {
+                forwarder.moveToOffset(offset);
+                deferredOffsets.remove(partition);
+                consumer.resume(List.of(partition));
+              }
+            });
   }
 
   private void prepareRecords(KafkaSession session, KafkaConsumer<String, byte[]> consumer) {
@@ -246,6 +278,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
 
   private boolean isAtEnd() {
     return isBounded
+        && deferredOffsets.isEmpty()
         && endOffsets.entrySet().stream()
             .allMatch(end -> getForwarder(end.getKey()).getNextOffset().offset() >= end.getValue());
   }
@@ -267,36 +300,35 @@ final class KafkaSourceCommand extends ConnectorCommand {
             .toList();
     if (!added.isEmpty()) {
       long bufferBytes = ProducerOptions.DEFAULT.bufferBytes() / partitions.size();
-      consumer
-          .beginningOffsets(added)
-          .forEach(
-              (partition, firstOffset) ->
-                  forwarders.put(
-                      partition,
-                      new PartitionForwarder(
-                          session,
-                          formatPartitionKey(connectorName, session, partition),
-                          partition.partition() < topic.initialPartitionCount() ? firstOffset : 0,
-                          new PositionBookmark(
-                              client,
-                              jobName,
-                              sourceName,
-                              formatPartitionKey(topic.producerName(), session, partition)),
-                          options -> openProducer(client, options.withBufferBytes(bufferBytes)))));
+      Map<TopicPartition, Long> firstOffsets = consumer.beginningOffsets(added);
+      firstOffsets.forEach(
+          (partition, firstOffset) ->
+              forwarders.put(
+                  partition,
+                  new PartitionForwarder(
+                      session,
+                      formatPartitionKey(connectorName, session, partition),
+                      partition.partition() < topic.initialPartitionCount() ? firstOffset : 0,
+                      new PositionBookmark(
+                          client,
+                          jobName,
+                          sourceName,
+                          formatPartitionKey(topic.producerName(), session, partition)),
+                      options -> openProducer(client, options.withBufferBytes(bufferBytes)))));
       // Committed records may follow the start of another producer's open transaction.
-      endOffsets.putAll(kafka.fetchEndOffsets(added, IsolationLevel.READ_UNCOMMITTED));
+      endOffsets.putAll(
+          isBounded
+              ? kafka.fetchLatestEndOffsets(added)
+              : kafka.fetchEndOffsets(added, IsolationLevel.READ_UNCOMMITTED));
       consumer.assign(forwarders.keySet());
       added.forEach(
           partition -> consumer.seek(partition, getForwarder(partition).getNextOffset().offset()));
       for (TopicPartition partition : added) {
-        if (mismatchedProducerIds.contains(getForwarder(partition).getProducerId())) {
-          getForwarder(partition).skipReplay();
-        }
+        resolveReplay(session, partition, requireNonNull(firstOffsets.get(partition)));
         validateStoredRecords(consumer, partition);
         validateOffset(session, consumer, partition);
         checkMissingRecords(partition);
       }
-      resolveSkippedReplays(consumer);
     }
     return forwarders.size() == partitions.size();
   }
@@ -337,6 +369,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
     OffsetAndMetadata next = getForwarder(partition).getNextOffset();
     if (next.leaderEpoch().isEmpty() && next.offset() > 0) {
       if (next.offset() > getEndOffset(partition)) {
+        requireCurrentLeader(partition, next.offset());
         throw createBeyondEndError(partition, next.offset());
       }
       // The preceding record supplies the missing leader epoch, and is not sent.
@@ -377,7 +410,9 @@ final class KafkaSourceCommand extends ConnectorCommand {
         .forEach(
             (partition, offset) -> {
               PartitionForwarder forwarder = getForwarder(partition);
-              if (forwarder.cancelRepeat() || offset < forwarder.getNextOffset().offset()) {
+              long nextOffset =
+                  deferredOffsets.getOrDefault(partition, forwarder.getNextOffset()).offset();
+              if (forwarder.cancelRepeat() || offset < nextOffset) {
                 // The job may already have the records that Kafka lacks.
                 validateStoredRecords(consumer, partition);
                 consumer.seek(partition, forwarder.getNextOffset());
@@ -391,15 +426,18 @@ final class KafkaSourceCommand extends ConnectorCommand {
                   divergence == null
                       ? skipDeletedRecords(consumer, partition, offset)
                       : acceptTruncation(partition, offset, divergence);
-              forwarder.moveToOffset(replacement);
               consumer.seek(partition, replacement);
+              consumer.pause(List.of(partition));
+              deferredOffsets.put(partition, replacement);
             });
+    resumePartitions(consumer);
   }
 
   private OffsetAndMetadata skipDeletedRecords(
       KafkaConsumer<String, byte[]> consumer, TopicPartition partition, long offset) {
     long firstOffset = requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
     if (offset >= firstOffset) {
+      requireCurrentLeader(partition, offset);
       throw createBeyondEndError(partition, offset);
     }
     String range = "offsets %d to %d of %s".formatted(offset, firstOffset - 1, partition);
@@ -422,6 +460,21 @@ final class KafkaSourceCommand extends ConnectorCommand {
     }
     System.err.println("gtflow: " + cause);
     return divergence;
+  }
+
+  /** Throws a transient error if only a former leader lacks {@code offset}. */
+  private void requireCurrentLeader(TopicPartition partition, long offset) {
+    try {
+      if (offset
+          <= requireNonNull(kafka.fetchLatestEndOffsets(List.of(partition)).get(partition))) {
+        throw new ConnectorException(
+            "a former leader of %s lacks offset %d".formatted(partition, offset),
+            null,
+            ConnectorException.Kind.TRANSIENT);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static ConnectorException createBeyondEndError(TopicPartition partition, long offset) {

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionForwarder {
   private static final String INITIAL_KEY_SUFFIX = "/initial";
+  private static final String REFUSED_KEY_SUFFIX = "/refused";
 
   private final String stateKey;
   private final Function<ProducerOptions, Producer> producerFactory;
@@ -58,8 +59,10 @@ final class PartitionForwarder {
   /** The position before the first bookmark, for a backup that has none. */
   private @Nullable String initialPosition;
 
+  /** The last position in the job whose backup was restored. */
+  private @Nullable String refusedPosition;
+
   private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(null);
-  private boolean skipsReplay;
   private Producer producer;
   private long acknowledgedCount;
   private OffsetAndMetadata acknowledgedOffset;
@@ -77,6 +80,7 @@ final class PartitionForwarder {
     intents = new IntentLog(session, stateKey);
     replayTarget = new ReplayTarget(session, stateKey);
     initialPosition = session.findState(stateKey + INITIAL_KEY_SUFFIX).orElse(null);
+    refusedPosition = session.findState(stateKey + REFUSED_KEY_SUFFIX).orElse(null);
     OpenPosition start =
         session
             .findState(stateKey)
@@ -105,18 +109,25 @@ final class PartitionForwarder {
     return replayEndCount == 0 && repeatedEntries.isEmpty() ? unacknowledgedEntries.size() : 0;
   }
 
+  /**
+   * Returns whether {@link #moveToOffset} would wait for acknowledgments. After a truncation, the
+   * offsets of pending records belong to other records, so their intents cannot be kept.
+   */
+  boolean isMoveBlocked(OffsetAndMetadata offset) {
+    return offset.offset() < nextOffset.offset() && countPendingRecords() > 0;
+  }
+
   /** Continues at an offset that need not follow the records read so far. */
   void moveToOffset(OffsetAndMetadata offset) {
-    if (!unacknowledgedEntries.isEmpty()) {
-      producer.flush();
-      removeAcknowledgedEntries();
+    if (offset.offset() < nextOffset.offset()) {
+      if (!unacknowledgedEntries.isEmpty()) {
+        producer.flush();
+      }
+      intents.truncateEntries(offset.offset());
+      loadStoredEntries();
     }
-    // After a truncation, their offsets belong to other records.
-    intents.truncateEntries(
-        offset.offset() < nextOffset.offset() ? offset.offset() : Long.MAX_VALUE);
-    loadStoredEntries();
-    acknowledgedOffset = offset;
     nextOffset = offset;
+    removeAcknowledgedEntries();
   }
 
   /** Drops what the job has from {@code offset} on. Call it before preparing any record. */
@@ -150,9 +161,7 @@ final class PartitionForwarder {
     List<Entry> entries = new ArrayList<>();
     for (ConsumerRecord<String, byte[]> record : records) {
       if (record.value() != null && record.offset() >= nextOffset.offset()) {
-        int leaderEpoch = record.leaderEpoch().orElse(SourcePosition.NO_EPOCH);
-        Entry entry =
-            new Entry(record.offset(), leaderEpoch, producer.computeRoutingHash(record.value()));
+        Entry entry = createEntry(record);
         if (storedEntries.isEmpty() || !storedEntries.remove(entry)) {
           entries.add(entry);
           preparedRecords.add(record);
@@ -177,41 +186,54 @@ final class PartitionForwarder {
         || (endOffset.offset() == nextOffset.offset() && nextOffset.leaderEpoch().isEmpty())) {
       nextOffset = endOffset;
     }
-    if (skipsReplay) {
-      preparedRecords.clear();
-    }
     return true;
-  }
-
-  /** Omits the records that the job may have, instead of repeating them for a comparison. */
-  void skipReplay() {
-    skipsReplay = replayEndCount > 0;
   }
 
   /**
-   * Returns whether the records to omit have just been found; the next offset has then changed.
-   *
-   * @param endOffset the end of the Kafka partition when this forwarder was created
+   * Continues exactly at a backup's cut, if the refused position determines it. Kafka must have
+   * lost only a prefix of the partition. Call it before preparing any record.
    */
-  boolean resolveSkippedReplay(long endOffset) {
-    UnverifiedRecords unverified =
-        skipsReplay
-            ? UnverifiedRecords.findRecords(
-                    producer, List.copyOf(unacknowledgedEntries), nextOffset.offset() >= endOffset)
-                .orElse(null)
-            : null;
-    if (unverified == null) {
-      return false;
+  void findCutAmongDeletedRecords(PartitionScanner scanner, long endOffset) {
+    if (refusedPosition == null || !storedEntries.isEmpty()) {
+      return;
     }
+    SourcePosition refused = SourcePosition.decode(refusedPosition);
+    long refusedOffset = refused.offset().offset();
+    UnverifiedRecords unverified = new UnverifiedRecords(producer);
+    if (refusedOffset > endOffset
+        || !isOfSameJob(refused.token(), producer.getResumeToken())
+        || unverified.countMissingRecords(refused.token()).isEmpty()) {
+      return;
+    }
+    scanner.scanRecords(
+        nextOffset.offset(),
+        refusedOffset,
+        records -> {
+          unverified.addEntries(listUnresolvedEntries(records, refusedOffset));
+          return true;
+        });
+    skipEntries(unverified.findStoredEntries(refused.token()), unverified.getToken());
+  }
+
+  /**
+   * Omits the records that the job may have, instead of repeating them for a comparison. Call it
+   * before preparing any record.
+   */
+  void skipReplay(PartitionScanner scanner, long endOffset) {
+    UnverifiedRecords unverified = new UnverifiedRecords(producer);
+    scanner.scanRecords(
+        nextOffset.offset(),
+        endOffset,
+        records -> unverified.addEntries(listUnresolvedEntries(records, endOffset)));
     System.err.printf(
         "gtflow: skipping %s records of %s from offset %s on, which the job may already have%n",
-        unverified.entries().size(), stateKey, acknowledgedOffset.offset());
-    skipsReplay = false;
-    unacknowledgedEntries.clear();
-    intents.addEntries(true, unverified.entries());
-    reopenProducer(unverified.token());
-    continueFromOffset(acknowledgedOffset, /* canRepeat= */ false);
-    return true;
+        unverified.getCandidates().size(), stateKey, acknowledgedOffset.offset());
+    skipEntries(unverified.getCandidates(), unverified.getToken());
+  }
+
+  /** Returns whether the job has records that no intent names, and that are not verified yet. */
+  boolean isReplaying() {
+    return replayEndCount > 0;
   }
 
   String getProducerId() {
@@ -237,7 +259,8 @@ final class PartitionForwarder {
   /** Throws if the job has records that Kafka did not return before {@code endOffset}. */
   void verifyReplay(long endOffset) {
     if (replayEndCount > 0 && nextOffset.offset() >= endOffset) {
-      producer.flush();
+      producer.requireCompleteRepeat();
+      endReplay();
     }
   }
 
@@ -245,8 +268,10 @@ final class PartitionForwarder {
   void collectState(Map<String, String> state) {
     ResumeToken token = removeAcknowledgedEntries();
     if (replayEndCount > 0 && acknowledgedCount >= replayEndCount) {
-      replayEndCount = 0;
-      intents.addEntries(false, List.copyOf(unacknowledgedEntries));
+      endReplay();
+    }
+    if (refusedPosition != null) {
+      state.put(stateKey + REFUSED_KEY_SUFFIX, refusedPosition);
     }
     String position = new SourcePosition(acknowledgedOffset, token).encode();
     state.put(stateKey, position);
@@ -306,6 +331,38 @@ final class PartitionForwarder {
     producer.abort();
   }
 
+  private Entry createEntry(ConsumerRecord<String, byte[]> record) {
+    int leaderEpoch = record.leaderEpoch().orElse(SourcePosition.NO_EPOCH);
+    return new Entry(record.offset(), leaderEpoch, producer.computeRoutingHash(record.value()));
+  }
+
+  /** Returns the records before {@code endOffset} that may follow the producer's position. */
+  private List<Entry> listUnresolvedEntries(
+      List<ConsumerRecord<String, byte[]>> records, long endOffset) {
+    return records.stream()
+        .filter(record -> record.offset() < endOffset && record.value() != null)
+        .filter(record -> record.value().length <= RecordCursor.MAX_RECORD_BYTES)
+        .map(this::createEntry)
+        .filter(entry -> !storedEntries.contains(entry))
+        .toList();
+  }
+
+  private void skipEntries(List<Entry> entries, ResumeToken token) {
+    intents.addEntries(true, entries);
+    reopenProducer(token);
+    continueFromOffset(acknowledgedOffset, /* canRepeat= */ false);
+  }
+
+  private void endReplay() {
+    replayEndCount = 0;
+    intents.addEntries(false, List.copyOf(unacknowledgedEntries));
+  }
+
+  /** Two jobs' record counts are not comparable, since one may have skipped deleted records. */
+  private static boolean isOfSameJob(ResumeToken first, ResumeToken second) {
+    return first.clusterId() == second.clusterId() && first.jobId() == second.jobId();
+  }
+
   private OpenPosition openPosition(SourcePosition position) {
     return new OpenPosition(
         position.offset(),
@@ -353,6 +410,10 @@ final class PartitionForwarder {
             + "; rewinding to offset "
             + start.offset().offset());
     long refusedOffset = refused.offset().offset();
+    if (isOfSameJob(refused.token(), start.producer().getResumeToken())
+        && intents.listEntries(true, refusedOffset).isEmpty()) {
+      refusedPosition = refused.encode();
+    }
     replayTarget.extendTarget(
         refusedOffset,
         refused.token().recordCount() - intents.listEntries(true, refusedOffset).size());

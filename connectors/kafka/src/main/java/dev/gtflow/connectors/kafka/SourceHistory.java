@@ -145,7 +145,7 @@ final class SourceHistory {
         saved.map(TopicState::producerName).orElse(connectorName),
         saved
             .map(TopicState::initialPartitionCount)
-            .orElse(hasReadDeletedTopic(session) ? 0 : topic.partitions().size()));
+            .orElseGet(() -> hasReadDeletedTopic(session) ? 0 : topic.partitions().size()));
   }
 
   /** Saves {@code state} in Kafka, and returns the future of its copy in the job. */
@@ -194,7 +194,16 @@ final class SourceHistory {
   }
 
   /** Returns whether the connector has a position in an earlier topic of this name. */
-  private static boolean hasReadDeletedTopic(KafkaSession session) {
+  private boolean hasReadDeletedTopic(KafkaSession session) {
+    // The job still knows it if the state topic was deleted too.
+    if (client
+        .findBookmark(jobName, sourceName, formatTopicNameBookmarkId(session))
+        .map(ids -> ids.substring(0, ids.indexOf(' ')))
+        .filter(topicId -> !topicId.equals(session.getTopic().topicId().toString()))
+        .flatMap(topicId -> findBookmark(formatNameBookmarkId(topicId, connectorName)))
+        .isPresent()) {
+      return true;
+    }
     return listPositions(session.getState()).stream()
         .filter(saved -> !saved.key().isOfTopic(session.getTopic()))
         .flatMap(saved -> session.findState(TOPIC_PREFIX + saved.key().topicId()).stream())
@@ -275,7 +284,11 @@ final class SourceHistory {
 
   /** Its bookmark is the state of the last connector that used {@code name} or its producer ids. */
   private static String formatNameBookmarkId(KafkaSession session, String name) {
-    return session.getTopic().topicId() + ":" + name;
+    return formatNameBookmarkId(session.getTopic().topicId().toString(), name);
+  }
+
+  private static String formatNameBookmarkId(String topicId, String name) {
+    return topicId + ":" + name;
   }
 
   private List<PartitionKey> listProducers(KafkaSession session) {

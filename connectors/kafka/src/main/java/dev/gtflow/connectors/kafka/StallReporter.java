@@ -8,11 +8,13 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /** Prints why a source connector waits, where the clients retry without an error. */
@@ -20,16 +22,25 @@ final class StallReporter implements AutoCloseable {
   private static final int INTERVAL_MILLIS = 5_000;
   private static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
 
-  private record Probe(long nextOffset, CompletableFuture<Long> endOffset) {}
+  private record Probe(
+      long nextOffset, CompletableFuture<Long> endOffset, CompletableFuture<Long> stableOffset) {}
 
   private final Admin admin;
+  private final Duration checkInterval;
+  private final Consumer<String> waitListener;
   private final Map<TopicPartition, Probe> probes = new HashMap<>();
   private final Set<TopicPartition> reportedPartitions = new HashSet<>();
   private long nextCheckNanos = System.nanoTime();
 
   /** Takes ownership of {@code admin}. */
   StallReporter(Admin admin) {
+    this(admin, Duration.ofMillis(INTERVAL_MILLIS), StallReporter::reportWait);
+  }
+
+  StallReporter(Admin admin, Duration checkInterval, Consumer<String> waitListener) {
     this.admin = admin;
+    this.checkInterval = checkInterval;
+    this.waitListener = waitListener;
   }
 
   static <T> T reportIfSlow(String subject, Supplier<T> call) {
@@ -49,21 +60,25 @@ final class StallReporter implements AutoCloseable {
     if (System.nanoTime() - nextCheckNanos < 0) {
       return;
     }
-    nextCheckNanos = System.nanoTime() + MILLISECONDS.toNanos(INTERVAL_MILLIS);
+    nextCheckNanos = System.nanoTime() + checkInterval.toNanos();
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();
     forwarders.keySet().forEach(partition -> request.put(partition, OffsetSpec.latest()));
     ListOffsetsResult result =
         admin.listOffsets(request, new ListOffsetsOptions().timeoutMs(INTERVAL_MILLIS));
+    ListOffsetsResult stableResult =
+        admin.listOffsets(
+            request,
+            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs(INTERVAL_MILLIS));
     forwarders.forEach(
         (partition, forwarder) -> {
           long nextOffset = forwarder.getNextOffset().offset();
-          CompletableFuture<Long> endOffset = new CompletableFuture<>();
-          result
-              .partitionResult(partition)
-              .whenComplete(
-                  (end, failure) ->
-                      endOffset.complete(failure == null ? end.offset() : UNKNOWN_OFFSET));
-          Probe previous = probes.put(partition, new Probe(nextOffset, endOffset));
+          Probe previous =
+              probes.put(
+                  partition,
+                  new Probe(
+                      nextOffset,
+                      getOffset(result, partition),
+                      getOffset(stableResult, partition)));
           if (previous != null) {
             reportStall(partition, nextOffset, previous, isWaitingForJob);
           }
@@ -75,18 +90,33 @@ final class StallReporter implements AutoCloseable {
     admin.close(Duration.ZERO);
   }
 
+  private static CompletableFuture<Long> getOffset(
+      ListOffsetsResult result, TopicPartition partition) {
+    return result
+        .partitionResult(partition)
+        .toCompletionStage()
+        .handle((end, failure) -> failure == null ? end.offset() : UNKNOWN_OFFSET)
+        .toCompletableFuture();
+  }
+
   private void reportStall(
       TopicPartition partition, long nextOffset, Probe previous, boolean isWaitingForJob) {
     long endOffset = previous.endOffset().getNow(UNKNOWN_OFFSET);
-    if (nextOffset != previous.nextOffset() || nextOffset >= endOffset) {
+    // Such a partition only waits while the consumer reads the backlog of others.
+    boolean isReadable =
+        !isWaitingForJob
+            && endOffset != UNKNOWN_OFFSET
+            && nextOffset < previous.stableOffset().getNow(UNKNOWN_OFFSET);
+    if (nextOffset != previous.nextOffset() || nextOffset >= endOffset || isReadable) {
       reportedPartitions.remove(partition);
     } else if (reportedPartitions.add(partition)) {
       if (isWaitingForJob) {
-        reportWait("the job to acknowledge records of " + partition + "; see gtflow status");
+        waitListener.accept(
+            "the job to acknowledge records of " + partition + "; see gtflow status");
       } else if (endOffset == UNKNOWN_OFFSET) {
-        reportWait("the leader of " + partition + ", which does not answer");
+        waitListener.accept("the leader of " + partition + ", which does not answer");
       } else {
-        reportWait(
+        waitListener.accept(
             "offset %s of %s, where a Kafka transaction may be open"
                 .formatted(nextOffset, partition));
       }

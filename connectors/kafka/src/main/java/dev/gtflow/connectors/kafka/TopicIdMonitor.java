@@ -21,7 +21,7 @@ final class TopicIdMonitor {
 
   /** Call it before {@code consumer} uses the topic. */
   void monitorConsumer(KafkaConsumer<?, ?> consumer) {
-    monitorClient(readField(consumer, "delegate"));
+    monitorClient(readField(KafkaConsumer.class, consumer, "delegate"));
   }
 
   /** Call it before {@code producer} uses the topic. */
@@ -35,7 +35,7 @@ final class TopicIdMonitor {
 
   /** Every update is checked, because a lagging broker can restore the expected id. */
   private void monitorClient(Object client) {
-    Metadata metadata = (Metadata) readField(client, "metadata");
+    Metadata metadata = (Metadata) readField(client.getClass(), client, "metadata");
     metadata.addClusterUpdateListener(
         cluster -> {
           if (!metadata
@@ -47,14 +47,13 @@ final class TopicIdMonitor {
         });
   }
 
-  private static Object readField(Object client, String fieldName) {
+  private static Object readField(Class<?> type, Object client, String fieldName) {
     try {
-      Field field = client.getClass().getDeclaredField(fieldName);
+      Field field = type.getDeclaredField(fieldName);
       field.setAccessible(true);
       return field.get(client);
     } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException(
-          "cannot read field " + fieldName + " of " + client.getClass(), e);
+      throw new IllegalStateException("cannot read field " + fieldName + " of " + type, e);
     }
   }
 }

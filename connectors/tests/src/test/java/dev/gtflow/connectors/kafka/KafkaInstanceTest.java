@@ -227,6 +227,14 @@ class KafkaInstanceTest {
                 .all()
                 .get();
             firstBroker.waitUntil(() -> trySaveCursor(partition, "new"));
+            KafkaOptions formerLeader = populateOptions(new KafkaOptions(), secondBroker, "");
+            long staleEndOffset =
+                formerLeader
+                    .fetchEndOffsets(List.of(partition), IsolationLevel.READ_UNCOMMITTED)
+                    .get(partition);
+            assertThat(formerLeader.fetchLatestEndOffsets(List.of(partition)).get(partition))
+                .as("the end offset after a write to the new leader")
+                .isGreaterThan(staleEndOffset);
             // Consumers that are created after the producer ask the former leader.
             PRODUCER_HOOK.set(() -> populateOptions(staleOptions, secondBroker, config));
             firstBroker.waitUntil(
@@ -300,8 +308,12 @@ class KafkaInstanceTest {
             return false;
           }
         });
+    String expectedMessage =
+        ConnectorException.createReplacedError("topic \"" + deletedTopic.name() + "\"")
+            .getMessage();
     return sessions.stream()
-        .filter(session -> catchThrowable(session::requireSameTopic) == null)
+        .map(session -> catchThrowable(session::requireSameTopic))
+        .filter(failure -> failure == null || !expectedMessage.equals(failure.getMessage()))
         .count();
   }
 

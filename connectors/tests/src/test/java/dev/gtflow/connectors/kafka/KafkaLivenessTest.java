@@ -1,17 +1,28 @@
 package dev.gtflow.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.connectors.ChildProcess;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
@@ -87,23 +98,7 @@ class KafkaLivenessTest extends KafkaTestBase {
     deployJob("stopped");
     createTopic("backlog", 1);
     sendValues("backlog", 0, "first");
-    try (ChildProcess connector =
-            ChildProcess.startCommand(
-                directory,
-                List.of(
-                    Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                    "-Xmx96m",
-                    "-XX:+UseSerialGC",
-                    "-XX:+ExitOnOutOfMemoryError",
-                    "--class-path=" + System.getProperty("java.class.path"),
-                    KafkaMain.class.getName(),
-                    "kafka-source",
-                    "stopped",
-                    "lines",
-                    "--name=backlog",
-                    "--topic=backlog",
-                    "--bootstrap-servers=" + broker.getAddress(),
-                    cluster.getConfigOption()));
+    try (ChildProcess connector = startSourceWithSmallHeap("stopped", "backlog");
         KafkaProducer<String, String> producer =
             new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
       connector.waitUntil(() -> !readSink("stopped", "counts").isEmpty());
@@ -117,5 +112,144 @@ class KafkaLivenessTest extends KafkaTestBase {
       connector.waitUntil(() -> readSink("stopped", "counts").size() == 2);
     }
     assertEachWordOnce("stopped", "first", "last");
+  }
+
+  @Test
+  void sourceBoundsTheMemoryOfCompressedRecords() throws Exception {
+    deployJob("compressed");
+    createTopic("compressed", 1);
+    sendValues(
+        "compressed", 0, Collections.nCopies(120, " ".repeat(1_000_000)).toArray(String[]::new));
+    sendValues("compressed", 0, "last");
+
+    try (ChildProcess connector = startSourceWithSmallHeap("compressed", "compressed");
+        GtflowClient client = cluster.connectClient()) {
+      connector.waitUntil(
+          () ->
+              client.listProducers("compressed", "lines", "").stream()
+                  .anyMatch(producer -> producer.recordCount() == 121));
+    }
+    assertEachWordOnce("compressed", "last");
+  }
+
+  @Test
+  void keysDoNotExpireWhileTheSourceIsAtItsRecordLimit() throws Exception {
+    deployLineJob("limit", /* hasKey= */ true);
+    createTopic("limit", 1);
+    sendValues("limit", 0, "poison");
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      IntStream.range(0, 400_000)
+          .mapToObj(index -> new ProducerRecord<String, String>("limit", "k" + index % 10))
+          .forEach(producer::send);
+    }
+
+    try (ChildProcess connector = startSourceWithSmallHeap("limit", "limit")) {
+      // This is printed after 10 s, which exceeds the job's idle timeout.
+      connector.waitForOutput("waiting for the job to acknowledge records");
+      assertThat(readSink("limit", "expired")).isEmpty();
+    }
+    assertThat(readSink("limit", "copies")).isNotEmpty();
+  }
+
+  @Test
+  void skipOfDeletedRecordsWaitsForNoAcknowledgment() throws Exception {
+    prepareRecordForStoppedJob(
+        "skip",
+        forwarder -> {
+          forwarder.sendPreparedRecords();
+          forwarder.moveToOffset(new OffsetAndMetadata(5));
+          assertThat(forwarder.getNextOffset().offset()).isEqualTo(5);
+          assertThat(forwarder.countPendingRecords()).isOne();
+          assertThat(forwarder.isMoveBlocked(new OffsetAndMetadata(0))).isTrue();
+        });
+  }
+
+  @Test
+  void checkOfAReplayWaitsForNoAcknowledgment() throws Exception {
+    prepareRecordForStoppedJob(
+        "replay",
+        forwarder -> {
+          forwarder.sendPreparedRecords();
+          forwarder.verifyReplay(2);
+          assertThat(forwarder.countPendingRecords()).isPositive();
+        },
+        "stored");
+  }
+
+  @Test
+  void unreadPartitionIsNotReportedAsAnOpenTransaction() throws Exception {
+    Uuid topicId = createTopic("unread", 1);
+    sendValues("unread", 0, "a");
+    Map<TopicPartition, PartitionForwarder> forwarders = new HashMap<>();
+    prepareFirstRecords(
+        "words",
+        "unread",
+        topicId,
+        0,
+        1,
+        forwarder -> forwarders.put(new TopicPartition("unread", 0), forwarder));
+    sendValues("unread", 0, "b");
+    List<String> reports = new ArrayList<>();
+
+    try (StallReporter stalls =
+        new StallReporter(Admin.create(config), Duration.ofMillis(300), reports::add)) {
+      for (int index = 0; index < 3; index++) {
+        stalls.checkProgress(forwarders, /* isWaitingForJob= */ false);
+        Thread.sleep(300);
+      }
+    }
+
+    assertThat(reports).noneMatch(report -> report.contains("transaction"));
+  }
+
+  /** Prepares {@code storedLines}, which the job has, and one record that it cannot acknowledge. */
+  private static void prepareRecordForStoppedJob(
+      String name, Consumer<PartitionForwarder> action, String... storedLines) throws Exception {
+    deployJob(name);
+    Uuid topicId = createTopic(name, 1);
+    sendValues(name, 0, storedLines);
+    sendValues(name, 0, "pending");
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer =
+            client.openProducer(
+                name,
+                "lines",
+                ProducerOptions.DEFAULT.withProducerId(name + "/" + topicId + "/0"))) {
+      List.of(storedLines).forEach(producer::sendLine);
+    }
+    assertTimeoutPreemptively(
+        ChildProcess.TIMEOUT,
+        () ->
+            prepareFirstRecords(
+                name,
+                name,
+                topicId,
+                0,
+                storedLines.length + 1,
+                forwarder -> {
+                  cluster.executeCommand("job", "stop", name);
+                  action.accept(forwarder);
+                }));
+  }
+
+  private static ChildProcess startSourceWithSmallHeap(String jobName, String topic)
+      throws IOException {
+    return ChildProcess.startCommand(
+        directory,
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx96m",
+            "-XX:+UseSerialGC",
+            "-XX:+ExitOnOutOfMemoryError",
+            "--class-path=" + System.getProperty("java.class.path"),
+            KafkaMain.class.getName(),
+            "kafka-source",
+            jobName,
+            "lines",
+            "--name=" + topic,
+            "--topic=" + topic,
+            "--bootstrap-servers=" + broker.getAddress(),
+            cluster.getConfigOption()));
   }
 }

@@ -26,6 +26,8 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Feeds jobs that were restored from a backup. */
 class KafkaRestoreTest extends KafkaTestBase {
@@ -132,6 +134,18 @@ class KafkaRestoreTest extends KafkaTestBase {
     runSource("recreated2", "recreated", "recreated2", "--skip-deleted", 0);
     runSource("recreated2", "recreated", "recreated2", "", 0);
     assertEachWordOnce("recreated2", "a", "c");
+  }
+
+  @Test
+  void recreatedTopicHidesNoDeletedRecordWithoutTheStateTopic() throws Exception {
+    createTopic("rebuilt", 1);
+    runSource("words", "rebuilt", "", 0);
+    deleteTopic("gtflow-connector-rebuilt");
+    recreateTopic("rebuilt");
+    sendValues("rebuilt", 0, "b", "c");
+    deleteRecords("rebuilt", 0, 1);
+
+    assertThat(runSource("words", "rebuilt", "", 1)).contains("offsets 0 to 0");
   }
 
   @Test
@@ -245,6 +259,41 @@ class KafkaRestoreTest extends KafkaTestBase {
     assertEachWordOnce("legacy2", "a", "b", "c");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 10", "true, 30", "false, 10"})
+  void rewindFindsTheCutAmongExpiredRecords(boolean hasKey, int firstOffset) throws Exception {
+    String name = "retention" + hasKey + firstOffset;
+    deployLineJob(name, hasKey);
+    String producerId = name + "/" + createTopic(name, 1) + "/0";
+    String[] words = listWords(0);
+    sendValues(name, 0, words);
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer =
+            client.openProducer(
+                name, "lines", ProducerOptions.DEFAULT.withProducerId(producerId))) {
+      client
+          .saveBookmark(name, "lines", producerId, "0 " + producer.getResumeToken().encode())
+          .join();
+      Stream.of(words).limit(20).forEach(producer::sendLine);
+      producer.flush();
+      cloneJob(name, name + "-clone");
+      Stream.of(words).limit(40).skip(20).forEach(producer::sendLine);
+      producer.flush();
+      commitState(name, producerId, "40 " + producer.getResumeToken().encode());
+    }
+    deleteRecords(name, 0, firstOffset);
+
+    runSource(name + "-clone", name, "--skip-deleted", 0);
+
+    cluster.executeCommand("flush", name + "-clone");
+    assertThat(readSink(name + "-clone", "copies"))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, words.length)
+                .filter(index -> index < 20 || index >= firstOffset)
+                .mapToObj(index -> "\"" + words[index] + "\"")
+                .toList());
+  }
+
   @Test
   void skipUnverifiedSendsNoRecordTwice() throws Exception {
     storeRecordsWithoutOffsets("unverified");
@@ -257,6 +306,25 @@ class KafkaRestoreTest extends KafkaTestBase {
     runSource("unverified", "unverified", "", 0);
 
     assertEachWordOnce("unverified", "a", "b", "c", "e", "f");
+  }
+
+  @Test
+  void scanKeepsOnlyTheRecordsThatTheJobMayHave() throws Exception {
+    deployLineJob("scan", /* hasKey= */ true);
+    ProducerOptions options = ProducerOptions.DEFAULT.withProducerId("scan");
+    try (GtflowClient client = cluster.connectClient()) {
+      try (Producer producer = client.openProducer("scan", "lines", options)) {
+        Stream.of(listWords(0)).forEach(producer::sendLine);
+      }
+      Producer producer = client.openProducer("scan", "lines", options);
+      UnverifiedRecords records = new UnverifiedRecords(producer);
+      List<SendIntent.Entry> entriesOfOneKey =
+          IntStream.range(0, 1000).mapToObj(offset -> new SendIntent.Entry(offset, 0, 0)).toList();
+
+      assertThat(records.addEntries(entriesOfOneKey)).as("needs further records").isTrue();
+      assertThat(records.getCandidates()).hasSizeBetween(1, listWords(0).length - 1);
+      producer.abort();
+    }
   }
 
   @Test

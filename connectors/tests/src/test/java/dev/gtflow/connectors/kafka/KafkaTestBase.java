@@ -159,6 +159,12 @@ abstract class KafkaTestBase {
         "examples/word-count/target/word-count.jar", "--name=" + jobName, "--partitions=2");
   }
 
+  static void deployLineJob(String jobName, boolean hasKey) throws IOException {
+    Path jar = LineJob.writeJar(directory);
+    cluster.deployJar(
+        jar.toString(), "--name=" + jobName, "--partitions=2", "--param=hasKey=" + hasKey);
+  }
+
   static void assertEachWordOnce(String jobName, String... words) throws IOException {
     cluster.executeCommand("flush", jobName);
     assertThat(readSink(jobName, "counts"))
