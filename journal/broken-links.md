@@ -93,6 +93,8 @@ the earlier published figures exactly, and unmodified code gave the same times f
   A shorter wait for the connected candidates would risk split votes during a repeated pre-vote, and was not tried.
 - A failover can move a source to a node that one producer cannot reach and had no input for. Its keys then resume 12 to 16 s after that move, as in
   seed 35 with 23.7 s. Seed 9 reassigned tasks after 14 to 17 s, so **both delays in one run would take 26 to 33 s**, by addition. No seed of the final series had both.
+  Two later runs injected both, with seed 1, 1,000 servers and 50 tasks: the first candidate lost a third of its links, and the source's new owner its producer. One killed 45%, the other 40% and the next seven candidates.
+  Output resumed after 13.0 and 12.5 s. Their elections took under a second, so they do not bound seed 9's case.
 - A new controller can rebalance before it has declared its predecessor down. In seed 26, such moves and a late client report stalled keys for 16.7 s.
 
 ## After a healed partition
