@@ -466,7 +466,7 @@ public final class Task implements TaskContext, ChannelContext {
     if (!phase.isOpen()) {
       throw TaskErrors.createUnavailableError(spec.id(), "is being reconfigured");
     }
-    KeyImage.Response response = chain.accessState(request, spec.job().name());
+    var response = failures.guardStateAccess(chain, request, spec.job().name());
     return commits.flush().thenCombine(confirmOwnership(), (committed, confirmed) -> response);
   }
 

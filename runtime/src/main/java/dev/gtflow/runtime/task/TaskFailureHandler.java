@@ -2,8 +2,10 @@ package dev.gtflow.runtime.task;
 
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.StageFailure;
 import dev.gtflow.runtime.guard.LeakDetector;
+import dev.gtflow.runtime.node.TaskErrors;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,16 @@ final class TaskFailureHandler {
           };
       loop.executeOnMainLoop(
           () -> host.reportFailure(origin == FailureOrigin.NODE, () -> loop.execute(onRecurrence)));
+    }
+  }
+
+  /** After an Error, the store may hold a partly loaded or edited key, so the task must fail. */
+  KeyImage.Response guardStateAccess(ChainDriver chain, KeyImage.Request request, String jobName) {
+    try {
+      return chain.accessState(request, jobName);
+    } catch (Error e) {
+      handleFailure("the access to a key's state failed", e);
+      throw TaskErrors.createUnavailableError(task, "failed to access its state: " + e);
     }
   }
 

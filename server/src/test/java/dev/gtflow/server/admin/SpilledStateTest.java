@@ -2,6 +2,7 @@ package dev.gtflow.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.admin.AccessState;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +106,26 @@ class SpilledStateTest {
 
     large.awaitResult(large.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.STOP));
     assertThat(large.getStatus().tolerance().present()).isOne();
+  }
+
+  @Test
+  void failedReadOfASpilledKeyLosesNoState() {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    for (String nodeId : List.of("a", "b", "c")) {
+      cluster
+          .getProcess(nodeId)
+          .getDisk()
+          .failReadsIf(path -> path.startsWith("spill/") && !hasFailed.getAndSet(true));
+    }
+    for (int index = 0; index < 100 && !hasFailed.get(); index++) {
+      AccessState request =
+          new AccessState(AdminCluster.JOB, "sum", "k".repeat(40) + index, Optional.empty());
+      cluster.awaitResult(cluster.admin.accessState(request).handle((response, failure) -> true));
+    }
+    assertThat(hasFailed).isTrue();
+
+    cluster.awaitResult(sendAmounts());
+    assertTotals();
   }
 
   private static void storeKeys(AdminCluster target, int startIndex, int endIndex) {
