@@ -36,6 +36,9 @@ public final class JobClassLoader extends URLClassLoader {
 
   private final VerifiedJar jar;
 
+  /** Keeps the job reachable for as long as its classes are, for {@link JobCodeCache}. */
+  private @Nullable LoadedJob job;
+
   private JobClassLoader(VerifiedJar jar) {
     super("job", new URL[0], getPlatformClassLoader());
     this.jar = jar;
@@ -49,7 +52,8 @@ public final class JobClassLoader extends URLClassLoader {
     ClassLoader previousLoader = thread.getContextClassLoader();
     thread.setContextClassLoader(loader);
     try {
-      return Jobs.load(loader, parameters);
+      loader.job = Jobs.load(loader, parameters);
+      return loader.job;
     } finally {
       thread.setContextClassLoader(previousLoader);
     }

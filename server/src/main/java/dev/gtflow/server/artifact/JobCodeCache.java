@@ -8,6 +8,7 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.host.JobCodeLoader;
 import dev.gtflow.runtime.spec.JobDefinitions;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -24,15 +25,28 @@ public final class JobCodeCache implements JobCodeLoader {
   private record Entry(
       long deploymentId, CompletableFuture<LoadedJob> code, JobBuilder.Stopwatch stopwatch) {}
 
+  /** Code that a thread of the job may keep in memory, with its static fields. */
+  private record UnloadedEntry(
+      long deploymentId, WeakReference<Entry> entry, WeakReference<LoadedJob> code) {
+    /** Returns the code if it has survived the collection that freed its entry. */
+    Optional<LoadedJob> findRetainedCode() {
+      return entry.refersTo(null) ? Optional.ofNullable(code.get()) : Optional.empty();
+    }
+  }
+
   private final ArtifactClient artifacts;
   private final JobBuilder builder;
   private final Map<Long, Entry> entriesByJobId = new HashMap<>();
+  private final Map<Long, UnloadedEntry> unloadedByJobId = new HashMap<>();
 
   public JobCodeCache(ClusterView cluster, ArtifactClient artifacts, JobBuilder builder) {
     this.artifacts = artifacts;
     this.builder = builder;
     cluster.addListener(
-        () -> entriesByJobId.keySet().removeIf(jobId -> cluster.findJob(jobId).isEmpty()));
+        () -> {
+          entriesByJobId.keySet().removeIf(jobId -> cluster.findJob(jobId).isEmpty());
+          unloadedByJobId.keySet().removeIf(jobId -> cluster.findJob(jobId).isEmpty());
+        });
   }
 
   @Override
@@ -44,7 +58,12 @@ public final class JobCodeCache implements JobCodeLoader {
       return cached.get().code();
     }
     JobBuilder.Stopwatch stopwatch = builder.createStopwatch();
-    CompletableFuture<LoadedJob> code = fetchCode(job, definition, stopwatch, MAX_FETCH_COUNT);
+    CompletableFuture<LoadedJob> code =
+        Optional.ofNullable(unloadedByJobId.remove(job.id()))
+            .filter(unloaded -> unloaded.deploymentId() == definition.deploymentId())
+            .flatMap(UnloadedEntry::findRetainedCode)
+            .map(CompletableFuture::completedFuture)
+            .orElseGet(() -> fetchCode(job, definition, stopwatch, MAX_FETCH_COUNT));
     entriesByJobId.put(job.id(), new Entry(definition.deploymentId(), code, stopwatch));
     return code;
   }
@@ -56,7 +75,19 @@ public final class JobCodeCache implements JobCodeLoader {
 
   @Override
   public void unloadJob(long jobId) {
-    entriesByJobId.computeIfPresent(jobId, (id, entry) -> entry.code().isDone() ? null : entry);
+    Entry entry = entriesByJobId.get(jobId);
+    if (entry == null || !entry.code().isDone()) {
+      return;
+    }
+    entriesByJobId.remove(jobId);
+    if (!entry.code().isCompletedExceptionally()) {
+      unloadedByJobId.put(
+          jobId,
+          new UnloadedEntry(
+              entry.deploymentId(),
+              new WeakReference<>(entry),
+              new WeakReference<>(entry.code().join())));
+    }
   }
 
   private CompletableFuture<LoadedJob> fetchCode(

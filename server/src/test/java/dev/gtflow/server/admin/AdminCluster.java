@@ -33,6 +33,7 @@ import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import dev.gtflow.storage.StorageSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,9 @@ public final class AdminCluster {
 
   public final Simulator simulator;
   final AdminClient admin;
+
+  /** Retains all loaded code, as a thread of the job would. */
+  final List<LoadedJob> loadedJobs = new ArrayList<>();
 
   private final List<ServerAddress> servers =
       Stream.of("a", "b", "c").map(id -> new ServerAddress(id, new Peer(id, 7400))).toList();
@@ -252,6 +256,8 @@ public final class AdminCluster {
     if (!jar.equals(JAR)) {
       throw new NoClassDefFoundError("example/Missing");
     }
-    return Jobs.build(job, parameters);
+    LoadedJob loaded = Jobs.build(job, parameters);
+    loadedJobs.add(loaded);
+    return loaded;
   }
 }

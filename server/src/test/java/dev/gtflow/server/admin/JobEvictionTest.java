@@ -33,6 +33,19 @@ class JobEvictionTest {
     assertThat(cluster.flushAndReadTotals().values()).hasSize(100).containsOnly(2L);
   }
 
+  @Test
+  void restartReusesCodeThatIsStillInMemory() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    cluster.awaitResult(sendAmounts());
+    int loadCount = cluster.loadedJobs.size();
+
+    fillHeap();
+
+    cluster.awaitResult(sendAmounts());
+    assertThat(cluster.flushAndReadTotals().values()).hasSize(100).containsOnly(2L);
+    assertThat(cluster.loadedJobs).hasSize(loadCount);
+  }
+
   private void fillHeap() {
     cluster.simulator.runFor(Duration.ofSeconds(5));
     HeapRecovery.Evictor evictor = cluster.getNode("a").getTaskHost().getEvictor();
@@ -45,6 +58,7 @@ class JobEvictionTest {
             .orElseThrow()
             .id();
     cluster.awaitResult(evictor.evictJob(jobId));
+    System.gc();
     evictor.restartJobs(jobId, 100 << 20);
     cluster.simulator.runFor(Duration.ofSeconds(5));
   }

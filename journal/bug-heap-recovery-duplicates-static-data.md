@@ -1,0 +1,13 @@
+# Each heap recovery loaded another copy of a healthy job's static table
+
+**Found by** an independent model reviewer of the heap recovery.
+
+**Symptom.** While another job leaked, a job with a table of 70 MiB and a `java.util.Timer` added 70 MiB at each recovery, until the nodes exited.
+
+**Cause.** The timer's thread kept the unloaded classes in memory, and the restart loaded the jar again.
+
+**Fix.** `JobCodeCache` keeps a weak reference to unloaded code, and reuses the code if it has survived a collection.
+
+**What remains.** A static leak in a job that has such a thread cannot be freed, and still ends its nodes. Code that is requested between its unloading and the collection is still loaded twice.
+
+**Test.** `JobEvictionTest.restartReusesCodeThatIsStillInMemory`.
