@@ -122,6 +122,27 @@ class InterruptedBackupTest {
   }
 
   @Test
+  void theManifestOfACancelledAndKilledBackupDoesNotTakeTheLocation() throws IOException {
+    String id = job.backUpJob(repository).id();
+    job.awaitResult(
+        job.cluster.startBackupClient(repository).restoreJob(Optional.empty(), "other", false));
+    BackupClient otherClient =
+        job.cluster.startBackupClient(new BackupRepository(new MemoryStore()));
+    BackupManifest cancelled = job.awaitResult(otherClient.backUpJob("other")).manifest();
+    store.putObject("backups", cancelled.id(), cancelled.encode());
+
+    assertThat(repository.listBackupIds()).containsExactly(id);
+    assertThatThrownBy(
+            () -> job.awaitResult(job.cluster.startBackupClient(repository).backUpJob("other")))
+        .hasMessageContaining("give each job its own location");
+
+    String nextId = job.backUpJob(repository).id();
+    repository.deleteOldBackups(1);
+    assertThat(store.listObjects("backups")).containsOnlyKeys(nextId);
+    assertThat(store.listObjects("confirmed")).containsOnlyKeys(nextId);
+  }
+
+  @Test
   void aBackupAvoidsTheChunksThatAKilledDeletionHasAnnounced() throws IOException {
     BackupManifest first = job.backUpJob(repository);
     Set<String> names = store.listObjects("chunks").keySet();

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The backups at one location. They share chunks, and each is complete once its manifest exists.
@@ -36,6 +37,7 @@ public final class BackupRepository {
   private static final String MANIFEST_DIRECTORY = "backups";
   private static final String CHUNK_DIRECTORY = "chunks";
   private static final String PENDING_DIRECTORY = "pending";
+  private static final String CONFIRMATION_DIRECTORY = "confirmed";
 
   /**
    * A sequence number, which orders backups whatever the clocks did, and the time of the cut.
@@ -60,7 +62,38 @@ public final class BackupRepository {
 
   /** Returns the ids of the complete backups, oldest first. */
   public List<String> listBackupIds() throws IOException {
-    return store.listObjects(MANIFEST_DIRECTORY).keySet().stream()
+    List<String> ids = new ArrayList<>(listIds(MANIFEST_DIRECTORY));
+    ids.removeAll(selectCancelledIds(ids));
+    return ids;
+  }
+
+  /**
+   * Selects the manifests that have the sequence number of another job's confirmed one. Their
+   * commands have not withdrawn them yet, or were killed first.
+   */
+  private List<String> selectCancelledIds(List<String> ids) throws IOException {
+    List<String> confirmedIds = new ArrayList<>();
+    List<String> cancelledIds = new ArrayList<>();
+    for (List<String> competingIds :
+        ids.stream().collect(Collectors.groupingBy(BackupRepository::parseSequence)).values()) {
+      for (String id : competingIds) {
+        if (competingIds.size() > 1 && store.findObject(CONFIRMATION_DIRECTORY, id).isPresent()) {
+          confirmedIds.add(id);
+          Optional<BackupManifest> confirmed = findIntactManifest(MANIFEST_DIRECTORY, id);
+          if (confirmed.isPresent()) {
+            cancelledIds.addAll(
+                selectForeignNames(confirmed.get(), MANIFEST_DIRECTORY, competingIds));
+          }
+        }
+      }
+    }
+    // Two locations that were copied into one have confirmed manifests of both jobs.
+    cancelledIds.removeAll(confirmedIds);
+    return cancelledIds;
+  }
+
+  private List<String> listIds(String directory) throws IOException {
+    return store.listObjects(directory).keySet().stream()
         .filter(ID_PATTERN.asMatchPredicate())
         .sorted(ID_ORDER)
         .toList();
@@ -111,6 +144,9 @@ public final class BackupRepository {
   public void deleteOldBackups(int keptCount) throws IOException {
     Set<String> unusedNames = new TreeSet<>(listChunkSizes().keySet());
     unusedNames.removeIf(CHUNK_NAME_PATTERN.asMatchPredicate().negate());
+    for (String id : selectCancelledIds(listIds(MANIFEST_DIRECTORY))) {
+      store.deleteObject(MANIFEST_DIRECTORY, id);
+    }
     List<String> ids = listBackupIds();
     if (ids.isEmpty()) {
       return;
@@ -131,6 +167,11 @@ public final class BackupRepository {
     deletedIds.removeAll(selectForeignNames(oldestKept.get(), MANIFEST_DIRECTORY, deletedIds));
     for (String id : deletedIds) {
       store.deleteObject(MANIFEST_DIRECTORY, id);
+    }
+    for (String id : listIds(CONFIRMATION_DIRECTORY)) {
+      if (parseSequence(id) < parseSequence(ids.get(deletedCount))) {
+        store.deleteObject(CONFIRMATION_DIRECTORY, id);
+      }
     }
     if (unusedNames.isEmpty()) {
       return;
@@ -210,7 +251,9 @@ public final class BackupRepository {
       // A deletion removes the pending copies that are older than all the backups that it keeps,
       // and a backup those of other jobs.
       isComplete = listPendingNames().contains(pendingName);
-      if (!isComplete) {
+      if (isComplete) {
+        store.putObject(CONFIRMATION_DIRECTORY, id, Bytes.encodeUtf8(id));
+      } else {
         store.deleteObject(MANIFEST_DIRECTORY, id);
       }
     }
