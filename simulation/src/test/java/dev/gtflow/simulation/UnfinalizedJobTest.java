@@ -25,6 +25,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An unfused job that changes its keys to lower case, on a cluster of the previous release. */
 class UnfinalizedJobTest {
@@ -97,6 +99,38 @@ class UnfinalizedJobTest {
     assertThat(job.readSink("out", Codecs.STRING)).hasSize(40);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "false"})
+  void aRenamedStageWithAChangedKeyStaysUnfused(String deduplicates) {
+    simulator.await(job.startChange(ChangeJob.Action.DELETE), TIMEOUT);
+    cluster.getServers().forEach(server -> restartServer(server, FormatLevel.CURRENT));
+    simulator.runFor(Duration.ofSeconds(20));
+    job =
+        new DeployedJob(
+            simulator,
+            cluster,
+            new DeployOptions(
+                Map.of("deduplicates", deduplicates),
+                Optional.of(2),
+                Map.of("arrival", 3),
+                true,
+                Map.of()));
+    AsyncProducer producer = job.openProducer("in");
+
+    simulator.await(job.startRepartition(Optional.empty(), Map.of("arrival", 2)), TIMEOUT);
+    sendLines(producer, "T%d,1");
+    assertThat(job.getSummary().toString()).doesNotContain("does not belong");
+    simulator.await(
+        job.startUpgrade(
+            new UpgradeOptions(Map.of("arrival", "renamed"), Map.of(), false)
+                .withRules(Map.of("arrival", "renamed"), Map.of())),
+        TIMEOUT);
+    sendLines(producer, "T%d,2");
+
+    assertThat(job.getSummary().toString()).doesNotContain("does not belong");
+    assertThat(job.readSink("out", Codecs.STRING)).hasSize(40);
+  }
+
   private void sendLines(AsyncProducer producer, String format) {
     producer.append(
         IntStream.range(0, 20).mapToObj(format::formatted).map(Bytes::encodeUtf8).toList());
@@ -109,13 +143,17 @@ class UnfinalizedJobTest {
   }
 
   private static void defineJob(Pipeline pipeline, JobParameters parameters) {
-    pipeline
-        .readLines("in", KEY, ',', 0)
-        .map("lower-case", Codecs.STRING, line -> line.toString().toLowerCase(Locale.ROOT))
-        .keyBy(KEY, line -> line.split(",", -1)[0])
-        .commitArrivalOrder("arrival")
-        .deduplicate(
-            parameters.getString("stage", "unique"), line -> Long.parseLong(line.split(",", -1)[1]))
+    var arrived =
+        pipeline
+            .readLines("in", KEY, ',', 0)
+            .map("lower-case", Codecs.STRING, line -> line.toString().toLowerCase(Locale.ROOT))
+            .keyBy(KEY, line -> line.split(",", -1)[0])
+            .commitArrivalOrder(parameters.getString("arrival", "arrival"));
+    (parameters.getBoolean("deduplicates", true)
+            ? arrived.deduplicate(
+                parameters.getString("stage", "unique"),
+                line -> Long.parseLong(line.split(",", -1)[1]))
+            : arrived)
         .writeTo("out", Guarantee.orderedBy(KEY).exactlyOnce());
   }
 }

@@ -22,7 +22,8 @@ final class RepartitionPlanner {
     ExecutionPlan plan;
     try {
       plan =
-          Planner.createSuccessorPlan(oldPlan.graph(), createOptions(definition, request), oldPlan);
+          Planner.createSuccessorPlan(
+              oldPlan.graph(), createOptions(definition, request), oldPlan, name -> name);
     } catch (IllegalArgumentException e) {
       throw createRefusal(String.valueOf(e.getMessage()));
     }

@@ -66,7 +66,8 @@ final class UpgradePlanner {
             options.fusion(),
             definition.computeNextGroupId(),
             options.checksRecords()),
-        oldPlan);
+        oldPlan,
+        rules::mapStageName);
   }
 
   /**

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -53,10 +54,15 @@ public final class Planner {
 
   /**
    * Like {@link #createPlan(JobGraph, PlanOptions, JobGraph)}, but fuses no channel of {@code
-   * deployedPlan} that accepts a changed key only while it is unfused.
+   * deployedPlan} that accepts a changed key only while it is unfused. {@code stageNameMapper}
+   * returns the name of a deployed stage in {@code graph}.
    */
   public static ExecutionPlan createSuccessorPlan(
-      JobGraph graph, PlanOptions options, ExecutionPlan deployedPlan) throws JobRejectedException {
+      JobGraph graph,
+      PlanOptions options,
+      ExecutionPlan deployedPlan,
+      UnaryOperator<String> stageNameMapper)
+      throws JobRejectedException {
     JobGraph deployedGraph = deployedPlan.graph();
     TypeChecker.checkGraph(graph, TypeChecker.findViolations(deployedGraph));
     return planCheckedGraph(
@@ -65,9 +71,10 @@ public final class Planner {
         deployedPlan.chains().stream()
             .flatMap(chain -> chain.inboundChannels().stream())
             .map(ChannelPlan::channel)
-            .filter(deployedGraph::needsKeyOrder)
+            .filter(channel -> channel.type().ordering().isOrdered())
             .map(Channel::toStage)
             .filter(name -> deployedGraph.getStage(name).kind().commitsArrivalOrder())
+            .map(stageNameMapper)
             .collect(Collectors.toSet()));
   }
 
