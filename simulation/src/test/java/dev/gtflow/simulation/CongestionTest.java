@@ -17,6 +17,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every link delivers its frames, but a round trip takes longer than a probe. */
 class CongestionTest {
@@ -51,11 +53,13 @@ class CongestionTest {
     assertThat(listEpochs()).isEqualTo(epochs);
   }
 
-  @Test
-  void repeatsTheShardsThatAClosedConnectionHasLost() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1 << 20})
+  void repeatsTheShardsThatAClosedConnectionHasLost(long backgroundQueueBytes) {
     AsyncProducer producer = job.openProducer("lines");
     sendLines(producer);
     network.setCongested(true);
+    network.setBackgroundQueueBytes(backgroundQueueBytes);
     List<Peer> servers =
         job.getCluster().getServers().stream().map(SimulatedNode::getAddress).toList();
     for (Peer source : servers) {

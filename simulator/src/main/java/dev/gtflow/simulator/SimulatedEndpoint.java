@@ -137,7 +137,7 @@ final class SimulatedEndpoint implements Network {
     WireWriter frame = new WireWriter((int) Bytes.sumLengths(parts));
     parts.forEach(frame::writeRaw);
     sentByteCount += frame.getSize();
-    connection.queuedBytes = getQueuedBytes(peer) + frame.getSize();
+    connection.queuedBytes = getUnflushedBytes(connection) + frame.getSize();
     connection.lastSendNanos = simulator.nowNanos();
     connection.lastArrivalNanos =
         network.transmitFrame(
@@ -169,9 +169,13 @@ final class SimulatedEndpoint implements Network {
   @Override
   public long getQueuedBytes(Peer peer) {
     Connection connection = connections.get(peer);
-    return connection != null && connection.lastSendNanos == simulator.nowNanos()
-        ? connection.queuedBytes
-        : 0;
+    return connection == null
+        ? 0
+        : network.getBackgroundQueueBytes() + getUnflushedBytes(connection);
+  }
+
+  private long getUnflushedBytes(Connection connection) {
+    return connection.lastSendNanos == simulator.nowNanos() ? connection.queuedBytes : 0;
   }
 
   @Override

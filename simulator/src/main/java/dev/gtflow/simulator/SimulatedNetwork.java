@@ -52,6 +52,7 @@ public final class SimulatedNetwork {
   private long maxConnectDelayNanos;
   private long frameCount;
   private boolean isCongested;
+  private long backgroundQueueBytes;
   private long byteCount;
 
   SimulatedNetwork(Simulator simulator, RandomGenerator random) {
@@ -136,6 +137,15 @@ public final class SimulatedNetwork {
   /** Makes every connection report congestion as the cause of its latency. */
   public void setCongested(boolean isCongested) {
     this.isCongested = isCongested;
+  }
+
+  /** Makes every socket queue report {@code byteCount} more bytes, as under sustained traffic. */
+  public void setBackgroundQueueBytes(long byteCount) {
+    backgroundQueueBytes = byteCount;
+  }
+
+  long getBackgroundQueueBytes() {
+    return backgroundQueueBytes;
   }
 
   boolean isCongested() {

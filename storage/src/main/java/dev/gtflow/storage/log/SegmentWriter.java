@@ -12,6 +12,7 @@ import dev.gtflow.storage.shard.ShardMessages.AppendResult;
 import dev.gtflow.storage.shard.ShardMessages.AppendShard;
 import dev.gtflow.storage.shard.ShardMessages.AppendStatus;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -58,7 +59,9 @@ final class SegmentWriter {
     /** Members whose retransmission waits for a shorter socket queue. */
     final BitSet retransmissionMask = new BitSet();
 
-    long lastSendNanos;
+    /** By member; {@code startNanos} until its shard is sent. */
+    final long[] lastSendNanos;
+
     int tickCount;
     int retransmitTick;
 
@@ -67,7 +70,8 @@ final class SegmentWriter {
       this.length = length;
       this.shards = shards;
       this.startNanos = startNanos;
-      lastSendNanos = startNanos;
+      lastSendNanos = new long[shards.size()];
+      Arrays.fill(lastSendNanos, startNanos);
     }
   }
 
@@ -220,13 +224,17 @@ final class SegmentWriter {
               && (entry.sentMask.get(index) || context.failures().isSuspected(member.nodeId())))) {
         continue;
       }
+      // A shard that a closed connection has lost is no duplicate, and the queue may never shorten.
       long maxQueuedBytes =
-          entry.sentMask.get(index) ? MAX_QUEUED_BYTES_FOR_RETRANSMISSION : MAX_QUEUED_BYTES;
+          entry.sentMask.get(index) && !mayBeLost(entry, index)
+              ? MAX_QUEUED_BYTES_FOR_RETRANSMISSION
+              : MAX_QUEUED_BYTES;
       Peer address = context.findAddress(member).orElse(null);
       if (address != null
           && context.tryContact(segment, member)
           && context.messenger().getQueuedBytes(address) < maxQueuedBytes) {
         entry.sentMask.set(index);
+        entry.lastSendNanos[index] = context.loop().nowNanos();
         entry.retransmissionMask.clear(index);
         Shard shard = new Shard(index, entry.length, entry.shards.get(index));
         AppendShard append =
@@ -269,10 +277,8 @@ final class SegmentWriter {
     for (InFlightEntry entry : window.values()) {
       entry.tickCount++;
       if (entry.confirmedMask.cardinality() < segment.writeQuorum()) {
-        if (entry.tickCount >= entry.retransmitTick && (!isCongested || mayBeLost(entry))) {
-          entry.lastSendNanos = context.loop().nowNanos();
-          entry.retransmitTick += Math.min(entry.tickCount, MAX_RETRANSMIT_TICKS);
-          entry.retransmissionMask.set(0, segment.members().size());
+        if (entry.tickCount >= entry.retransmitTick) {
+          scheduleRetransmissions(entry, isCongested);
         }
         sendShards(entry);
       }
@@ -283,10 +289,22 @@ final class SegmentWriter {
     }
   }
 
+  private void scheduleRetransmissions(InFlightEntry entry, boolean isCongested) {
+    BitSet dueMask = new BitSet();
+    for (int index = 0; index < segment.members().size(); index++) {
+      dueMask.set(
+          index, !entry.confirmedMask.get(index) && (!isCongested || mayBeLost(entry, index)));
+    }
+    if (!dueMask.isEmpty()) {
+      entry.retransmitTick += Math.min(entry.tickCount, MAX_RETRANSMIT_TICKS);
+      entry.retransmissionMask.or(dueMask);
+    }
+  }
+
   /** A congested connection only delays shards, but its predecessor may have lost them. */
-  private boolean mayBeLost(InFlightEntry entry) {
-    return segment.members().stream()
-        .anyMatch(member -> context.hasConnectedSince(member, entry.lastSendNanos));
+  private boolean mayBeLost(InFlightEntry entry, int memberIndex) {
+    return context.hasConnectedSince(
+        segment.members().get(memberIndex), entry.lastSendNanos[memberIndex]);
   }
 
   /** A retransmission, other members or another owner would then only add traffic. */
