@@ -16,6 +16,7 @@ import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Placement by the loads that each test makes the nodes report. */
 class LoadTest {
@@ -169,6 +170,34 @@ class LoadTest {
     }
 
     assertThat(cluster.listEpochs(job)).containsOnly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void pausesDuringATakeoverMustLastLongerToMoveTasks(boolean isRestoring) {
+    reportLoads(cluster, owner -> createLoad(owner, 300, 100, 0));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    TestNode failed = cluster.listFollowers().get(0);
+    failed.getProcess().kill();
+    cluster.waitUntilOwned(job, cluster.listNodesExcept(failed));
+    TestNode successor =
+        cluster.listNodesExcept(failed).stream()
+            .filter(node -> node.getView().getLocalAssignments().size() > 2)
+            .findFirst()
+            .orElseThrow();
+    List<Long> epochs = cluster.listEpochs(job);
+    if (isRestoring) {
+      successor
+          .getControl()
+          .setHealthSources(() -> CompletableFuture.completedFuture(true), List::of);
+    }
+
+    successor.getProcess().limitCpu(Duration.ofMillis(70));
+    cluster.simulator.runFor(Duration.ofSeconds(8));
+    assertThat(cluster.listEpochs(job)).isEqualTo(epochs);
+
+    cluster.simulator.runFor(Duration.ofSeconds(8));
+    assertThat(successor.getView().getLocalAssignments()).isEmpty();
   }
 
   @Test
