@@ -6,8 +6,8 @@
 
 **Cause.** The timer's thread kept the unloaded classes in memory, and the restart loaded the jar again.
 
-**Fix.** `JobCodeCache` keeps a weak reference to unloaded code, and reuses the code if it has survived a collection.
+**Fix.** `JobCodeCache` keeps a weak reference to unloaded code, and reuses the code if it has survived the recovery. Loads wait for that end. In the first version they did not, and a node with a static leak once exited, probably because a load had revived the code.
 
-**What remains.** A static leak in a job that has such a thread cannot be freed, and still ends its nodes. Code that is requested between its unloading and the collection is still loaded twice.
+**What remains.** A static leak in a job that has such a thread cannot be freed, and still ends its nodes.
 
 **Test.** `JobEvictionTest.restartReusesCodeThatIsStillInMemory`.

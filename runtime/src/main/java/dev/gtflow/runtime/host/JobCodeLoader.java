@@ -19,6 +19,9 @@ public interface JobCodeLoader {
     return () -> 0;
   }
 
-  /** Forgets the job's classes, so that their static fields are freed once its tasks stop. */
-  default void unloadJob(long jobId) {}
+  /**
+   * Forgets the job's classes, so that their static fields are freed once its tasks stop. Its next
+   * load waits for {@code collected}, and reuses the code if that is still in memory.
+   */
+  default void unloadJob(long jobId, CompletableFuture<Void> collected) {}
 }

@@ -40,6 +40,7 @@ final class JobEvictor implements HeapRecovery.Evictor {
   private final List<Suspension> suspensions = new ArrayList<>();
   private final Map<Long, Long> overflowNanosByJobId = new HashMap<>();
   private Cancellable resumeTimer = Cancellable.NONE;
+  private CompletableFuture<Void> heapRecovered = new CompletableFuture<>();
   private int taskCount;
 
   JobEvictor(
@@ -87,7 +88,7 @@ final class JobEvictor implements HeapRecovery.Evictor {
             .toList();
     long stateBytes = handles.isEmpty() ? 0 : handles.get(0).getJobStateBytes();
     standbys.discardJobStandbys(jobId, STOP_REASON);
-    codeLoader.unloadJob(jobId);
+    codeLoader.unloadJob(jobId, heapRecovered);
     for (TaskHandle task : handles) {
       evictedSpecs.add(task.getSpec());
       task.stop(STOP_REASON);
@@ -117,6 +118,8 @@ final class JobEvictor implements HeapRecovery.Evictor {
       services.failureReporter().requestNewEpoch(spec.id(), spec.epoch());
     }
     evictedSpecs.clear();
+    heapRecovered.complete(null);
+    heapRecovered = new CompletableFuture<>();
   }
 
   private void resumeTasks() {

@@ -27,12 +27,7 @@ public final class JobCodeCache implements JobCodeLoader {
 
   /** Code that a thread of the job may keep in memory, with its static fields. */
   private record UnloadedEntry(
-      long deploymentId, WeakReference<Entry> entry, WeakReference<LoadedJob> code) {
-    /** Returns the code if it has survived the collection that freed its entry. */
-    Optional<LoadedJob> findRetainedCode() {
-      return entry.refersTo(null) ? Optional.ofNullable(code.get()) : Optional.empty();
-    }
-  }
+      long deploymentId, WeakReference<LoadedJob> code, CompletableFuture<Void> collected) {}
 
   private final ArtifactClient artifacts;
   private final JobBuilder builder;
@@ -58,12 +53,18 @@ public final class JobCodeCache implements JobCodeLoader {
       return cached.get().code();
     }
     JobBuilder.Stopwatch stopwatch = builder.createStopwatch();
+    UnloadedEntry unloaded = unloadedByJobId.remove(job.id());
     CompletableFuture<LoadedJob> code =
-        Optional.ofNullable(unloadedByJobId.remove(job.id()))
-            .filter(unloaded -> unloaded.deploymentId() == definition.deploymentId())
-            .flatMap(UnloadedEntry::findRetainedCode)
-            .map(CompletableFuture::completedFuture)
-            .orElseGet(() -> fetchCode(job, definition, stopwatch, MAX_FETCH_COUNT));
+        unloaded == null || unloaded.deploymentId() != definition.deploymentId()
+            ? fetchCode(job, definition, stopwatch, MAX_FETCH_COUNT)
+            : unloaded
+                .collected()
+                .thenCompose(
+                    ignored ->
+                        Optional.ofNullable(unloaded.code().get())
+                            .map(CompletableFuture::completedFuture)
+                            .orElseGet(
+                                () -> fetchCode(job, definition, stopwatch, MAX_FETCH_COUNT)));
     entriesByJobId.put(job.id(), new Entry(definition.deploymentId(), code, stopwatch));
     return code;
   }
@@ -74,7 +75,7 @@ public final class JobCodeCache implements JobCodeLoader {
   }
 
   @Override
-  public void unloadJob(long jobId) {
+  public void unloadJob(long jobId, CompletableFuture<Void> collected) {
     Entry entry = entriesByJobId.get(jobId);
     if (entry == null || !entry.code().isDone()) {
       return;
@@ -84,9 +85,7 @@ public final class JobCodeCache implements JobCodeLoader {
       unloadedByJobId.put(
           jobId,
           new UnloadedEntry(
-              entry.deploymentId(),
-              new WeakReference<>(entry),
-              new WeakReference<>(entry.code().join())));
+              entry.deploymentId(), new WeakReference<>(entry.code().join()), collected));
     }
   }
 
