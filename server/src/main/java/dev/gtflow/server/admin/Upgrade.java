@@ -267,13 +267,13 @@ final class Upgrade {
   /** A rename whose old name still exists would convert the values a second time. */
   private void refuseRepeatedRenames(JobGraph graph) {
     List<Migration> migrations = oldDefinition.migrations();
-    if (!options.renames().isEmpty()
+    if (options.renames().entrySet().stream()
+            .anyMatch(rule -> !rule.getKey().equals(rule.getValue()))
         && !migrations.isEmpty()
-        && migrations.get(migrations.size() - 1).rules().renames().equals(options.renames())
-        && graph.implementsGraph(oldDefinition.plan().graph())) {
+        && migrations.get(migrations.size() - 1).rules().renames().equals(options.renames())) {
       throw new JobRejectedException(
           List.of(
-              "the job's last migration has already applied these renames, and the schemas are unchanged; omit --rename and --default. To convert the values again, add --rename %1$s=%1$s"
+              "the job's last migration has already applied these renames; omit --rename and --default. To convert the values again, add --rename %1$s=%1$s"
                   .formatted(graph.stages().get(0).name())));
     }
   }

@@ -264,6 +264,15 @@ class SchemaChangeTest {
     assertThatThrownBy(
             () -> cluster.awaitResult(cluster.admin.upgradeJob(AdminCluster.JOB, exchange)))
         .hasMessageContaining("has already applied these renames");
+    Job filteringJob =
+        (pipeline, parameters) ->
+            pipeline
+                .readLines("lines")
+                .map("create", Codecs.ofRecord(V1.Invoice.class), line -> INVOICE)
+                .filter("valid", invoice -> true)
+                .writeTo("out", Guarantee.unordered().exactlyOnce());
+    assertThatThrownBy(() -> upgradeJob(filteringJob, exchange.renames()))
+        .hasMessageContaining("has already applied these renames");
 
     assertThat(cluster.readSink("out", V1.Invoice.class))
         .extracting(V1.Invoice::net)
