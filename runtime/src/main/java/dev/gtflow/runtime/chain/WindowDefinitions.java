@@ -2,13 +2,17 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.eventtime.EventWindowOperator;
+import dev.gtflow.api.internal.eventtime.SortingOperator;
+import dev.gtflow.api.internal.eventtime.WindowResults;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.Window;
 import dev.gtflow.runtime.state.KeyScan;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SharedColumn;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -31,6 +35,7 @@ final class WindowDefinitions {
   private final SharedColumn regroupings;
 
   private final Map<Text, EventWindowOperator<?, ?, ?, ?>> operatorsByStage = new LinkedHashMap<>();
+  private final List<WindowResults> windowResults = new ArrayList<>();
   private boolean isStored;
 
   WindowDefinitions(KeyedStore store, Map<String, Object> allOperatorsByStage) {
@@ -41,6 +46,9 @@ final class WindowDefinitions {
         (stageName, operator) -> {
           if (operator instanceof EventWindowOperator<?, ?, ?, ?> windowOperator) {
             operatorsByStage.put(Text.of(stageName), windowOperator);
+            windowResults.add(windowOperator);
+          } else if (operator instanceof SortingOperator<?, ?, ?> sortingOperator) {
+            sortingOperator.findSessionResults().ifPresent(windowResults::add);
           }
         });
   }
@@ -64,15 +72,13 @@ final class WindowDefinitions {
 
   /** Records that the keys of the open windows may no longer be those of their records. */
   void recordRegrouping() {
-    if (operatorsByStage.isEmpty()) {
+    if (windowResults.isEmpty()) {
       return;
     }
     long endMillis = Long.MIN_VALUE;
     for (KeyScan scan = new KeyScan(store); scan.trySelectNextKey(); ) {
-      for (EventWindowOperator<?, ?, ?, ?> operator : operatorsByStage.values()) {
-        for (Window window : operator.listOpenWindows()) {
-          endMillis = Math.max(endMillis, window.endMillis());
-        }
+      for (WindowResults results : windowResults) {
+        endMillis = Math.max(endMillis, results.computeLastEndMillis());
       }
     }
     // The value is also the name, so that an import keeps that of every predecessor.
@@ -82,8 +88,8 @@ final class WindowDefinitions {
   /** Lets later stages accept the results of the windows that a regrouping has affected. */
   void markObsoleteResults(Invocation invocation) {
     long endMillis = regroupings.copyEntries().values().stream().reduce(Long.MIN_VALUE, Math::max);
-    for (EventWindowOperator<?, ?, ?, ?> operator : operatorsByStage.values()) {
-      operator.setResultListener(
+    for (WindowResults results : windowResults) {
+      results.setResultListener(
           window -> {
             if (window.startMillis() < endMillis) {
               invocation.markKeyObsolete();

@@ -12,6 +12,7 @@ import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.server.admin.InvoiceJob.Invoice;
 import dev.gtflow.testsupport.KnownIssue;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -111,22 +112,54 @@ class EventTimeUpgradeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void laterStagesAcceptTheResultsOfRegroupedWindows(boolean isFused) {
-    cluster.awaitResult(
-        cluster.admin.deployJob(
-            AdminCluster.JOB,
-            AdminCluster.JAR,
-            new DeployOptions(
-                Map.of("sortsInvoices", "true", "hasAudit", "true"),
-                Optional.of(3),
-                Map.of(),
-                isFused,
-                Map.of())));
+    deployWithInvoiceSort("hasAudit", isFused);
     sendCharges("c%d ", 100);
 
     upgradeJob(createOptions(Map.of("stripsKeys", "true")).withRegrouping());
     upgradeJob(createOptions(Map.of("hasAudit", "false")).withDataLoss());
     cluster.awaitResult(cluster.admin.repartitionJob(AdminCluster.JOB, Optional.of(2), Map.of()));
 
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(listInvoices("c%d ", 100));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterStagesAcceptTheResultsOfRegroupedSessions(boolean isFused) {
+    deployWithInvoiceSort("hasSessions", isFused);
+    sendCharges("c%d ", 100);
+    sendMark("2027-01-10T00:30:00Z");
+    // These events wait, and open their sessions after the upgrade.
+    sendLines(
+        IntStream.range(0, CUSTOMER_COUNT)
+            .boxed()
+            .flatMap(
+                index ->
+                    Stream.of(
+                        formatCharge("c%d ".formatted(index), 40_000, 7),
+                        formatCharge("c%d ".formatted(index), 20_000, 5))));
+
+    upgradeJob(createOptions(Map.of("stripsKeys", "true")).withRegrouping());
+    sendMark("2027-01-10T11:30:00Z");
+
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(100, 7, 5).flatMap(cents -> listInvoices("c%d ", cents).stream()).toList());
+  }
+
+  @Test
+  @KnownIssue(
+      title = "An allowed regrouping can suspend a later stage",
+      failurePattern = "does not belong")
+  void regroupedResultsPassAnUnfusedStageWithoutAKey() {
+    deployWithInvoiceSort("mapsInvoices", /* isFused= */ false);
+    sendCharges("c%d ", 100);
+
+    upgradeJob(createOptions(Map.of("stripsKeys", "true")).withRegrouping());
+    sendMark("2027-02-01T00:00:00Z");
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getJob().toString()).doesNotContain("does not belong");
     assertThat(closeAndReadInvoices())
         .containsExactlyInAnyOrderElementsOf(listInvoices("c%d ", 100));
   }
@@ -141,6 +174,19 @@ class EventTimeUpgradeTest {
     sendLines(Stream.of(formatCharge("last ", 0, 1)));
 
     assertRefusal(createOptions(Map.of("stripsKeys", "true")), "whose records now get the key");
+  }
+
+  @Test
+  @KnownIssue(
+      title = "A key selector that changes only a few keys can pass unnoticed",
+      failurePattern = "Expecting code to raise a throwable")
+  void refusesAKeySelectorOfARecordThatRejectsPlaceholders() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    sendCharges("c%d ", 100);
+
+    assertRefusal(
+        createOptions(Map.of("isExtended", "true", "checksVersion", "true", "stripsKeys", "true")),
+        "whose records now get the key");
   }
 
   @Test
@@ -257,6 +303,19 @@ class EventTimeUpgradeTest {
 
   private static UpgradeOptions createOptions(Map<String, String> parameters) {
     return new UpgradeOptions(parameters, Map.of(), false);
+  }
+
+  private void deployWithInvoiceSort(String enabledParameter, boolean isFused) {
+    cluster.awaitResult(
+        cluster.admin.deployJob(
+            AdminCluster.JOB,
+            AdminCluster.JAR,
+            new DeployOptions(
+                Map.of("sortsInvoices", "true", enabledParameter, "true"),
+                Optional.of(3),
+                Map.of(),
+                isFused,
+                Map.of())));
   }
 
   private void upgradeJob(UpgradeOptions options) {

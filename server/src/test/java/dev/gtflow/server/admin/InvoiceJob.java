@@ -39,18 +39,19 @@ final class InvoiceJob implements Job {
           charge ->
               new ReorderedCharge(charge.cents, charge.time, charge.customer, charge.gateway));
 
-  private static final Codec<Charge> EXTENDED_CHARGES =
-      Codecs.ofConverted(
-          Codecs.ofRecord(ExtendedCharge.class),
-          stored ->
-              new Charge(stored.gateway, stored.account, stored.time, stored.cents.longValue()),
-          charge ->
-              new ExtendedCharge(
-                  charge.gateway,
-                  charge.customer,
-                  charge.time,
-                  BigDecimal.valueOf(charge.cents),
-                  2));
+  private static Codec<Charge> createExtendedCodec(boolean checksVersion) {
+    return Codecs.ofConverted(
+        Codecs.ofRecord(ExtendedCharge.class),
+        stored -> {
+          if (checksVersion && stored.version != 2) {
+            throw new IllegalArgumentException("version must be 2, not " + stored.version);
+          }
+          return new Charge(stored.gateway, stored.account, stored.time, stored.cents.longValue());
+        },
+        charge ->
+            new ExtendedCharge(
+                charge.gateway, charge.customer, charge.time, BigDecimal.valueOf(charge.cents), 2));
+  }
 
   @Override
   public void define(Pipeline pipeline, JobParameters parameters) {
@@ -83,23 +84,30 @@ final class InvoiceJob implements Job {
       charges = charges.sortByTime(sortName);
     }
     long hopDays = parameters.getLong("hopDays", 0);
+    var aggregate =
+        new WindowAggregate<String, Charge, Long, Invoice>(
+            Codecs.LONG,
+            0L,
+            (sum, charge) -> {
+              if (rejectsBlanks && charge.customer.endsWith(" ")) {
+                throw new IllegalArgumentException("unknown customer");
+              }
+              return sum + charge.cents;
+            },
+            Codecs.ofRecord(Invoice.class),
+            (customer, window, sum) -> new Invoice(customer, sum));
     var invoices =
-        charges.aggregateWindows(
-            "monthly",
-            hopDays > 0
-                ? EventWindows.ofHopping(Duration.ofDays(4), Duration.ofDays(hopDays))
-                : EventWindows.ofMonths(ZoneId.of(parameters.getString("zone", "UTC"))),
-            new WindowAggregate<String, Charge, Long, Invoice>(
-                Codecs.LONG,
-                0L,
-                (sum, charge) -> {
-                  if (rejectsBlanks && charge.customer.endsWith(" ")) {
-                    throw new IllegalArgumentException("unknown customer");
-                  }
-                  return sum + charge.cents;
-                },
-                Codecs.ofRecord(Invoice.class),
-                (customer, window, sum) -> new Invoice(customer, sum)));
+        parameters.getBoolean("hasSessions", false)
+            ? charges.aggregateSessions("sessions", Duration.ofHours(1), aggregate)
+            : charges.aggregateWindows(
+                "monthly",
+                hopDays > 0
+                    ? EventWindows.ofHopping(Duration.ofDays(4), Duration.ofDays(hopDays))
+                    : EventWindows.ofMonths(ZoneId.of(parameters.getString("zone", "UTC"))),
+                aggregate);
+    if (parameters.getBoolean("mapsInvoices", false)) {
+      invoices = invoices.map("tax", Codecs.ofRecord(Invoice.class), invoice -> invoice);
+    }
     (parameters.getBoolean("sortsInvoices", false)
             ? invoices
                 .keyBy(
@@ -126,7 +134,7 @@ final class InvoiceJob implements Job {
             parameters.getBoolean("isReordered", false)
                 ? REORDERED_CHARGES
                 : parameters.getBoolean("isExtended", false)
-                    ? EXTENDED_CHARGES
+                    ? createExtendedCodec(parameters.getBoolean("checksVersion", false))
                     : Codecs.ofRecord(Charge.class),
             charge -> charge);
   }

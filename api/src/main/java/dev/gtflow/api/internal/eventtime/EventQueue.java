@@ -11,6 +11,7 @@ import dev.gtflow.api.state.RowState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,18 @@ final class EventQueue<T> {
   /** Returns the earliest time, or {@link Long#MAX_VALUE} if the queue is empty. */
   long getFirstTimeMillis() {
     return Math.min(getFirstUnsortedMillis(), getFirstSortedMillis());
+  }
+
+  /** Returns an upper bound for the times, or {@link Long#MIN_VALUE} if the queue is empty. */
+  long computeLastTimeMillis() {
+    LongSummaryStatistics times = new LongSummaryStatistics();
+    times.accept(runs.computeLastTimeMillis());
+    if (!sorted.isEmpty()) {
+      times.accept(row.get(Field.LAST_SORTED_MILLIS));
+    }
+    unsorted.forEach(event -> times.accept(event.timeMillis()));
+    heap.forEach(event -> times.accept(event.timeMillis()));
+    return times.getMax();
   }
 
   /** Returns false if {@link #removeFirst} may be called, and otherwise sorts for one step. */

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /** Folds each event into its windows on arrival, so it stores accumulators and no events. */
 public final class EventWindowOperator<K, T, A, R>
-    implements OneInputOperator<Event<T>>, StateEditHandler {
+    implements OneInputOperator<Event<T>>, StateEditHandler, WindowResults {
   private final KeyedContext<K> stage;
   private final Emitter<Event<R>> emitter;
   private final EventWindows windows;
@@ -96,7 +96,12 @@ public final class EventWindowOperator<K, T, A, R>
     edit.run();
   }
 
-  /** {@code listener} runs before the result of each window, with its key active. */
+  @Override
+  public long computeLastEndMillis() {
+    return listOpenWindows().stream().mapToLong(Window::endMillis).max().orElse(Long.MIN_VALUE);
+  }
+
+  @Override
   public void setResultListener(Consumer<Window> listener) {
     resultListener = listener;
   }

@@ -17,6 +17,7 @@ import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.ValueState;
 import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The built-in operators that a {@link SortingOperator} runs in event-time order. */
@@ -156,7 +157,8 @@ public final class OrderedOperators {
     /** The open session's start and accumulator. */
     private final ValueState<Event<A>> session;
 
-    private final long gapMillis;
+    final long gapMillis;
+    Consumer<Window> resultListener = window -> {};
 
     public SessionAggregator(
         KeyedContext<K> context,
@@ -188,12 +190,9 @@ public final class OrderedOperators {
     public void onTimer(long timeMillis) {
       Event<A> closed = requireNonNull(session.get());
       session.clear();
-      EventWindowOperator.emitResult(
-          context,
-          aggregate,
-          new Window(closed.timeMillis(), timeMillis, Window.Trigger.COMPLETE),
-          closed.value(),
-          emitter);
+      Window window = new Window(closed.timeMillis(), timeMillis, Window.Trigger.COMPLETE);
+      resultListener.accept(window);
+      EventWindowOperator.emitResult(context, aggregate, window, closed.value(), emitter);
     }
   }
 }

@@ -59,6 +59,12 @@ final class SortedRuns<T> {
     return run == null ? null : run.peekFirst();
   }
 
+  /** Returns an upper bound for the times, or {@link Long#MIN_VALUE} if there are no runs. */
+  long computeLastTimeMillis() {
+    return layout.getOrDefault(EMPTY_LAYOUT).lastTimes.values().stream()
+        .reduce(Long.MIN_VALUE, Math::max);
+  }
+
   void removeFirst() {
     ListState<Event<T>> run = requireNonNull(findFirstRun(runs));
     run.removeFirst();

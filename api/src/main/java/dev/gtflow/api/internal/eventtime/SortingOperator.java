@@ -7,11 +7,13 @@ import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
+import dev.gtflow.api.library.Window;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.TwoInputOperator;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +131,29 @@ public final class SortingOperator<K, A, B>
   @Override
   public void updateRestoredKey() {
     ((RestoreHandler) operator).updateRestoredKey();
+  }
+
+  /** Returns empty unless the operator aggregates sessions. */
+  public Optional<WindowResults> findSessionResults() {
+    if (!(operator instanceof OrderedOperators.SessionAggregator<?, ?, ?, ?> sessions)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new WindowResults() {
+          @Override
+          public long computeLastEndMillis() {
+            long deadlineMillis = context.getNextDeadlineMillis();
+            long eventMillis = first.queue.computeLastTimeMillis();
+            return Math.max(
+                deadlineMillis == Long.MAX_VALUE ? Long.MIN_VALUE : deadlineMillis,
+                eventMillis == Long.MIN_VALUE ? Long.MIN_VALUE : eventMillis + sessions.gapMillis);
+          }
+
+          @Override
+          public void setResultListener(Consumer<Window> listener) {
+            sessions.resultListener = listener;
+          }
+        });
   }
 
   private long countExposedEvents() {

@@ -8,6 +8,7 @@ import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.RowState;
 import java.util.Comparator;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A binary heap for each key, stored in a map state by index. */
@@ -32,6 +33,10 @@ final class StateHeap<E> {
 
   @Nullable E peekFirst() {
     return row.get(Field.SIZE) == 0 ? null : getElement(0);
+  }
+
+  void forEach(Consumer<E> action) {
+    elements.forEach((index, element) -> action.accept(element));
   }
 
   void addElement(E element) {
