@@ -95,6 +95,7 @@ class FatalJobCodeTest {
           case "field" -> cache.add(new byte[2000]);
           case "thread-local" -> RETAINED.get().add(new byte[64 << 10]);
           case "static" -> CALLBACKS.thenAccept(ByteBuffer.allocate(8000)::put);
+          case "thread" -> new Thread(() -> LockSupport.parkNanos(Long.MAX_VALUE)).start();
           default -> {}
         }
       } catch (ReflectiveOperationException | IOException | DataFormatException e) {
@@ -165,12 +166,23 @@ class FatalJobCodeTest {
     deployJob(JOB, 1).sendLine("halt,0");
 
     scenario.waitUntil("the exit", Scenario.REPAIR_TIMEOUT, () -> countRunningServers() < 3);
-    long deadlineNanos = System.nanoTime() + Scenario.PROGRESS_LIMIT.toNanos();
-    scenario.waitUntil(
-        "a second exit or the timeout",
-        Scenario.REPAIR_TIMEOUT,
-        () -> countRunningServers() < 2 || System.nanoTime() > deadlineNanos);
+    waitForExitOrTimeout(2);
     assertThat(countRunningServers()).as("running servers").isEqualTo(2);
+  }
+
+  @Test
+  @KnownIssue(title = "Some job code can still end nodes", failurePattern = "running servers")
+  void staticLeakOfAJobWithItsOwnThreadEndsNoServer() throws Exception {
+    startServers(1);
+    Producer producer = deployJob(JOB, 12);
+
+    producer.sendLine("thread,0");
+    for (int index = 0; index < 30_000; index++) {
+      producer.sendLine("static," + index);
+    }
+
+    waitForExitOrTimeout(1);
+    assertThat(countRunningServers()).as("running servers").isOne();
   }
 
   @ParameterizedTest
@@ -187,6 +199,14 @@ class FatalJobCodeTest {
     waitForStallCause("the heap was full twice");
     assertOtherJobRuns(otherProducer);
     assertThat(countRunningServers()).isOne();
+  }
+
+  private void waitForExitOrTimeout(int runningCount) throws Exception {
+    long deadlineNanos = System.nanoTime() + Scenario.PROGRESS_LIMIT.toNanos();
+    scenario.waitUntil(
+        "an exit or the timeout",
+        Scenario.REPAIR_TIMEOUT,
+        () -> countRunningServers() < runningCount || System.nanoTime() > deadlineNanos);
   }
 
   private void startServers(int serverCount) throws Exception {

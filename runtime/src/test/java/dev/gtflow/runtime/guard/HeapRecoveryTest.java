@@ -2,11 +2,14 @@ package dev.gtflow.runtime.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.testsupport.KnownIssue;
 import java.lang.ref.Reference;
+import java.lang.ref.SoftReference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,10 +39,33 @@ class HeapRecoveryTest {
     }
   }
 
+  /** Prints whether a cache of soft references counts as live memory. */
+  static final class SoftCacheProgram {
+    private SoftCacheProgram() {}
+
+    public static void main(String[] arguments) {
+      int cacheBytes = Integer.parseInt(arguments[0]);
+      SoftReference<byte[]> cache = new SoftReference<>(new byte[cacheBytes]);
+      System.out.print("isCacheLive=" + (HeapRecovery.measureLiveBytes() > cacheBytes));
+      Reference.reachabilityFence(cache);
+    }
+  }
+
+  @Test
+  @KnownIssue(title = "A full heap can suspend a healthy job", failurePattern = "isCacheLive=true")
+  void softReferencesDoNotCountAsLiveMemory() throws Exception {
+    assertThat(runProgram(SoftCacheProgram.class, 30 << 20)).contains("isCacheLive=false");
+  }
+
   /** The serial collector compacts completely only in every fourth full collection. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void releasedReserveDoesNotCountAsLiveMemory(int earlierCollectionCount) throws Exception {
+    assertThat(runProgram(FullHeapProgram.class, earlierCollectionCount))
+        .contains("wasReleased=false isConsumed=false");
+  }
+
+  private static String runProgram(Class<?> program, int argument) throws Exception {
     Process child =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -50,13 +76,13 @@ class HeapRecoveryTest {
                 "-Xmx64m",
                 "-cp",
                 System.getProperty("java.class.path"),
-                FullHeapProgram.class.getName(),
-                Integer.toString(earlierCollectionCount))
+                program.getName(),
+                Integer.toString(argument))
             .redirectErrorStream(true)
             .start();
     String output = new String(child.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
 
     assertThat(child.waitFor()).as(output).isZero();
-    assertThat(output).contains("wasReleased=false isConsumed=false");
+    return output;
   }
 }
