@@ -5,3 +5,14 @@ Independent model testers and the authors of the fixes reported these. Each need
 | Finding | Evidence |
 |---|---|
 | A full restart with many tasks took 23 to over 35 s on an overloaded machine, and 13 to 16 s on a less busy one | One series each; not explained beyond the load |
+| At a load average of about 140 on 32 cores, five slow tests missed their time limits on 28aa066e. Starved nodes were evacuated, and isolated ones were declared down only 11.5 s after the election | One run. 9e445eaf ends the evacuation during a takeover |
+| With no free byte on any server, `job backup` fails after 180 s without naming the disks | One run |
+| A failover bypassed a default hot standby, and took 19.7 s | One run |
+| A task that was spilling keys moved twice without a fault. An event-time job with 300,000 spilled keys did not finish a `send` in 280 s | One run each, on busy cores |
+| A spill file of 15 MB remained after all keys were cleared | One run |
+| An upgrade that restructures a channel's record needs `--allow-regrouping`, although its keys are unchanged | Reproduced |
+| After `--allow-regrouping`, an event-time timer that emits under an old key may suspend the next stage | By reading |
+| An append that an overloaded journal drops during congestion can wait 15 s | By reading |
+| `kafka-source` waits for a suspended partition after a truncation during an unverified replay | By reading |
+| A job's JNI library may not load again after a heap recovery | By reading |
+| A witness of a reverted disk that has also lost `journal/positions` may not warn | By reading |
