@@ -5,4 +5,5 @@
 **Cause.** The test was wrong. It sent that round just after a full restart, under a retention of 1 s, and read it after a flush.
 In the second run the first partition was restored 2.8 s before the last task, for which the flush waited, so its records had expired.
 
-**Fix.** The test lengthens the retention after the restart. Its assertions are unchanged.
+**Fix.** The test lengthens the retention before the restart. Its assertions are unchanged. A first version did so after the restart; an independent
+model checker noted that this upgrade could hide a stall. The test no longer notices if new records expire within a second after a restart.

@@ -78,12 +78,12 @@ class RetentionTest {
         "the deletion of expired records",
         Scenario.PROGRESS_LIMIT,
         () -> countStoredRecords() < KEY_COUNT * LARGE_ROUND_COUNT / 10);
-    scenario.cluster.killNodes(scenario.cluster.getNodes());
-    scenario.cluster.start();
     // Otherwise the next records could expire while the flush waits for another task's restore.
     UpgradeOptions longRetention =
         new UpgradeOptions(Map.of(), Map.of("counts", 3_600_000L), false);
     scenario.job.getAdmin().upgradeJob("count", jar, longRetention).join();
+    scenario.cluster.killNodes(scenario.cluster.getNodes());
+    scenario.cluster.start();
     sendRounds(1);
     readNewRecords();
   }
