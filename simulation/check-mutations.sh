@@ -21,7 +21,7 @@ check_mutation channel_acknowledges_before_durable InboundChannel \
 check_mutation forwarder_acknowledges_early ForwardingCommitter \
   'lastCommit = lastCommit.thenRun(' 'CompletableFuture.completedFuture(null).thenRun('
 check_mutation channel_does_not_deduplicate LinkReceiver \
-  'int newBytes =' 'if (duplicateBytes > 0) shared.consumer().submit(records.slice(0, duplicateBytes), count -> {}); int newBytes ='
+  'int newBytes =' 'if (duplicateBytes > 0) shared.consumer().submit(partition, records.slice(0, duplicateBytes), count -> {}); int newBytes ='
 check_mutation channel_skips_gaps LinkReceiver \
   'if (frame.sequence() > received) {' 'received = Math.max(received, frame.sequence()); if (false) {'
 check_mutation sender_discards_on_receipt LinkSender \
@@ -35,13 +35,11 @@ check_mutation snapshot_omits_positions InboundChannel \
 check_mutation trim_before_snapshot_is_durable Checkpointer \
   'durabilityActions.add(() -> log.trim(trimIndex));' 'log.trim(trimIndex);'
 check_mutation source_acknowledges_before_durable ProducerTable \
-  'return new CheckpointSection(' 'markDurable(written, writtenPositions); if (true) return new CheckpointSection(SectionFormat.encode(Section.class, new Section(rows, uptimeMinutes, buckets, positions.toBytes())), () -> {}); return new CheckpointSection('
+  'return new CheckpointSection(' 'markDurable(written, writtenPositions); if (true) return new CheckpointSection(SectionFormat.encode(Section.class, new Section(rows, uptimeMinutes, buckets, positions.toBytes()), featureLevel.getAsInt()), () -> {}); return new CheckpointSection('
 check_mutation source_checkpoints_queued_input ProducerTable \
   'entry.registration, entry.processed,' 'entry.registration, entry.received,'
 check_mutation source_does_not_deduplicate SourceReceiver \
   'return Optional.of(Code.PROGRESS);' 'if (!batch.records().isEmpty()) queue.submit(batch.records(), (slice, count, isLast) -> {}); return Optional.of(Code.PROGRESS);'
-check_mutation producer_epoch_is_ignored ProducerRegistrar \
-  'request.instanceId() != entry.registration.instanceId()' 'false'
 check_mutation snapshot_omits_producers ProducerTable \
   'streamEntries().forEach(entry -> snapshotIds.add(entry.id));' ''
 check_mutation relay_forwards_before_durable RelayOutbox \
@@ -67,5 +65,14 @@ run_seeds() {
 }
 check_mutation channel_checkpoints_queued_input LinkReceiver \
   'return received - queuedBytes;' 'return received;'
+
+# A superseded client stops at its probe, so its claim arrives only if it was paused between the two.
+run_seeds() {
+  mvn -B -q -Dquick -pl runtime -am test -Dtest=ProducerProtocolTest -Dsurefire.failIfNoSpecifiedTests=false
+}
+check_mutation producer_epoch_is_ignored ProducerRegistrar \
+  'request.instanceId() != entry.registration.instanceId()' 'false'
+check_mutation older_producer_epoch_is_granted ProducerRegistrar \
+  'request.producerEpoch() > entry' 'request.producerEpoch() != entry'
 
 exit $((undetected_count > 0))

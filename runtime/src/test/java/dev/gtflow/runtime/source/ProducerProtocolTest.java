@@ -198,6 +198,21 @@ class ProducerProtocolTest {
   }
 
   @Test
+  void claimAfterItsSuccessorsGrantIsRefused() {
+    cluster.simulator.getNetwork().setLatency(Duration.ofMillis(10), Duration.ofMillis(11));
+    CopyJobCluster.Client paused = cluster.startClient();
+    AsyncProducer predecessor = paused.createProducer("keyed", GATEWAY);
+    // Its probes are answered before the successor starts, so only the tasks can refuse it.
+    cluster.simulator.runFor(Duration.ofMillis(36));
+    paused.process().pause();
+    cluster.openProducer(GATEWAY);
+
+    paused.process().resume();
+
+    assertThat(cluster.awaitErrorCode(predecessor.whenOpen())).isEqualTo(ProducerErrors.FENCED);
+  }
+
+  @Test
   void retriesAreNotAcknowledgedBeforeTheOriginalIsDurable() {
     AsyncProducer producer = cluster.openProducer(GATEWAY);
     // With its log sealed, the owner still receives and processes, but commits nothing.
