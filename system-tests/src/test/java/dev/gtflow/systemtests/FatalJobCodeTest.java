@@ -19,6 +19,7 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.testsupport.KnownIssue;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
@@ -92,6 +94,7 @@ class FatalJobCodeTest {
                       Runtime.getRuntime(),
                       new Object[] {1});
           case "crash" -> crashInNativeCode();
+          case "unsafe" -> crashInUnsafe();
           case "field" -> cache.add(new byte[2000]);
           case "thread-local" -> RETAINED.get().add(new byte[64 << 10]);
           case "static" -> CALLBACKS.thenAccept(ByteBuffer.allocate(8000)::put);
@@ -101,6 +104,23 @@ class FatalJobCodeTest {
       } catch (ReflectiveOperationException | IOException | DataFormatException e) {
         throw new IllegalStateException(e);
       }
+    }
+
+    /** The other thread requests safepoints, as the collections of a busy node do. */
+    private static void crashInUnsafe() throws ReflectiveOperationException {
+      Field field = Class.forName("sun.misc.Unsafe").getDeclaredField("theUnsafe");
+      field.setAccessible(true);
+      Method putLong = field.getType().getMethod("putLong", long.class, long.class);
+      Semaphore safepoints = new Semaphore(0);
+      new Thread(
+              () -> {
+                while (!Thread.getAllStackTraces().isEmpty()) {
+                  safepoints.release();
+                }
+              })
+          .start();
+      safepoints.acquireUninterruptibly();
+      putLong.invoke(field.get(null), 0L, 1L);
     }
 
     private static void crashInNativeCode() throws IOException, DataFormatException {
@@ -183,6 +203,18 @@ class FatalJobCodeTest {
 
     waitForExitOrTimeout(1);
     assertThat(countRunningServers()).as("running servers").isOne();
+  }
+
+  @Test
+  @SlowTest
+  @KnownIssue(title = "Some job code can still end nodes", failurePattern = "running servers")
+  void taskThatCrashesInUnsafeIsSuspended() throws Exception {
+    startServers(3);
+    deployJob(JOB, 1).sendLine("unsafe,0");
+
+    scenario.waitUntil("the exit", Scenario.REPAIR_TIMEOUT, () -> countRunningServers() < 3);
+    waitForExitOrTimeout(2);
+    assertThat(countRunningServers()).as("running servers").isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -30,6 +30,7 @@ class UserCodeFailureTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"throw", "block", "wait", "exit", "array", "allocate"})
+  @SuppressWarnings("try")
   void stopsOnlyThatTaskUntilItIsResumedOrReturns(String action) throws Exception {
     scenario.startCluster(3);
     scenario.startSteadyLoad(true);
@@ -42,7 +43,9 @@ class UserCodeFailureTest {
     String failingKey = findKey(0);
     String otherKey = findKey(1);
     try (Producer failing = openProducer();
-        Producer other = openProducer()) {
+        Producer other = openProducer();
+        // After a failed assertion, close() would wait for the suspended task without a timeout.
+        AutoCloseable abortOnExit = failing::abort) {
       failing.sendLine(failingKey);
       failing.flush();
       StallWindow window = scenario.faults.openWindow("user code failure", action);
@@ -65,6 +68,7 @@ class UserCodeFailureTest {
       if (!action.equals("wait")) {
         scenario.job.getAdmin().changeJob(JOB, ChangeJob.Action.RESUME).join();
       }
+      failing.flush();
     }
     assertThat(readCounts(failingKey)).containsExactly(1L, 2L, 3L, 4L);
     scenario.assertExactHistory();

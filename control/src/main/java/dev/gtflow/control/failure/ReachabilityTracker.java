@@ -186,8 +186,8 @@ public final class ReachabilityTracker implements FailureReporter {
   }
 
   @Override
-  public void reportSuspension(TaskId task, long epoch, String cause) {
-    Futures.reportFailure(faults.reportSuspension(task, epoch, cause));
+  public CompletableFuture<?> reportSuspension(TaskId task, long epoch, String cause) {
+    return faults.reportSuspension(task, epoch, cause);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.gtflow.protocol.cluster;
 
+import java.util.concurrent.CompletableFuture;
+
 /** Connects the data path to failure detection. Main loop only; repeated reports are cheap. */
 public interface FailureReporter {
   /** Reports that a node has not answered in time. The controller confirms it by probes. */
@@ -19,8 +21,13 @@ public interface FailureReporter {
     onRecurrence.run();
   }
 
-  /** Records that job code has suspended a local task, so that later owners keep it suspended. */
-  default void reportSuspension(TaskId task, long epoch, String cause) {}
+  /**
+   * Records that job code has suspended a task, unless {@code epoch} is superseded, so that later
+   * owners keep it suspended. Completes when the cluster view shows the outcome.
+   */
+  default CompletableFuture<?> reportSuspension(TaskId task, long epoch, String cause) {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** Restarts a local task on this node, if {@code epoch} is still its current one. */
   void requestNewEpoch(TaskId task, long epoch);

@@ -1,12 +1,19 @@
 package dev.gtflow.runtime.guard;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +32,17 @@ public final class HeapRecovery {
   /** In its other full collections, the serial collector leaves up to 5% of dead objects. */
   private static final int COLLECTIONS_PER_COMPACTION = 4;
 
+  private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
+
+  /** These options also act on an {@link OutOfMemoryError} that is caught. */
+  private static final boolean HAS_OUT_OF_MEMORY_ACTION =
+      Stream.of(
+              "ExitOnOutOfMemoryError",
+              "CrashOnOutOfMemoryError",
+              "HeapDumpOnOutOfMemoryError",
+              "OnOutOfMemoryError")
+          .anyMatch(HeapRecovery::isOptionSet);
+
   private static volatile @Nullable Evictor evictor;
 
   /** The node's side of a recovery. Any thread may call it. */
@@ -32,9 +50,15 @@ public final class HeapRecovery {
     /** Stops the job's local tasks and unloads its code. Returns their keyed state's bytes. */
     CompletableFuture<Long> evictJob(long jobId);
 
+    /** Frees what an evicted job's functions capture, although its threads retain its classes. */
+    CompletableFuture<Void> releaseFunctions(long jobId);
+
     /** Restarts all evicted tasks; job {@code jobId} has held the most, {@code heldBytes}. */
     void restartJobs(long jobId, long heldBytes);
   }
+
+  /** The job that held most, and what remains in the heap. */
+  private record Measurement(long jobId, long heldBytes, long remainingBytes) {}
 
   private final Semaphore requests = new Semaphore(0);
 
@@ -74,8 +98,7 @@ public final class HeapRecovery {
     }
   }
 
-  private static void recoverHeap()
-      throws ExecutionException, InterruptedException, TimeoutException {
+  static void recoverHeap() throws ExecutionException, InterruptedException, TimeoutException {
     // An aborted call frees its memory by itself, and its failure names the record.
     for (int waitedMillis = 0;
         JobThread.abortCount > 0 && waitedMillis < THREAD_EXIT_TIMEOUT.toMillis();
@@ -93,15 +116,42 @@ public final class HeapRecovery {
       throw createFullHeapError();
     }
     ExitSuspects.beforeEviction = ExitSuspects.ofFullHeap();
+    List<Long> jobIds = JobThread.listJobsByAllocation();
+    Measurement largest = findLargestJob(jobIds, usedBytes, "stopping", jobs::evictJob);
+    if (largest.remainingBytes() > MAX_USED_BYTES) {
+      // This comes last, because the restart of such a job adds a copy of its static fields.
+      largest =
+          findLargestJob(
+              jobIds,
+              largest.remainingBytes(),
+              "releasing the functions of",
+              jobId -> jobs.releaseFunctions(jobId).thenApply(ignored -> 0L));
+    }
+    if (largest.remainingBytes() > MAX_USED_BYTES) {
+      throw createFullHeapError();
+    }
+    ExitSuspects.beforeEviction = null;
+    jobs.restartJobs(largest.jobId(), Math.max(0, largest.heldBytes()));
+  }
+
+  /** Applies {@code action}, which returns the freed state's bytes, until no job can hold more. */
+  private static Measurement findLargestJob(
+      List<Long> jobIds,
+      long initialBytes,
+      String actionName,
+      LongFunction<CompletableFuture<Long>> action)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    long usedBytes = initialBytes;
     long largestJobId = -1;
     long largestBytes = Long.MIN_VALUE;
-    for (long jobId : JobThread.listJobsByAllocation()) {
-      long stateBytes = jobs.evictJob(jobId).get(MAIN_LOOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    for (long jobId : jobIds) {
+      long stateBytes = action.apply(jobId).get(MAIN_LOOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
       JobThread.joinStoppedThreads(THREAD_EXIT_TIMEOUT);
-      long remainingBytes = measureLiveBytes();
+      long remainingBytes = collectGarbage();
       long heldBytes = usedBytes - remainingBytes - stateBytes;
       LOG.warn(
-          "the heap was full; stopping job {} reduced it from {} to {} MiB, with {} MiB of state",
+          "the heap was full; {} job {} reduced it from {} to {} MiB, with {} MiB of state",
+          actionName,
           jobId,
           usedBytes >> 20,
           remainingBytes >> 20,
@@ -115,14 +165,18 @@ public final class HeapRecovery {
         break;
       }
     }
-    if (usedBytes > MAX_USED_BYTES) {
-      throw createFullHeapError();
-    }
-    ExitSuspects.beforeEviction = null;
-    jobs.restartJobs(largestJobId, Math.max(0, largestBytes));
+    return new Measurement(largestJobId, largestBytes, usedBytes);
   }
 
+  /** Returns the strongly reachable bytes, unless the JVM's options prevent that. */
   static long measureLiveBytes() {
+    return tryClearSoftReferences() && !isReserveConsumed(getUsedBytes())
+        ? getUsedBytes()
+        : collectGarbage();
+  }
+
+  /** Returns the bytes that remain, which include recently used soft references. */
+  static long collectGarbage() {
     int collectionCount = 0;
     long usedBytes;
     do {
@@ -138,6 +192,30 @@ public final class HeapRecovery {
 
   static long getUsedBytes() {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  /** The JVM clears all soft references only before it refuses an allocation. */
+  private static boolean tryClearSoftReferences() {
+    if (HAS_OUT_OF_MEMORY_ACTION) {
+      return false;
+    }
+    SoftReference<Object> sentinel = new SoftReference<>(new Object());
+    try {
+      int length = (int) Math.min(MAX_HEAP_BYTES / Long.BYTES, MAX_ARRAY_LENGTH);
+      // The reference keeps the compiler from removing the allocation.
+      new WeakReference<>(new long[length]).clear();
+      return false;
+    } catch (OutOfMemoryError expected) {
+      return sentinel.refersTo(null);
+    }
+  }
+
+  private static boolean isOptionSet(String name) {
+    String value =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+            .getVMOption(name)
+            .getValue();
+    return !value.isEmpty() && !value.equals("false");
   }
 
   private static OutOfMemoryError createFullHeapError() {

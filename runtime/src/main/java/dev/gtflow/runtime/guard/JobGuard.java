@@ -87,7 +87,7 @@ public final class JobGuard {
   private static void throwIfAborted() {
     Optional<String> reason = JobThread.findCurrent().flatMap(JobThread::findAbortReason);
     if (reason.isPresent()) {
-      throw new JobLimitError(reason.get());
+      throw JobLimitError.ofAbortedCall(reason.get());
     }
   }
 

@@ -151,7 +151,9 @@ public final class JobThread {
   private void awaitRecovery() {
     HeapReserve.awaitRecovery(() -> isTaskStopped.getAsBoolean() || findAbortReason().isPresent());
     if (isTaskStopped.getAsBoolean() || findAbortReason().isPresent()) {
-      throw new JobLimitError(findAbortReason().orElse("the task was stopped on a full heap"));
+      throw findAbortReason()
+          .map(JobLimitError::ofAbortedCall)
+          .orElseGet(() -> new JobLimitError("the task was stopped on a full heap"));
     }
   }
 

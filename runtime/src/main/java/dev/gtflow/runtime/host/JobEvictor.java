@@ -60,6 +60,11 @@ final class JobEvictor implements HeapRecovery.Evictor {
   }
 
   @Override
+  public CompletableFuture<Void> releaseFunctions(long jobId) {
+    return CompletableFuture.runAsync(() -> codeLoader.releaseFunctions(jobId), mainLoop);
+  }
+
+  @Override
   public void restartJobs(long jobId, long heldBytes) {
     mainLoop.execute(() -> restartTasks(jobId, heldBytes));
   }

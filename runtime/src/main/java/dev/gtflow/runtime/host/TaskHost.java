@@ -162,6 +162,8 @@ public final class TaskHost {
         tasks.remove(task);
         task.stop("it was reassigned or deleted");
       }
+      // A previous owner may have recorded it.
+      services.cluster().findSuspensionCause(task.getSpec().id()).ifPresent(task::suspend);
     }
     assignedEpochs.forEach(
         (task, epoch) -> {

@@ -6,6 +6,7 @@ import dev.gtflow.protocol.cluster.TaskAssignment;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.runtime.checkpoint.CheckpointPage;
 import dev.gtflow.runtime.monitor.TaskStatus;
 import dev.gtflow.runtime.node.NodeServices;
@@ -32,7 +33,9 @@ final class TaskResources implements HostPort {
   private final TaskMailbox mailbox;
   private final ReplayLimiter replayLimiter;
   private final TaskGauges gauges;
+  private final AbortedCallReporter abortedCalls;
   private final Consumer<String> onOwnershipLost;
+  private final CompletableFuture<Void> initializerFailed = new CompletableFuture<>();
   private final List<LogId> logIds = new ArrayList<>();
   private final List<Log> openLogs = new ArrayList<>();
 
@@ -64,6 +67,7 @@ final class TaskResources implements HostPort {
     this.onOwnershipLost = onOwnershipLost;
     mainLoop = services.getMainLoop();
     gauges = new TaskGauges(services.metrics(), spec);
+    abortedCalls = new AbortedCallReporter(spec, services);
   }
 
   /** Called when the task is assigned to this node. */
@@ -80,6 +84,15 @@ final class TaskResources implements HostPort {
     stopExpectingInput();
     openLogs.forEach(Log::close);
     gauges.removeGauges();
+    abortedCalls.recordStop();
+  }
+
+  void recordSuspension() {
+    abortedCalls.recordSuspension();
+  }
+
+  CompletableFuture<Void> whenInitializerFailed() {
+    return initializerFailed;
   }
 
   @Nullable Log findCheckpointLog() {
@@ -217,7 +230,20 @@ final class TaskResources implements HostPort {
   @Override
   public void reportSuspension(String cause) {
     mainLoop.checkCurrentThread();
-    services.failureReporter().reportSuspension(spec.id(), spec.epoch(), cause);
+    Futures.reportFailure(
+        services.failureReporter().reportSuspension(spec.id(), spec.epoch(), cause));
+  }
+
+  @Override
+  public void reportAbortedCall(String cause, long abortNanos) {
+    mainLoop.checkCurrentThread();
+    abortedCalls.reportCall(spec.epoch(), cause, abortNanos);
+  }
+
+  @Override
+  public void reportFailedInitializer() {
+    mainLoop.checkCurrentThread();
+    initializerFailed.complete(null);
   }
 
   /** Completes when the task may open logs. */

@@ -18,10 +18,7 @@ enum FailureOrigin {
   private static final int MAX_CAUSE_COUNT = 20;
 
   static FailureOrigin classifyFailure(Throwable failure) {
-    List<Throwable> causes =
-        Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-            .limit(MAX_CAUSE_COUNT)
-            .toList();
+    List<Throwable> causes = listCauses(failure);
     if (causes.stream().anyMatch(IOError.class::isInstance)) {
       return NODE;
     }
@@ -29,5 +26,12 @@ enum FailureOrigin {
         causes.stream()
             .anyMatch(cause -> cause instanceof IOException || cause instanceof LinkageError);
     return failure instanceof StageFailure && !usesEnvironment ? JOB : UNKNOWN;
+  }
+
+  /** Returns {@code failure} and its chain of causes. */
+  static List<Throwable> listCauses(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .limit(MAX_CAUSE_COUNT)
+        .toList();
   }
 }

@@ -60,4 +60,10 @@ public interface HostPort {
 
   /** Keeps the task suspended if it moves to another node. */
   void reportSuspension(String cause);
+
+  /** Suspends the task also if the collections that its call caused have already moved it. */
+  void reportAbortedCall(String cause, long abortNanos);
+
+  /** Has the job's classes loaded again after this epoch, since the JVM repeats no initializer. */
+  void reportFailedInitializer();
 }

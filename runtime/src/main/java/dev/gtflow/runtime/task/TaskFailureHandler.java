@@ -4,9 +4,12 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.runtime.chain.KeyImage;
 import dev.gtflow.runtime.chain.StageFailure;
+import dev.gtflow.runtime.guard.JobLimitError;
 import dev.gtflow.runtime.guard.LeakDetector;
 import dev.gtflow.runtime.node.TaskErrors;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,15 +37,24 @@ final class TaskFailureHandler {
   }
 
   void handleFailure(String summary, Throwable failure) {
-    if (loop.isClosed()) {
-      return;
-    }
-    LOG.error("task {}: {}", task, summary, StageFailure.escapeMessages(failure));
     String cause =
         summary
             + ": "
             + (failure instanceof StageFailure ? failure : RequestException.from(failure))
                 .getMessage();
+    List<Throwable> causes = FailureOrigin.listCauses(failure);
+    if (causes.stream().anyMatch(TaskFailureHandler::isInitializerFailure)) {
+      loop.forceOnMainLoop(host::reportFailedInitializer);
+    }
+    if (causes.stream()
+        .anyMatch(each -> each instanceof JobLimitError error && error.isAbortedCall())) {
+      long abortNanos = loop.nowNanos();
+      loop.forceOnMainLoop(() -> host.reportAbortedCall(cause, abortNanos));
+    }
+    if (loop.isClosed()) {
+      return;
+    }
+    LOG.error("task {}: {}", task, summary, StageFailure.escapeMessages(failure));
     FailureOrigin origin = FailureOrigin.classifyFailure(failure);
     if (origin == FailureOrigin.JOB) {
       suspendTask(cause, failure);
@@ -65,6 +77,13 @@ final class TaskFailureHandler {
       handleFailure("the access to a key's state failed", e);
       throw TaskErrors.createUnavailableError(task, "failed to access its state: " + e);
     }
+  }
+
+  /** The JVM does not wrap an {@link Error} that a class initializer throws. */
+  private static boolean isInitializerFailure(Throwable failure) {
+    return failure instanceof ExceptionInInitializerError
+        || Stream.of(failure.getStackTrace())
+            .anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
   }
 
   private void suspendTask(String cause, Throwable failure) {

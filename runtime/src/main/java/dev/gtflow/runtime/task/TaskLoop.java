@@ -75,6 +75,11 @@ public final class TaskLoop implements EventLoop {
     outbox.add(action);
   }
 
+  /** Unlike with {@link #executeOnMainLoop}, {@code action} also runs if the task has stopped. */
+  void forceOnMainLoop(Runnable action) {
+    mainLoop.execute(action);
+  }
+
   /** Starts an operation that never fails on the main loop; its result arrives on this loop. */
   <R> CompletableFuture<R> callMainLoop(Supplier<CompletableFuture<R>> operation) {
     CompletableFuture<R> result = new CompletableFuture<>();

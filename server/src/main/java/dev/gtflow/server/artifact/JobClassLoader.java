@@ -59,6 +59,10 @@ public final class JobClassLoader extends URLClassLoader {
     }
   }
 
+  void releaseJob() {
+    job = null;
+  }
+
   @Override
   public @Nullable URL findResource(String name) {
     try {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /** Fetches and loads each job's jar once per node, and forgets it when the job is deleted. */
@@ -23,11 +24,17 @@ public final class JobCodeCache implements JobCodeLoader {
   private static final int MAX_FETCH_COUNT = 3;
 
   private record Entry(
-      long deploymentId, CompletableFuture<LoadedJob> code, JobBuilder.Stopwatch stopwatch) {}
+      long deploymentId,
+      CompletableFuture<LoadedJob> code,
+      JobBuilder.Stopwatch stopwatch,
+      AtomicBoolean isValid) {}
 
   /** Code that a thread of the job may keep in memory, with its static fields. */
   private record UnloadedEntry(
-      long deploymentId, WeakReference<LoadedJob> code, CompletableFuture<Void> collected) {}
+      long deploymentId,
+      WeakReference<LoadedJob> code,
+      CompletableFuture<Void> collected,
+      AtomicBoolean isValid) {}
 
   private final ArtifactClient artifacts;
   private final JobBuilder builder;
@@ -48,14 +55,17 @@ public final class JobCodeCache implements JobCodeLoader {
   public CompletableFuture<LoadedJob> loadJob(JobInfo job) {
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     Optional<Entry> cached =
-        findEntry(job, definition).filter(entry -> !entry.code().isCompletedExceptionally());
+        findEntry(job, definition)
+            .filter(entry -> entry.isValid().get() && !entry.code().isCompletedExceptionally());
     if (cached.isPresent()) {
       return cached.get().code();
     }
     JobBuilder.Stopwatch stopwatch = builder.createStopwatch();
     UnloadedEntry unloaded = unloadedByJobId.remove(job.id());
     CompletableFuture<LoadedJob> code =
-        unloaded == null || unloaded.deploymentId() != definition.deploymentId()
+        unloaded == null
+                || unloaded.deploymentId() != definition.deploymentId()
+                || !unloaded.isValid().get()
             ? fetchCode(job, definition, stopwatch, MAX_FETCH_COUNT)
             : unloaded
                 .collected()
@@ -65,13 +75,20 @@ public final class JobCodeCache implements JobCodeLoader {
                             .map(CompletableFuture::completedFuture)
                             .orElseGet(
                                 () -> fetchCode(job, definition, stopwatch, MAX_FETCH_COUNT)));
-    entriesByJobId.put(job.id(), new Entry(definition.deploymentId(), code, stopwatch));
+    entriesByJobId.put(
+        job.id(), new Entry(definition.deploymentId(), code, stopwatch, new AtomicBoolean(true)));
     return code;
   }
 
   @Override
   public LongSupplier watchBuildNanos(long jobId) {
     return Objects.requireNonNull(entriesByJobId.get(jobId)).stopwatch()::getElapsedNanos;
+  }
+
+  @Override
+  public Runnable createInvalidator(long jobId) {
+    AtomicBoolean isValid = Objects.requireNonNull(entriesByJobId.get(jobId)).isValid();
+    return () -> isValid.set(false);
   }
 
   @Override
@@ -85,7 +102,19 @@ public final class JobCodeCache implements JobCodeLoader {
       unloadedByJobId.put(
           jobId,
           new UnloadedEntry(
-              entry.deploymentId(), new WeakReference<>(entry.code().join()), collected));
+              entry.deploymentId(),
+              new WeakReference<>(entry.code().join()),
+              collected,
+              entry.isValid()));
+    }
+  }
+
+  @Override
+  public void releaseFunctions(long jobId) {
+    UnloadedEntry unloaded = unloadedByJobId.get(jobId);
+    LoadedJob code = unloaded == null ? null : unloaded.code().get();
+    if (code != null && code.classLoader() instanceof JobClassLoader loader) {
+      loader.releaseJob();
     }
   }
 

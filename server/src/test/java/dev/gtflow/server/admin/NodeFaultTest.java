@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,44 @@ class NodeFaultTest {
     failing.awaitResult(sent);
     failing.restartNode("a");
     assertThat(failing.flushAndReadTotals()).hasSize(1);
+  }
+
+  /** As in the JVM, a failed initializer is not repeated until the code is loaded again. */
+  @Test
+  void resumeRepeatsAFailedClassInitializer() {
+    AtomicBoolean isFileMissing = new AtomicBoolean(true);
+    Job job =
+        (pipeline, parameters) -> {
+          AtomicBoolean hasInitializerFailed = new AtomicBoolean();
+          pipeline
+              .readLines("lines")
+              .map(
+                  "parse",
+                  Codecs.ofRecord(SumJob.Sum.class),
+                  line -> {
+                    if (hasInitializerFailed.get()) {
+                      throw new NoClassDefFoundError("Could not initialize class Tariffs");
+                    }
+                    if (isFileMissing.get()) {
+                      hasInitializerFailed.set(true);
+                      throw new ExceptionInInitializerError("Tariffs lacks its file");
+                    }
+                    return new SumJob.Sum(line.toString(), 1);
+                  })
+              .writeTo("sums", Guarantee.unordered().exactlyOnce());
+        };
+    AdminCluster failing = new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> job);
+    failing.awaitResult(failing.deployJob(Map.of()));
+    CompletableFuture<Void> sent = failing.sendLines("key");
+    failing.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(failing.getJob().stallCause()).contains("Tariffs");
+
+    isFileMissing.set(false);
+    failing.awaitResult(failing.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.RESUME));
+    failing.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(failing.getJob().stallCause()).isNull();
+    assertThat(sent).isCompleted();
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import dev.gtflow.api.Job;
 import dev.gtflow.api.JobParameters;
 import dev.gtflow.api.Pipeline;
 import dev.gtflow.api.internal.graph.JobGraph;
+import dev.gtflow.api.internal.plan.LoadedJob;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.guard.JobLimitError;
 import java.io.ByteArrayOutputStream;
@@ -15,9 +16,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
@@ -112,6 +116,21 @@ class JobClassLoaderTest {
       }
     }
     assertThat(refusedCount).isGreaterThan(jar.length / 2);
+  }
+
+  @Test
+  void classesRetainTheirJobUntilItIsReleased() throws IOException {
+    Bytes jar = Bytes.wrap(createJar(ResourceJob.class, "other", 0));
+    List<LoadedJob> jobs = new ArrayList<>(List.of(JobClassLoader.loadJob(jar, Map.of())));
+    WeakReference<LoadedJob> job = new WeakReference<>(jobs.get(0));
+    try (JobClassLoader loader = (JobClassLoader) jobs.remove(0).classLoader()) {
+      System.gc();
+      assertThat(job.refersTo(null)).isFalse();
+
+      loader.releaseJob();
+      System.gc();
+      assertThat(job.refersTo(null)).isTrue();
+    }
   }
 
   @Test
