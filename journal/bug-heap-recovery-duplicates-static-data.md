@@ -8,6 +8,7 @@
 
 **Fix.** `JobCodeCache` keeps a weak reference to unloaded code, and reuses the code if it has survived the recovery. Loads wait for that end. In the first version they did not, and a node with a static leak once exited, probably because a load had revived the code.
 
-**What remains.** A static leak in a job that has such a thread cannot be freed, and still ends its nodes.
+**What remains.** A static leak in a job that has such a thread cannot be freed, and still ends its nodes. Interrupting the job's threads and clearing their context class loaders was tried, and freed 1 MiB of 149:
+a timer's thread ignores interrupts, and its task refers to the classes.
 
 **Test.** `JobEvictionTest.restartReusesCodeThatIsStillInMemory`.

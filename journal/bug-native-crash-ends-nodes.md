@@ -12,5 +12,6 @@ Reading the log at the next start would be too late for the majority.
 
 **What remains.** Native code that calls `abort` or `_exit`, or leaks until the kernel kills the process, leaves what a kill leaves. A second owner must end before there is a pattern, and of three servers that is the majority.
 Nothing is reported either if the crash is on a thread of the job's own, if it blocks a safepoint, or before `cluster finalize`.
+A crash in `sun.misc.Unsafe` blocks safepoints. It ended one node of an idle cluster, and two when safepoints were frequent. No Java thread runs once a safepoint is pending, so the node cannot report it.
 
-**Test.** `FatalJobCodeTest.nativeCrashEndsOnlyOneServer`, `JobClassLoaderTest.harmfulCodeThrows`; `FatalJobCodeTest.untracedExitEndsOnlyOneServer` shows what remains.
+**Test.** `FatalJobCodeTest.nativeCrashEndsOnlyOneServer`, `JobClassLoaderTest.harmfulCodeThrows`; `FatalJobCodeTest.untracedExitEndsOnlyOneServer` and `taskThatCrashesInUnsafeIsSuspended` show what remains.
