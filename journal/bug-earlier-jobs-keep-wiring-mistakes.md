@@ -10,7 +10,7 @@
 
 | Mistake | Now |
 |---|---|
-| `deduplicate` behind an order of arrival | It stores each key's last 256 gaps, and passes a record that fills one (`IdentifierGaps`). Once one is filled, an identifier among older gaps is an exception |
+| `deduplicate` behind an order of arrival | It stores each key's last 4 KiB of gaps, and passes a record that fills one (`IdentifierGaps`). An identifier among older gaps is an exception |
 | A key of another schema, or one behind merged partitions in a job of 0.1.0 | A record from a second sender of a key with state is an exception (`KeySenders`) |
 
 **Still open.** A flow that is split and joined again, a repeat that gets another result, and two spellings that merged partitions put into one sender leave no trace at the receiver:
@@ -19,4 +19,4 @@ A fused channel of 0.1.0 still passes a record that cannot be encoded; the recor
 
 **Cost.** State for each key, only in these jobs. It is in memory until `cluster finalize`, and gaps from before a restart or this release count as seen.
 
-**Test.** `EarlierReleaseJobTest`, whose `aSplitFlowKeepsItsOrder` shows what is open.
+**Test.** `EarlierReleaseJobTest`, whose `aSplitFlowKeepsItsOrder`, `aRepeatWithAnotherResultIsCountedOnce` and `aSecondSpellingBehindMergedPartitionsIsNotDropped` show what is open.

@@ -8,6 +8,6 @@
 
 **Fix.** New gaps collect in a small value, and join the history 16 at a time. The history is one array, because decoding a list made repeats four times slower than new records. An identifier among forgotten gaps is an exception only if a record of its key has ever filled a gap, which never happens in a job that was exact.
 
-**Still open.** A key's first late record is dropped as a repeat, as in 0.1.0, if it is more than 256 gaps behind. Telling it from a repeat needs every identifier forever.
+**Since then.** That guess [dropped a key's first late record](bug-first-late-identifier-dropped.md), and is removed.
 
-**Test.** `EarlierReleaseJobTest.repeatsOfAscendingSparseIdentifiersAreDropped`; `aKeysFirstLateIdentifierBehindTooManyGapsIsAnException` shows what is open.
+**Test.** `EarlierReleaseJobTest.repeatsOfAscendingSparseIdentifiersAreDropped`.

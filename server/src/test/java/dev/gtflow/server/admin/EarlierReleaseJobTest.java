@@ -80,26 +80,57 @@ class EarlierReleaseJobTest {
   }
 
   @Test
-  void anIdentifierBehindTooManyGapsIsAnException() {
+  void aKeysFirstLateIdentifierBehindManyGapsPassesOnce() {
     deployUnchecked(lines -> commitArrivalOrder(lines.unordered()).deduplicate("unique", Line::id));
 
     sendLines(IntStream.range(0, 300).mapToObj(index -> "7," + 2 * index).toArray(String[]::new));
-    sendLines("7,597", "7,1");
+    sendLines("7,1");
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("7", 301L));
+
+    sendLines("7,1", "7,2");
+    assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("7", 301L));
+  }
+
+  @Test
+  void anIdentifierBehindTooManyGapsIsAnException() {
+    deployUnchecked(lines -> commitArrivalOrder(lines.unordered()).deduplicate("unique", Line::id));
+
+    sendLines(IntStream.range(0, 3000).mapToObj(index -> "7," + 2 * index).toArray(String[]::new));
+    sendLines("7,1");
 
     assertThat(cluster.getJob().toString()).contains("may be new or a repeat");
   }
 
   @Test
+  void everyLateIdentifierIsCountedOrADeadLetter() {
+    deployUnchecked(lines -> commitArrivalOrder(lines.unordered()).deduplicate("unique", Line::id));
+    cluster.awaitResult(cluster.upgradeJob(Map.of(DeadLetter.PARAMETER_PREFIX + "unique", "true")));
+
+    for (int remainder : List.of(0, 1)) {
+      sendLines(
+          IntStream.range(-1500, 1500)
+              .mapToObj(index -> "7," + (2 * index + remainder))
+              .toArray(String[]::new));
+    }
+    sendLines("7,2000", "7,2001");
+
+    Map<String, Long> totals = cluster.flushAndReadTotals();
+    int deadLetterCount = cluster.readSink("unique-dead-letters", DeadLetter.class).size();
+    assertThat(totals).isEqualTo(Map.of("7", 6000L - deadLetterCount));
+    assertThat(deadLetterCount).isBetween(1, 1000);
+  }
+
+  @Test
   @KnownIssue(
       title = "Jobs of 0.1.0 keep some wiring mistakes",
-      failurePattern = "may be new or a repeat")
-  void aKeysFirstLateIdentifierBehindTooManyGapsIsAnException() {
+      failurePattern = "may be new or a repeat, since")
+  void aRepeatBehindTooManyGapsIsDropped() {
     deployUnchecked(lines -> commitArrivalOrder(lines.unordered()).deduplicate("unique", Line::id));
 
-    sendLines(IntStream.range(0, 300).mapToObj(index -> "7," + 2 * index).toArray(String[]::new));
-    sendLines("7,1");
+    sendLines(IntStream.range(0, 3000).mapToObj(index -> "7," + 2 * index).toArray(String[]::new));
+    sendLines("7,2");
 
-    assertThat(cluster.getJob().toString()).contains("may be new or a repeat");
+    assertThat(cluster.getJob().toString()).doesNotContain("may be new or a repeat");
   }
 
   @Test
@@ -191,6 +222,69 @@ class EarlierReleaseJobTest {
         .containsExactly(1L, 2L, 3L, 4L);
   }
 
+  @Test
+  @KnownIssue(
+      title = "Jobs of 0.1.0 keep some wiring mistakes",
+      failurePattern = "the new record is counted or refused")
+  void aSecondSpellingBehindMergedPartitionsIsNotDropped() {
+    deployUnchecked(
+        lines -> lines.keyBy(KEY, Line::key).deduplicate("unique", Line::id),
+        Map.of("lines", 3, "parse", 1));
+    cluster.awaitResult(cluster.upgradeJob(Map.of(DeadLetter.PARAMETER_PREFIX + "unique", "true")));
+
+    // The order in which the two partitions may deliver identifiers 1 and 2 to "parse".
+    sendLines(SPELLINGS.get(1) + ",2");
+    sendLines(SPELLINGS.get(0) + ",1");
+
+    assertThat(
+            cluster.flushAndReadTotals().getOrDefault("7", 0L)
+                + cluster.readSink("unique-dead-letters", DeadLetter.class).size())
+        .as("the new record is counted or refused")
+        .isEqualTo(2);
+  }
+
+  @Test
+  @KnownIssue(
+      title = "Jobs of 0.1.0 keep some wiring mistakes",
+      failurePattern = "each record is counted once")
+  void aRepeatWithAnotherResultIsCountedOnce() {
+    deployUnchecked(EarlierReleaseJobTest::renumberAndDeduplicate);
+
+    // Some restart falls between the receiver's commit and the sender's record of that.
+    for (int index = 0; index < 10; index++) {
+      cluster.awaitResult(cluster.sendLines("7," + index));
+      cluster.simulator.runFor(Duration.ofMillis(1L << index));
+      List.of("a", "b", "c").forEach(cluster::restartNode);
+      cluster.simulator.runFor(Duration.ofSeconds(20));
+    }
+
+    assertThat(cluster.flushAndReadTotals())
+        .as("each record is counted once")
+        .isEqualTo(Map.of("7", 10L));
+  }
+
+  private static Flow<Line, KeyOrdered, ExactlyOnce> renumberAndDeduplicate(
+      Flow<Line, KeyOrdered, ExactlyOnce> lines) {
+    return lines
+        .atLeastOnce()
+        .keyBy(KEY, Line::key)
+        .process(
+            "renumber",
+            Guarantee.orderedBy(KEY).atLeastOnce(),
+            context -> {
+              ValueState<Long> lastId = context.getValueState("last-id", Codecs.LONG);
+              Emitter<Line> emitter = context.getEmitter(FORWARDED);
+              return line -> {
+                lastId.set(lastId.getOrDefault(0L) + 1);
+                emitter.emit(new Line(line.key, lastId.getOrDefault(0L)));
+              };
+            },
+            FORWARDED)
+        .get(FORWARDED)
+        .keyBy(KEY, Line::key)
+        .deduplicate("unique", Line::id);
+  }
+
   private static Flow<Line, KeyOrdered, ExactlyOnce> splitAndJoin(
       Flow<Line, KeyOrdered, ExactlyOnce> lines) {
     record Forwarder(Emitter<Line> emitter) implements TwoInputOperator<Line, Line> {
@@ -261,8 +355,12 @@ class EarlierReleaseJobTest {
         .writeTo("sums", BY_KEY);
   }
 
-  /** Replaces a job's definition by the unfused one that version 0.1.0 would have stored. */
   private void deployUnchecked(Wiring wiring) {
+    deployUnchecked(wiring, Map.of());
+  }
+
+  /** Replaces a job's definition by the unfused one that version 0.1.0 would have stored. */
+  private void deployUnchecked(Wiring wiring, Map<String, Integer> partitionCounts) {
     cluster.awaitResult(cluster.deployJob(Map.of()));
     versions.add(wiring);
     Map<String, String> parameters = Map.of("version", "1");
@@ -272,7 +370,7 @@ class EarlierReleaseJobTest {
     JobDefinition deployed = JobDefinitions.decodeDefinition(job);
     PlanOptions options =
         new PlanOptions(
-            3, Map.of(), false, deployed.computeNextGroupId(), /* checksRecords= */ false);
+            3, partitionCounts, false, deployed.computeNextGroupId(), /* checksRecords= */ false);
     JobDefinition definition =
         new JobDefinition(
             deployed.formatVersion(),

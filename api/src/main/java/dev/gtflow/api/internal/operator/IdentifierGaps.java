@@ -1,8 +1,9 @@
 package dev.gtflow.api.internal.operator;
 
 import dev.gtflow.api.codec.Codecs;
+import dev.gtflow.api.codec.Decoder;
+import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.state.ValueState;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,11 +13,21 @@ import java.util.Optional;
  * earlier releases accepted before {@code deduplicate}, they tell a new record from a repeat.
  */
 final class IdentifierGaps {
-  private static final int MAX_GAP_COUNT = 256;
+  private static final int MAX_HISTORY_BYTES = 4096;
   private static final int MAX_RECENT_COUNT = 16;
 
   /** The identifiers from {@code first} to {@code last}, both included. */
   private record Range(long first, long last) {
+    static Range readAfter(long previousId, Decoder decoder) {
+      long first = previousId + decoder.readUnsigned();
+      return new Range(first, first + decoder.readUnsigned());
+    }
+
+    void writeAfter(long previousId, Encoder encoder) {
+      encoder.writeUnsigned(first - previousId);
+      encoder.writeUnsigned(last - first);
+    }
+
     boolean contains(long id) {
       return first <= id && id <= last;
     }
@@ -25,24 +36,63 @@ final class IdentifierGaps {
   /**
    * The ascending gaps of one key.
    *
-   * @param bounds two fixed-width numbers for each, which a repeat searches without decoding
+   * @param deltas each bound as its distance from the previous one
+   * @param lastId the last bound
    * @param forgotten covers the gaps that exceeded the limit
-   * @param isUnordered whether a record has ever filled a gap
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record History(byte[] bounds, Optional<Range> forgotten, boolean isUnordered) {
+  private record History(byte[] deltas, long lastId, Optional<Range> forgotten) {
+    long getBaseId() {
+      return forgotten.map(Range::last).orElse(Long.MIN_VALUE);
+    }
+
     boolean hasGapAt(long id) {
-      for (ByteBuffer buffer = ByteBuffer.wrap(bounds);
-          buffer.hasRemaining() && buffer.getLong() <= id; ) {
-        if (id <= buffer.getLong()) {
-          return true;
+      Decoder decoder = new Decoder().reset(deltas, 0, deltas.length);
+      for (long previousId = getBaseId(); id <= lastId && decoder.getRemaining() > 0; ) {
+        Range gap = Range.readAfter(previousId, decoder);
+        if (id <= gap.last) {
+          return gap.contains(id);
         }
+        previousId = gap.last;
       }
       return false;
     }
+
+    List<Range> listGaps() {
+      List<Range> gaps = new ArrayList<>();
+      Decoder decoder = new Decoder().reset(deltas, 0, deltas.length);
+      for (long previousId = getBaseId(); decoder.getRemaining() > 0; ) {
+        Range gap = Range.readAfter(previousId, decoder);
+        gaps.add(gap);
+        previousId = gap.last;
+      }
+      return gaps;
+    }
+
+    History replaceGaps(List<Range> gaps) {
+      return new History(new byte[0], getBaseId(), forgotten).appendGaps(gaps);
+    }
+
+    History appendGaps(List<Range> gaps) {
+      Encoder encoder = new Encoder();
+      encoder.writeRaw(deltas, 0, deltas.length);
+      long previousId = lastId;
+      for (Range gap : gaps) {
+        gap.writeAfter(previousId, encoder);
+        previousId = gap.last;
+      }
+      Decoder decoder = new Decoder().reset(encoder.getArray(), 0, encoder.getLength());
+      Optional<Range> removed = forgotten;
+      for (long baseId = getBaseId(); decoder.getRemaining() > MAX_HISTORY_BYTES; ) {
+        Range oldest = Range.readAfter(baseId, decoder);
+        baseId = oldest.last;
+        removed = Optional.of(new Range(removed.orElse(oldest).first, baseId));
+      }
+      return new History(Codecs.BYTES.readRecord(decoder), previousId, removed);
+    }
   }
 
-  private static final History EMPTY = new History(new byte[0], Optional.empty(), false);
+  private static final History EMPTY = new History(new byte[0], Long.MIN_VALUE, Optional.empty());
 
   private final ValueState<History> history;
 
@@ -63,29 +113,32 @@ final class IdentifierGaps {
       gaps.add(new Range(first, end - 1));
       recentGaps.set(gaps);
       if (gaps.size() == MAX_RECENT_COUNT) {
-        History current = history.getOrDefault(EMPTY);
-        storeGaps(listGaps(current), current.forgotten, current.isUnordered);
+        history.set(history.getOrDefault(EMPTY).appendGaps(gaps));
+        recentGaps.clear();
       }
     }
   }
 
   /**
-   * Returns whether {@code id} arrives for the first time. Among forgotten gaps, it is a repeat if
-   * the key's identifiers have always ascended, and otherwise an exception.
+   * Returns whether {@code id} arrives for the first time.
+   *
+   * @throws IllegalStateException if {@code id} lies among forgotten gaps, where that is unknown
    */
   boolean tryFillGap(long id) {
     History current = history.getOrDefault(EMPTY);
-    if (current.isUnordered && current.forgotten.filter(range -> range.contains(id)).isPresent()) {
+    if (current.forgotten.filter(range -> range.contains(id)).isPresent()) {
       throw new IllegalStateException(
-          "identifier %d is more than %d gaps behind its key's highest, and may be new or a repeat, since the input has the order of arrival; enable this stage's dead letters, and then correct the violation that status names"
-              .formatted(id, MAX_GAP_COUNT));
+          "identifier %d precedes the %d bytes of gaps that its key stores, and may be new or a repeat, since the input has the order of arrival; enable this stage's dead letters, and then correct the violation that status names"
+              .formatted(id, MAX_HISTORY_BYTES));
     }
-    if (!current.hasGapAt(id)
-        && recentGaps.getOrDefault(List.of()).stream().noneMatch(gap -> gap.contains(id))) {
+    List<Range> recent = recentGaps.getOrDefault(List.of());
+    if (!current.hasGapAt(id) && recent.stream().noneMatch(gap -> gap.contains(id))) {
       return false;
     }
+    List<Range> oldGaps = current.listGaps();
+    oldGaps.addAll(recent);
     List<Range> gaps = new ArrayList<>();
-    for (Range gap : listGaps(current)) {
+    for (Range gap : oldGaps) {
       if (gap.first < id) {
         gaps.add(new Range(gap.first, Math.min(gap.last, id - 1)));
       }
@@ -93,37 +146,13 @@ final class IdentifierGaps {
         gaps.add(new Range(Math.max(gap.first, id + 1), gap.last));
       }
     }
-    storeGaps(gaps, current.forgotten, /* isUnordered= */ true);
+    history.set(current.replaceGaps(gaps));
+    recentGaps.clear();
     return true;
   }
 
   void clearGaps() {
     history.clear();
-    recentGaps.clear();
-  }
-
-  private List<Range> listGaps(History current) {
-    List<Range> gaps = new ArrayList<>();
-    for (ByteBuffer buffer = ByteBuffer.wrap(current.bounds); buffer.hasRemaining(); ) {
-      gaps.add(new Range(buffer.getLong(), buffer.getLong()));
-    }
-    gaps.addAll(recentGaps.getOrDefault(List.of()));
-    return gaps;
-  }
-
-  private void storeGaps(List<Range> gaps, Optional<Range> forgotten, boolean isUnordered) {
-    int excessCount = Math.max(0, gaps.size() - MAX_GAP_COUNT);
-    ByteBuffer bounds = ByteBuffer.allocate((gaps.size() - excessCount) * 2 * Long.BYTES);
-    gaps.subList(excessCount, gaps.size())
-        .forEach(gap -> bounds.putLong(gap.first).putLong(gap.last));
-    history.set(
-        new History(
-            bounds.array(),
-            excessCount == 0
-                ? forgotten
-                : Optional.of(
-                    new Range(forgotten.orElse(gaps.get(0)).first, gaps.get(excessCount - 1).last)),
-            isUnordered));
     recentGaps.clear();
   }
 }
