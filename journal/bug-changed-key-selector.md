@@ -24,4 +24,4 @@ Input is not stored and the equality of functions is undecidable, so a change th
 
 **Cost.** One key lookup in 16 batches, and one more key selection for each released record. Samples and carried events need `cluster finalize`.
 
-**Test.** `EventTimeUpgradeTest`: `refusesAChangedKeySelector`, `anAllowedRegroupingReleasesTheWaitingRecords` and the two `mixedVersions` tests. `refusesAKeySelectorThatChangesOneKeyAmongMany` shows the rest.
+**Test.** `EventTimeUpgradeTest`: `refusesAChangedKeySelector`, `anAllowedRegroupingReleasesTheWaitingRecords` and the two `mixedVersions` tests. [Unusual keys](bug-selector-changes-few-keys.md) have samples of their own.

@@ -89,7 +89,9 @@ final class DeclarationContext implements KeyedContext<Object>, InternalStates {
   }
 
   @Override
-  public void checkStoredRecord(int inputIndex, Object record) {}
+  public boolean checkStoredRecord(int inputIndex, Object record) {
+    return true;
+  }
 
   @Override
   public <T> ValueState<T> getInternalValueWithFallback(String name, Codec<T> codec) {

@@ -7,6 +7,7 @@ import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Utf8;
+import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.runtime.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,6 +55,8 @@ final class Invocation {
   /** The index of the active key if it is {@link #markKeyObsolete obsolete}, or -1. */
   private int obsoleteKeyIndex = -1;
 
+  private boolean isInputRegrouped;
+
   Invocation(KeyedStore store, int partition, int partitionCount) {
     this.store = store;
     this.partition = partition;
@@ -90,8 +93,15 @@ final class Invocation {
     obsoleteKeyIndex = activeKeyIndex;
   }
 
+  /** Passes a record of another task's obsolete key to {@code input}, a stage without a key. */
+  void emitRegrouped(Emitter<Object> input, Object record) {
+    isInputRegrouped = true;
+    input.emit(record);
+    isInputRegrouped = false;
+  }
+
   boolean isKeyObsolete() {
-    return obsoleteKeyIndex == activeKeyIndex;
+    return hasActiveKey() ? obsoleteKeyIndex == activeKeyIndex : isInputRegrouped;
   }
 
   boolean hasActiveKey() {
@@ -173,11 +183,14 @@ final class Invocation {
     }
   }
 
-  /** Selects the state of the active key. */
-  void selectKey(Text encodedKey) {
-    if (store.selectKey(encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength())) {
+  /** Selects the state of the active key, and returns whether the key is new. */
+  boolean selectKey(Text encodedKey) {
+    boolean isNew =
+        store.selectKey(encodedKey.getArray(), encodedKey.getOffset(), encodedKey.getLength());
+    if (isNew) {
       requireValidKey(getActiveKey(), encodedKey);
     }
+    return isNew;
   }
 
   /** Throws, without any effect, if a stage could not process a record with {@code key} now. */

@@ -13,8 +13,10 @@ import dev.gtflow.api.internal.graph.JobGraph;
 import dev.gtflow.api.internal.plan.StageCode;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SharedColumn;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class KeySamples {
 
   private static final int BUCKET_COUNT = 64;
   private static final int MAX_BYTES_PER_INPUT = 16 << 10;
+  private static final int MAX_UNUSUAL_BYTES_PER_INPUT = 16 << 10;
 
   /** An epoch examines this many records, and then one in {@link #BATCHES_PER_CANDIDATE}. */
   private static final int INITIAL_CANDIDATE_COUNT = 256;
@@ -39,8 +42,15 @@ final class KeySamples {
    *
    * @param isConverted whether the record may have placeholders, so that a real one should replace
    *     it
+   * @param isUnusual whether it stands for a feature of its key, and not for a bucket
    */
-  record Sample(String stageName, int inputIndex, byte[] key, byte[] record, boolean isConverted) {
+  record Sample(
+      String stageName,
+      int inputIndex,
+      byte[] key,
+      byte[] record,
+      boolean isConverted,
+      boolean isUnusual) {
     private static final Codec<Sample> CODEC = Codecs.ofRecord(Sample.class);
 
     static Sample decodeName(Text name) {
@@ -52,6 +62,14 @@ final class KeySamples {
       return Text.wrap(bytes, 0, bytes.length);
     }
 
+    int countBytes() {
+      return key.length + record.length;
+    }
+
+    long computeFeatures() {
+      return KeyFeatures.computeFeatures(Text.wrap(key, 0, key.length));
+    }
+
     /** Returns nothing if {@code to} lacks a constant or subtype that the record has. */
     Optional<Sample> convertRecord(
         String newStageName, Schema from, Schema to, MigrationRules rules) {
@@ -59,20 +77,40 @@ final class KeySamples {
       try {
         byte[] converted = converter.convertRecord(record, 0, record.length);
         return Optional.of(
-            new Sample(newStageName, inputIndex, key, converted, isConverted || !from.equals(to)));
+            new Sample(
+                newStageName,
+                inputIndex,
+                key,
+                converted,
+                isConverted || !from.equals(to),
+                isUnusual));
       } catch (RuntimeException e) {
         return Optional.empty();
       }
     }
   }
 
-  /** The samples of one input of a stage, at most one for each bucket of keys. */
+  /**
+   * The samples of one input of a stage: at most one for each bucket of keys, and one for each of
+   * the {@link KeyFeatures}, since a normalization changes only the few keys that are spelled
+   * unusually.
+   */
   final class Input {
     private final String stageName;
     private final int inputIndex;
     private final StageCode code;
     private final long schemaHash;
     private final Map<Integer, Sample> samplesByBucket = new HashMap<>();
+
+    /** Each has a feature that the ones before it lack. */
+    private final List<Sample> unusualSamples = new ArrayList<>();
+
+    /** The candidates for {@link #unusualSamples} in the present batch. */
+    private final List<Integer> unusualIndexes = new ArrayList<>();
+
+    /** The features of those samples, and of the candidates since {@link #expireUnusualSample}. */
+    private long knownFeatures;
+
     private int candidateCount;
     private int batchCount;
     private int byteCount;
@@ -84,8 +122,18 @@ final class KeySamples {
       schemaHash = hashSchema(code.inputCodecs().get(inputIndex).getSchema());
     }
 
+    /** Must precede {@link #sampleBatch} for each key of the batch that had no state. */
+    void examineNewKey(int index, Text key) {
+      if (tryAddFeatures(KeyFeatures.computeFeatures(key))) {
+        unusualIndexes.add(index);
+      }
+    }
+
     /** Follows the processing of one record for each of {@code keys}, and selects another key. */
     void sampleBatch(Object[] records, Object[] keys) {
+      if (!unusualIndexes.isEmpty()) {
+        offerUnusualRecords(records, keys);
+      }
       if (candidateCount < INITIAL_CANDIDATE_COUNT) {
         if (store.getInternalColumns().isWritable()) {
           candidateCount += keys.length;
@@ -96,7 +144,51 @@ final class KeySamples {
       } else if (++batchCount % BATCHES_PER_CANDIDATE == 0) {
         int index = Math.floorMod(batchCount / BATCHES_PER_CANDIDATE, keys.length);
         offerRecord(records[index], keys[index]);
+        expireUnusualSample();
       }
+    }
+
+    private boolean tryAddFeatures(long features) {
+      boolean hasNewFeature = (features & ~knownFeatures) != 0;
+      knownFeatures |= features;
+      return hasNewFeature;
+    }
+
+    private void offerUnusualRecords(Object[] records, Object[] keys) {
+      for (int index : unusualIndexes) {
+        byte[] encodedKey = getKeyCodec().encode(keys[index]);
+        if (store.getInternalColumns().isWritable() && store.hasState(encodedKey)) {
+          Sample sample = createSample(records[index], encodedKey, /* isUnusual= */ true);
+          if (sample != null && tryAddUnusualSample(sample)) {
+            entries.setEntry(sample.encodeName(), schemaHash);
+          }
+        }
+      }
+      unusualIndexes.clear();
+    }
+
+    private boolean tryAddUnusualSample(Sample sample) {
+      int usedBytes = unusualSamples.stream().mapToInt(Sample::countBytes).sum();
+      return usedBytes + sample.countBytes() <= MAX_UNUSUAL_BYTES_PER_INPUT
+          && unusualSamples.add(sample);
+    }
+
+    /** Examines the next sample in turn, and frees its features if its key has lost its state. */
+    private void expireUnusualSample() {
+      if (!unusualSamples.isEmpty()) {
+        int index = Math.floorMod(batchCount / BATCHES_PER_CANDIDATE, unusualSamples.size());
+        if (!store.hasState(unusualSamples.get(index).key)) {
+          entries.setEntry(unusualSamples.remove(index).encodeName(), null);
+        }
+      }
+      knownFeatures = 0;
+      unusualSamples.forEach(sample -> knownFeatures |= sample.computeFeatures());
+    }
+
+    private boolean tryRestoreSample(Sample sample) {
+      return sample.isUnusual
+          ? tryAddFeatures(sample.computeFeatures()) && tryAddUnusualSample(sample)
+          : tryAddSample(sample);
     }
 
     private void offerRecord(Object record, Object key) {
@@ -107,17 +199,20 @@ final class KeySamples {
           return;
         }
         samplesByBucket.remove(computeBucket(encodedKey));
-        byteCount -= previous.key.length + previous.record.length;
+        byteCount -= previous.countBytes();
         entries.setEntry(previous.encodeName(), null);
       }
-      Sample sample = store.hasState(encodedKey) ? createSample(record, encodedKey) : null;
+      Sample sample =
+          store.hasState(encodedKey)
+              ? createSample(record, encodedKey, /* isUnusual= */ false)
+              : null;
       if (sample != null && tryAddSample(sample)) {
         entries.setEntry(sample.encodeName(), schemaHash);
       }
     }
 
     /** Returns null if the record cannot be encoded, or the operator has modified its key. */
-    private @Nullable Sample createSample(Object record, byte[] key) {
+    private @Nullable Sample createSample(Object record, byte[] key, boolean isUnusual) {
       byte[] encoded;
       try {
         encoded = code.inputCodecs().get(inputIndex).encode(record);
@@ -125,12 +220,12 @@ final class KeySamples {
         return null;
       }
       return Arrays.equals(selectKey(encoded), key)
-          ? new Sample(stageName, inputIndex, key, encoded, /* isConverted= */ false)
+          ? new Sample(stageName, inputIndex, key, encoded, /* isConverted= */ false, isUnusual)
           : null;
     }
 
     private boolean tryAddSample(Sample sample) {
-      int newByteCount = byteCount + sample.key.length + sample.record.length;
+      int newByteCount = byteCount + sample.countBytes();
       if (newByteCount > MAX_BYTES_PER_INPUT
           || samplesByBucket.putIfAbsent(computeBucket(sample.key), sample) != null) {
         return false;
@@ -217,7 +312,7 @@ final class KeySamples {
                       : "");
           // Logged, so that the next upgrade does not find it again.
           entries.setEntry(entry.getKey(), null);
-        } else if (key != null && input.tryAddSample(sample)) {
+        } else if (key != null && input.tryRestoreSample(sample)) {
           continue;
         }
       }

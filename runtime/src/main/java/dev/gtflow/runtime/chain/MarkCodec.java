@@ -16,7 +16,13 @@ public record MarkCodec(EventCodec<?> events) implements Codec<Object> {
    */
   record Mark(int sender, long timeMillis) {}
 
+  /** An event that descends from an {@link Invocation#markKeyObsolete obsolete key}. */
+  record RegroupedEvent(Event<?> event) {}
+
   private static final long MARK_TAG = Long.MIN_VALUE;
+
+  /** In place of a mark's sender, it announces a {@link RegroupedEvent}. Since format level 3. */
+  private static final int REGROUPED_TAG = -1;
 
   /** Returns the time of an encoded record, or empty if it is a mark. */
   public static OptionalLong readEventTime(Bytes record, boolean carriesOrigin) {
@@ -25,7 +31,18 @@ public record MarkCodec(EventCodec<?> events) implements Codec<Object> {
       decoder.readUnsigned();
     }
     long timeMillis = decoder.readLong();
-    return timeMillis == MARK_TAG ? OptionalLong.empty() : OptionalLong.of(timeMillis);
+    if (timeMillis != MARK_TAG) {
+      return OptionalLong.of(timeMillis);
+    }
+    return decoder.readInt() == REGROUPED_TAG
+        ? OptionalLong.of(decoder.readLong())
+        : OptionalLong.empty();
+  }
+
+  /** Makes the event that follows a {@link RegroupedEvent}. */
+  static void writeRegroupedPrefix(Encoder encoder) {
+    encoder.writeLong(MARK_TAG);
+    encoder.writeInt(REGROUPED_TAG);
   }
 
   static void writeMark(Encoder encoder, Mark mark) {
@@ -47,8 +64,12 @@ public record MarkCodec(EventCodec<?> events) implements Codec<Object> {
   @Override
   public Object read(Decoder decoder) {
     long timeMillis = decoder.readLong();
-    return timeMillis == MARK_TAG
-        ? new Mark(decoder.readInt(), decoder.readLong())
-        : new Event<>(timeMillis, events.valueCodec().read(decoder));
+    if (timeMillis != MARK_TAG) {
+      return new Event<>(timeMillis, events.valueCodec().read(decoder));
+    }
+    int sender = decoder.readInt();
+    return sender == REGROUPED_TAG
+        ? new RegroupedEvent(events.read(decoder))
+        : new Mark(sender, decoder.readLong());
   }
 }

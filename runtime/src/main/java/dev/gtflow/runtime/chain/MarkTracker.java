@@ -167,7 +167,8 @@ final class MarkTracker {
   }
 
   /** Returns the receiver of an inbound complete channel's marks and events. */
-  Emitter<Object> createReceiver(int channelId, Supplier<Emitter<Object>> stageInputFactory) {
+  Emitter<Object> createReceiver(
+      int channelId, Invocation invocation, Supplier<Emitter<Object>> stageInputFactory) {
     Channel channel = plan.graph().channels().get(channelId);
     String channelName = plan.graph().getStableChannelName(channelId);
     Vertex vertex = getVertex(channel.toStage());
@@ -185,6 +186,8 @@ final class MarkTracker {
       if (record instanceof MarkCodec.Mark mark) {
         marks.receiveMark(mark, store.getInternalColumns().isWritable(), this::writeMarkEntry);
         hasWork = true;
+      } else if (record instanceof MarkCodec.RegroupedEvent regrouped) {
+        invocation.emitRegrouped(events, regrouped.event());
       } else {
         events.emit(record);
       }

@@ -44,6 +44,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -157,7 +158,8 @@ public final class OperatorChain {
         channel.toStage(),
         OrderOrigins.carriesOrigin(plan, channel) ? new OriginCodec(codec, invocation) : codec,
         isComplete
-            ? Objects.requireNonNull(marks).createReceiver(channelId, () -> createReceiver(channel))
+            ? Objects.requireNonNull(marks)
+                .createReceiver(channelId, invocation, () -> createReceiver(channel))
             : createReceiver(channel));
   }
 
@@ -497,7 +499,8 @@ public final class OperatorChain {
                 createRouter(outbound),
                 OrderOrigins.carriesOrigin(plan, outbound.channel())
                     ? createOriginGetter(outbound.channel())
-                    : null));
+                    : null,
+                createRegroupingTest(outbound)));
         getReachableOutputs(stageName).add(output);
       }
     }
@@ -531,7 +534,15 @@ public final class OperatorChain {
             Codecs.normalize(job.getCode(channel.toStage()).inputCodecs().get(0)),
             sink,
             record -> partition,
+            null,
             null);
+  }
+
+  /** A receiver without a key checks the key of a later stage, so it must know the exceptions. */
+  private @Nullable BooleanSupplier createRegroupingTest(ChannelPlan outbound) {
+    return outbound.routing() == Routing.FORWARD && outbound.channel().type().isComplete()
+        ? () -> invocation.isKeyObsolete() && invocation.store.getInternalColumns().isWritable()
+        : null;
   }
 
   private ToIntFunction<Object> createRouter(ChannelPlan outbound) {

@@ -6,6 +6,7 @@ import dev.gtflow.api.codec.Codec;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encoder;
 import dev.gtflow.api.codec.Text;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +25,18 @@ final class RecordWriter implements CheckedEmitter {
   /** Null unless the output carries the origin of each record. */
   private final @Nullable IntSupplier originGetter;
 
+  /** Null unless the output tells which events have an obsolete key. */
+  private final @Nullable BooleanSupplier isRegrouped;
+
   private final Encoder encoder = new Encoder();
 
   RecordWriter(
       Codec<Object> codec,
       ChainOutput output,
       ToIntFunction<Object> router,
-      @Nullable IntSupplier originGetter) {
+      @Nullable IntSupplier originGetter,
+      @Nullable BooleanSupplier isRegrouped) {
+    this.isRegrouped = isRegrouped;
     this.originGetter = originGetter;
     this.codec = codec;
     isText = originGetter == null && ((Codec<?>) codec).equals(Codecs.TEXT);
@@ -58,6 +64,9 @@ final class RecordWriter implements CheckedEmitter {
     encoder.reset();
     if (originGetter != null) {
       encoder.writeUnsigned(originGetter.getAsInt());
+    }
+    if (isRegrouped != null && isRegrouped.getAsBoolean()) {
+      MarkCodec.writeRegroupedPrefix(encoder);
     }
     int recordOffset = encoder.getLength();
     codec.writeRecord(encoder, record);

@@ -121,7 +121,10 @@ final class StageInput implements BufferedEmitter {
       try {
         invocation.activeKeyIndex = index;
         if (!prefetcher.trySelectKey(index)) {
-          invocation.selectKey(invocation.encodeKey(keys[index], codec));
+          Text encodedKey = invocation.encodeKey(keys[index], codec);
+          if (invocation.selectKey(encodedKey)) {
+            Objects.requireNonNull(samples).examineNewKey(index, encodedKey);
+          }
         }
         operator.process(records[index]);
       } catch (Exception | Error e) {

@@ -265,10 +265,12 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   }
 
   @Override
-  public void checkStoredRecord(int inputIndex, Object record) {
-    if (!hasActiveKey(inputIndex, record)) {
+  public boolean checkStoredRecord(int inputIndex, Object record) {
+    boolean hasCurrentKey = hasActiveKey(inputIndex, record);
+    if (!hasCurrentKey) {
       invocation.markKeyObsolete();
     }
+    return hasCurrentKey;
   }
 
   private boolean hasActiveKey(int inputIndex, Object record) {

@@ -2,7 +2,6 @@ package dev.gtflow.runtime.chain;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.internal.eventtime.EventWindowOperator;
-import dev.gtflow.api.internal.eventtime.SortingOperator;
 import dev.gtflow.api.internal.eventtime.WindowResults;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.Window;
@@ -46,9 +45,9 @@ final class WindowDefinitions {
         (stageName, operator) -> {
           if (operator instanceof EventWindowOperator<?, ?, ?, ?> windowOperator) {
             operatorsByStage.put(Text.of(stageName), windowOperator);
-            windowResults.add(windowOperator);
-          } else if (operator instanceof SortingOperator<?, ?, ?> sortingOperator) {
-            sortingOperator.findSessionResults().ifPresent(windowResults::add);
+          }
+          if (operator instanceof WindowResults results) {
+            windowResults.add(results);
           }
         });
   }
@@ -85,16 +84,14 @@ final class WindowDefinitions {
     regroupings.setEntry(Text.of(Long.toString(endMillis)), endMillis);
   }
 
-  /** Lets later stages accept the results of the windows that a regrouping has affected. */
+  /**
+   * Lets later stages accept the results of the windows and timers that a regrouping has affected.
+   */
   void markObsoleteResults(Invocation invocation) {
     long endMillis = regroupings.copyEntries().values().stream().reduce(Long.MIN_VALUE, Math::max);
-    for (WindowResults results : windowResults) {
-      results.setResultListener(
-          window -> {
-            if (window.startMillis() < endMillis) {
-              invocation.markKeyObsolete();
-            }
-          });
+    if (endMillis != Long.MIN_VALUE) {
+      windowResults.forEach(
+          results -> results.acceptRegrouping(endMillis, invocation::markKeyObsolete));
     }
   }
 

@@ -148,9 +148,6 @@ class EventTimeUpgradeTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "An allowed regrouping can suspend a later stage",
-      failurePattern = "does not belong")
   void regroupedResultsPassAnUnfusedStageWithoutAKey() {
     deployWithInvoiceSort("mapsInvoices", /* isFused= */ false);
     sendCharges("c%d ", 100);
@@ -164,10 +161,129 @@ class EventTimeUpgradeTest {
         .containsExactlyInAnyOrderElementsOf(listInvoices("c%d ", 100));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void regroupedResultsPassSeveralStagesWithoutAKey(int mapPartitionCount) {
+    deployWithTwoStatelessStages(mapPartitionCount);
+    sendCharges("c%d ", 100);
+
+    upgradeJob(createOptions(Map.of("stripsKeys", "true")).withRegrouping());
+    List.of("a", "b", "c").forEach(cluster::restartNode);
+    sendCharges("c%d ", 7);
+
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.concat(listInvoices("c%d ", 100).stream(), listInvoices("c%d", 7).stream())
+                .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterStagesAcceptTheResultsOfRegroupedTimers(boolean isFused) {
+    deployWithInvoiceSort("hasReminders", isFused);
+    sendCharges("c%d ", 100);
+    sendMark("2027-01-10T00:30:00Z");
+    // These events wait, and set their timers after the upgrade.
+    sendLines(
+        IntStream.range(0, CUSTOMER_COUNT)
+            .mapToObj(index -> formatCharge("c%d ".formatted(index), 10 * 86_400, 5)));
+
+    upgradeJob(createOptions(Map.of("stripsKeys", "true")).withRegrouping());
+    sendMark("2027-01-21T12:00:00Z");
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getJob().toString()).doesNotContain("does not belong", "changed the key");
+    List.of("a", "b", "c").forEach(cluster::restartNode);
+
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(100, 100, 100, 105, 105, 105)
+                .flatMap(cents -> listInvoices("c%d ", cents).stream())
+                .toList());
+  }
+
+  @Test
+  @KnownIssue(
+      title = "An allowed regrouping can suspend a later stage",
+      failurePattern = "a stage changed the key from")
+  void laterStagesAcceptTheResultsOfRegroupedClockTimers() {
+    cluster.awaitResult(cluster.deployJob(Map.of("usesClock", "true")));
+    sendLines(Stream.of("c "));
+
+    upgradeJob(createOptions(Map.of("stripsKeys", "true")).withRegrouping());
+    cluster.simulator.runFor(Duration.ofSeconds(200));
+
+    assertThat(cluster.getJob().toString()).doesNotContain("changed the key");
+    assertThat(cluster.readSink("invoices", Invoice.class))
+        .hasSize(3)
+        .containsOnly(new Invoice("c ", 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"flat,nested", "nested,flat", "flat,wrapped", "wrapped,flat"})
+  void aMovedKeyFieldNeedsNoRegrouping(String oldLayout, String newLayout) {
+    cluster.awaitResult(cluster.deployJob(Map.of("layout", oldLayout)));
+    sendCharges("c%d ", 100);
+
+    assertRefusal(
+        createOptions(Map.of("layout", newLayout, "stripsKeys", "true")),
+        "whose records now get the key \"c");
+    upgradeJob(createOptions(Map.of("layout", newLayout)));
+
+    sendCharges("c%d ", 400);
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(listInvoices("c%d ", 500));
+  }
+
+  @Test
+  void anUnderivableKeyFieldKeepsItsStateWithAnAllowedRegrouping() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    sendCharges("c%d", 100);
+
+    assertRefusal(createOptions(Map.of("layout", "text")), "with a placeholder");
+    upgradeJob(createOptions(Map.of("layout", "text")).withRegrouping());
+
+    sendCharges("c%d", 400);
+    assertThat(closeAndReadInvoices())
+        .containsExactlyInAnyOrderElementsOf(listInvoices("c%d", 500));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"C7", "07", "c-7", "c\u00e97", "c7777777777"})
+  void refusesAKeySelectorThatChangesAnUnusualSpelling(String customer) {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    sendLines(IntStream.range(0, 3000).mapToObj(index -> formatCharge("c" + index, 0, 1)));
+    sendLines(Stream.of(formatCharge(customer, 0, 1)));
+    cluster.awaitResult(cluster.admin.repartitionJob(AdminCluster.JOB, Optional.of(2), Map.of()));
+    List.of("a", "b", "c").forEach(cluster::restartNode);
+
+    assertRefusal(
+        createOptions(Map.of("renamedCustomer", customer)), "whose records now get the key");
+  }
+
   @Test
   @KnownIssue(
       title = "A key selector that changes only a few keys can pass unnoticed",
       failurePattern = "Expecting code to raise a throwable")
+  void refusesAKeySelectorThatChangesOneOrdinaryKey() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    sendLines(IntStream.range(0, 3000).mapToObj(index -> formatCharge("c" + index, 0, 1)));
+
+    assertRefusal(
+        createOptions(Map.of("renamedCustomer", "c2999")), "whose records now get the key");
+  }
+
+  @Test
+  @KnownIssue(
+      title = "A key selector that changes only a few keys can pass unnoticed",
+      failurePattern = "Expecting code to raise a throwable")
+  void refusesAnUpstreamMapThatChangesTheKeys() {
+    cluster.awaitResult(cluster.deployJob(Map.of()));
+    sendCharges("c%d ", 100);
+
+    assertRefusal(createOptions(Map.of("stripsInMap", "true")), "whose records now get the key");
+  }
+
+  @Test
   void refusesAKeySelectorThatChangesOneKeyAmongMany() {
     cluster.awaitResult(cluster.deployJob(Map.of()));
     sendLines(IntStream.range(0, 3000).mapToObj(index -> formatCharge("c" + index, 0, 1)));
@@ -315,6 +431,19 @@ class EventTimeUpgradeTest {
                 Optional.of(3),
                 Map.of(),
                 isFused,
+                Map.of())));
+  }
+
+  private void deployWithTwoStatelessStages(int mapPartitionCount) {
+    cluster.awaitResult(
+        cluster.admin.deployJob(
+            AdminCluster.JOB,
+            AdminCluster.JAR,
+            new DeployOptions(
+                Map.of("sortsInvoices", "true", "mapsInvoices", "true", "filtersInvoices", "true"),
+                Optional.of(3),
+                Map.of("tax", mapPartitionCount),
+                false,
                 Map.of())));
   }
 

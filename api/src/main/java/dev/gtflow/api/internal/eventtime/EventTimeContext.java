@@ -91,6 +91,15 @@ final class EventTimeContext<K> implements KeyedContext<K> {
     return findNextTimer().getTimeMillis();
   }
 
+  /** Returns the selected key's latest deadline, or {@link Long#MIN_VALUE}. */
+  long getLastDeadlineMillis() {
+    return timers.stream()
+        .mapToLong(RowTimer::getTimeMillis)
+        .filter(millis -> millis != Long.MAX_VALUE)
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
   /** A timer ends the interval before its deadline, so its output belongs to that interval. */
   void fireNextTimer() {
     RowTimer timer = findNextTimer();

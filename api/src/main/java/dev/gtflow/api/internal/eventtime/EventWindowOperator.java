@@ -102,8 +102,13 @@ public final class EventWindowOperator<K, T, A, R>
   }
 
   @Override
-  public void setResultListener(Consumer<Window> listener) {
-    resultListener = listener;
+  public void acceptRegrouping(long endMillis, Runnable markKeyObsolete) {
+    resultListener =
+        window -> {
+          if (window.startMillis() < endMillis) {
+            markKeyObsolete.run();
+          }
+        };
   }
 
   public EventWindows getWindows() {

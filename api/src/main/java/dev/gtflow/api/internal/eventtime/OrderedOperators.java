@@ -17,7 +17,6 @@ import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.MapState;
 import dev.gtflow.api.state.ValueState;
 import java.util.LongSummaryStatistics;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The built-in operators that a {@link SortingOperator} runs in event-time order. */
@@ -157,8 +156,7 @@ public final class OrderedOperators {
     /** The open session's start and accumulator. */
     private final ValueState<Event<A>> session;
 
-    final long gapMillis;
-    Consumer<Window> resultListener = window -> {};
+    private final long gapMillis;
 
     public SessionAggregator(
         KeyedContext<K> context,
@@ -191,7 +189,6 @@ public final class OrderedOperators {
       Event<A> closed = requireNonNull(session.get());
       session.clear();
       Window window = new Window(closed.timeMillis(), timeMillis, Window.Trigger.COMPLETE);
-      resultListener.accept(window);
       EventWindowOperator.emitResult(context, aggregate, window, closed.value(), emitter);
     }
   }

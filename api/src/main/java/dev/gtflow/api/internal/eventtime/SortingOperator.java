@@ -3,17 +3,17 @@ package dev.gtflow.api.internal.eventtime;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codec;
+import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encodings;
 import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.internal.operator.RestoreHandler;
 import dev.gtflow.api.internal.operator.StateEditHandler;
-import dev.gtflow.api.library.Window;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.MetricCounter;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.TwoInputOperator;
-import java.util.Optional;
+import dev.gtflow.api.state.ValueState;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +26,11 @@ public final class SortingOperator<K, A, B>
     implements OneInputOperator<Event<A>>,
         TwoInputOperator<Event<A>, Event<B>>,
         StateEditHandler,
-        RestoreHandler {
+        RestoreHandler,
+        WindowResults {
   private record Input<T>(int index, Codec<T> codec, EventQueue<T> queue, Consumer<T> consumer) {}
+
+  private record Regrouping(long endMillis, Runnable markKeyObsolete) {}
 
   private final KeyedContext<K> stage;
   private final EventTimeContext<K> context;
@@ -35,6 +38,8 @@ public final class SortingOperator<K, A, B>
   private final MetricCounter waitingCount;
   private final Input<A> first;
   private final @Nullable Input<B> second;
+  private final ValueState<Boolean> hasObsoleteTimers;
+  private @Nullable Regrouping regrouping;
 
   /** With a {@code secondCodec}, {@code factory} must return a {@link TwoInputOperator}. */
   @SuppressWarnings("unchecked") // The signatures of the fluent API have matched the types.
@@ -47,6 +52,10 @@ public final class SortingOperator<K, A, B>
     context = new EventTimeContext<>(stage, this::fireDefaultTimer);
     operator = factory.apply(context);
     waitingCount = stage.getRecordCount("waiting");
+    hasObsoleteTimers =
+        context
+            .getInternalStates()
+            .getInternalValueWithFallback("has-obsolete-timers", Codecs.BOOLEAN);
     if (secondCodec == null) {
       first = createInput(0, "first-events", firstCodec, ((OneInputOperator<A>) operator)::process);
       second = null;
@@ -85,7 +94,7 @@ public final class SortingOperator<K, A, B>
       }
       Input<?> input = second == null || firstMillis < secondMillis ? first : second;
       if (timerMillis <= eventMillis) {
-        context.fireNextTimer();
+        fireTimer(timerMillis);
       } else if (input.queue.trySortStep()) {
         // Yields, so that a checkpoint can take the step's changes.
         stage.setTimer(dueMillis);
@@ -116,6 +125,7 @@ public final class SortingOperator<K, A, B>
       edit.run();
     }
     waitingCount.add(countExposedEvents() - previousCount);
+    updateObsoleteTimers(hasObsoleteTimers.getOrDefault(false));
   }
 
   @Override
@@ -133,27 +143,40 @@ public final class SortingOperator<K, A, B>
     ((RestoreHandler) operator).updateRestoredKey();
   }
 
-  /** Returns empty unless the operator aggregates sessions. */
-  public Optional<WindowResults> findSessionResults() {
-    if (!(operator instanceof OrderedOperators.SessionAggregator<?, ?, ?, ?> sessions)) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new WindowResults() {
-          @Override
-          public long computeLastEndMillis() {
-            long deadlineMillis = context.getNextDeadlineMillis();
-            long eventMillis = first.queue.computeLastTimeMillis();
-            return Math.max(
-                deadlineMillis == Long.MAX_VALUE ? Long.MIN_VALUE : deadlineMillis,
-                eventMillis == Long.MIN_VALUE ? Long.MIN_VALUE : eventMillis + sessions.gapMillis);
-          }
+  @Override
+  public long computeLastEndMillis() {
+    long eventMillis = first.queue.computeLastTimeMillis();
+    return Math.max(
+        context.getLastDeadlineMillis(),
+        second == null ? eventMillis : Math.max(eventMillis, second.queue.computeLastTimeMillis()));
+  }
 
-          @Override
-          public void setResultListener(Consumer<Window> listener) {
-            sessions.resultListener = listener;
-          }
-        });
+  @Override
+  public void acceptRegrouping(long endMillis, Runnable markKeyObsolete) {
+    regrouping = new Regrouping(endMillis, markKeyObsolete);
+  }
+
+  private void fireTimer(long timerMillis) {
+    boolean isObsolete = false;
+    if (regrouping != null
+        && (timerMillis <= regrouping.endMillis || hasObsoleteTimers.getOrDefault(false))) {
+      isObsolete = true;
+      regrouping.markKeyObsolete.run();
+    }
+    context.fireNextTimer();
+    updateObsoleteTimers(isObsolete);
+  }
+
+  /** The timers that an obsolete key sets are obsolete too, until a record selects that key. */
+  private void updateObsoleteTimers(boolean isObsolete) {
+    if (regrouping == null) {
+      return;
+    }
+    if (isObsolete && context.getNextDeadlineMillis() != Long.MAX_VALUE) {
+      hasObsoleteTimers.set(true);
+    } else if (hasObsoleteTimers.getOrDefault(false)) {
+      hasObsoleteTimers.clear();
+    }
   }
 
   private long countExposedEvents() {
@@ -174,12 +197,13 @@ public final class SortingOperator<K, A, B>
 
   private <T> void releaseEvent(Input<T> input) {
     Event<T> event = input.queue.removeFirst();
-    ((InternalStates) stage).checkStoredRecord(input.index, event);
+    boolean hasCurrentKey = ((InternalStates) stage).checkStoredRecord(input.index, event);
     waitingCount.add(-1);
     context.beginEvent(event.timeMillis());
     stage.runIsolated(
         () -> input.consumer.accept(event.value()),
         () -> Encodings.formatValue(input.codec, event.value()));
+    updateObsoleteTimers(!hasCurrentKey);
   }
 
   private void fireDefaultTimer(long timeMillis) {

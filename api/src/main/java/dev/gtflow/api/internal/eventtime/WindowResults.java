@@ -1,16 +1,16 @@
 package dev.gtflow.api.internal.eventtime;
 
-import dev.gtflow.api.library.Window;
-import java.util.function.Consumer;
-
-/** The results that a stage with event-time windows or sessions has yet to emit. */
+/** The results that a stage with event-time windows or timers has yet to emit. */
 public interface WindowResults {
   /**
-   * Returns an upper bound for the ends of the windows of the selected key's stored data, or {@link
+   * Returns an upper bound for the times at which the selected key's stored data is due, or {@link
    * Long#MIN_VALUE} if it has none. It only reads.
    */
   long computeLastEndMillis();
 
-  /** {@code listener} runs before the result of each window, with its key active. */
-  void setResultListener(Consumer<Window> listener);
+  /**
+   * States that an upgrade may have changed the keys of the data that is due until {@code
+   * endMillis}. {@code markKeyObsolete} runs before its results, with their key active.
+   */
+  void acceptRegrouping(long endMillis, Runnable markKeyObsolete);
 }

@@ -144,7 +144,8 @@ public final class SchemaResolver {
 
   /**
    * Returns a converter for samples of a channel, whose type may change without any rule. A field
-   * that cannot be derived gets a placeholder, and one may be renamed at its index.
+   * that cannot be derived gets a placeholder, and one may be renamed at its index, or moved into
+   * or out of a nested record.
    */
   public ValueConverter resolveSamples(String newSubject, Schema from, Schema to) {
     usesPlaceholders = true;
@@ -154,7 +155,12 @@ public final class SchemaResolver {
         writePlaceholder(to, target);
       };
     }
-    return resolveSinkRecords(newSubject, from, from.isByteSequence() ? from : to);
+    if (to.isByteSequence()) {
+      return resolveSinkRecords(newSubject, from, from.isByteSequence() ? from : to);
+    }
+    return FlatSchemas.matchMovedFields(from, to, rules)
+        .map(flat -> resolveSinkRecords(newSubject, flat.from(), flat.to()))
+        .orElseGet(() -> resolveSinkRecords(newSubject, from, to));
   }
 
   private ValueConverter resolveRoot(String newSubject, Schema from, Schema to) {

@@ -22,7 +22,7 @@ public interface InternalStates {
 
   /**
    * Precedes the use of an input record that has waited in the selected key's state, and whose key
-   * an upgrade may have changed meanwhile.
+   * an upgrade may have changed meanwhile. Returns whether the record still has the selected key.
    */
-  void checkStoredRecord(int inputIndex, Object record);
+  boolean checkStoredRecord(int inputIndex, Object record);
 }
