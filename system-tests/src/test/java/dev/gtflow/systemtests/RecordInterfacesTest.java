@@ -26,17 +26,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -307,43 +303,6 @@ class RecordInterfacesTest {
   }
 
   @Test
-  @EnabledOnOs(OS.LINUX)
-  void sharedPageDoesNotReadTheOldestBlock() throws Exception {
-    product.runCommand(
-        "deploy --name shared gtflow/examples/fleet/target/fleet.jar --partitions 1");
-    byte[] content = new byte[400_000];
-    new Random(1).nextBytes(content);
-    String eightLines = HexFormat.of().formatHex(content).replaceAll(".{100000}", "$0\n");
-    String sourcePath = "shared/sources/telemetry/records?producer=web&sequence=";
-    String sinkPath = "shared/sinks/rejects/records?waitMillis=30000&cursor=";
-    String cursor = "";
-    int recordCount = 0;
-    for (int sequence = 0; sequence < 24; sequence += 8) {
-      assertThat(callApi(sourcePath + sequence, eightLines).status()).isEqualTo(200);
-      while (recordCount < sequence + 8) {
-        JsonNode page = callApi(sinkPath + cursor, "").body();
-        assertThat(page.get("records")).isNotEmpty();
-        recordCount += page.get("records").size();
-        cursor = page.get("cursor").asText();
-      }
-    }
-    assertThat(callApi(sourcePath + recordCount, "shared,1").status()).isEqualTo(200);
-
-    List<String> processIds =
-        JSON.readTree(product.runCommand("status --json")).findValuesAsText("pid");
-    assertThat(processIds).hasSize(3);
-    long startBytes = sumReadBytes(processIds);
-    int pageCount = 200;
-    for (int index = 0; index < pageCount; index++) {
-      assertThat(callApi(sinkPath + cursor, "").body().findValuesAsText("line"))
-          .containsExactly("shared,1");
-    }
-
-    assertThat(sumReadBytes(processIds) - startBytes)
-        .isBetween(1L, (long) pageCount * content.length / 4);
-  }
-
-  @Test
   void httpRefusesInvalidRequestsWithStableCodes() throws Exception {
     assertThat(callApi(SOURCE + "?sequence=0", "a").describe()).isEqualTo("400 bad_request");
     assertThat(callApi(SOURCE + "?producer=p&sequence=-1", "a").describe())
@@ -442,16 +401,6 @@ class RecordInterfacesTest {
     // Process.destroy would also close the pipes.
     process.toHandle().destroy();
     return output.toString(UTF_8);
-  }
-
-  /** Returns the bytes that {@code processIds} have read from files and sockets. */
-  private static long sumReadBytes(List<String> processIds) throws IOException {
-    long byteCount = 0;
-    for (String processId : processIds) {
-      String line = Files.readAllLines(Path.of("/proc", processId, "io")).get(0);
-      byteCount += Long.parseLong(line.substring("rchar: ".length()));
-    }
-    return byteCount;
   }
 
   private List<String> readOverHttp(String prefix) throws Exception {

@@ -44,7 +44,7 @@ import java.util.stream.Stream;
 
 /** Three simulated servers that load any intact {@link #JAR} as a {@link SumJob}, and a client. */
 public final class AdminCluster {
-  static final String JOB = "sums";
+  public static final String JOB = "sums";
   static final Duration TIMEOUT = Duration.ofMinutes(4);
 
   /** Spans several upload chunks and several log entries. */
@@ -103,7 +103,7 @@ public final class AdminCluster {
     return new AdminClient(client, new Messenger(client), listAddresses());
   }
 
-  SimulatedProcess getProcess(String nodeId) {
+  public SimulatedProcess getProcess(String nodeId) {
     return processes.get(nodeId);
   }
 
@@ -133,8 +133,13 @@ public final class AdminCluster {
   }
 
   public CompletableFuture<Void> deployJob(Map<String, String> parameters) {
+    return deployJob(parameters, Optional.empty());
+  }
+
+  public CompletableFuture<Void> deployJob(
+      Map<String, String> parameters, Optional<Integer> partitionCount) {
     return admin.deployJob(
-        JOB, JAR, new DeployOptions(parameters, Optional.empty(), Map.of(), true, Map.of()));
+        JOB, JAR, new DeployOptions(parameters, partitionCount, Map.of(), true, Map.of()));
   }
 
   CompletableFuture<Void> upgradeJob(Map<String, String> parameters) {
@@ -215,7 +220,7 @@ public final class AdminCluster {
     return new Page<>(records, Cursor.decode(reader.getCursor().encode()));
   }
 
-  private ClusterConnection createConnection(Permission permission) {
+  public ClusterConnection createConnection(Permission permission) {
     SimulatedProcess client = simulator.startClient(permission);
     return new ClusterConnection(client, new Messenger(client), listAddresses());
   }
