@@ -7,6 +7,8 @@
 **Cause.** The check of a replay and the move to another offset both flushed the producer.
 
 **Fix.** The check waits only for the comparison, and a skip of deleted records keeps the pending intents. After a truncation their offsets belong to other records, so
-that one Kafka partition is paused until they are acknowledged. A truncation during an unverified replay still flushes.
+that one Kafka partition is paused until they are acknowledged. A truncation during a replay still flushed, as a model reviewer found by reading; it now ends the comparison, and
+then pauses the partition too.
 
-**Test.** `KafkaLivenessTest.checkOfAReplayWaitsForNoAcknowledgment` and `skipOfDeletedRecordsWaitsForNoAcknowledgment`.
+**Test.** `KafkaLivenessTest.checkOfAReplayWaitsForNoAcknowledgment`, `skipOfDeletedRecordsWaitsForNoAcknowledgment` and
+`truncationDuringAReplayWaitsForNoAcknowledgment`.

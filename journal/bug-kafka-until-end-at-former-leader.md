@@ -6,7 +6,7 @@
 
 **Cause.** Such a broker names itself as the leader, and reports its old high watermark.
 
-**Fix.** With `--until-end`, and before that error, the connector also bootstraps from up to five of the topic's replicas, and takes the highest offsets. It retries if
-most of them time out. Each unreachable one delays the start by `request.timeout.ms`.
+**Fix.** With `--until-end`, and before that error, the connector also bootstraps from up to five of the topic's replicas, and takes the highest offsets. It retries
+unless [most of them answer](bug-kafka-end-offset-without-majority.md). Each unreachable one delays the start by `request.timeout.ms`.
 
 **Test.** `KafkaInstanceTest.sessionDoesNotTakeItsStateFromAFormerLeader`.

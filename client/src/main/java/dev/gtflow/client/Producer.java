@@ -14,8 +14,11 @@ import dev.gtflow.api.internal.plan.JobEndpoints;
 import dev.gtflow.client.producer.RecordBuffer;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
+import dev.gtflow.protocol.ingest.StreamPosition;
 import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
@@ -128,6 +131,22 @@ public final class Producer implements AutoCloseable {
   /** Returns the hash that selects the partition of an encoded record. */
   public int computeRoutingHash(byte[] record) {
     return keyExtractor.computeRoutingHash(record, 0, record.length);
+  }
+
+  /**
+   * Returns the hash that selects the partition of the record with {@code index}, without a key.
+   */
+  public int computeUnkeyedHash(long index) {
+    return producer.computeUnkeyedHash(index);
+  }
+
+  /** Returns the position that a partition has once it has also stored {@code record}. */
+  public StreamPosition advancePosition(StreamPosition position, byte[] record) {
+    Text line = Text.wrap(record, 0, record.length);
+    Text encoded = lineEncoders == null ? line : lineEncoders.get().encodeLine(line);
+    WireWriter batch = new WireWriter();
+    batch.writeBytes(new Bytes(encoded.getArray(), encoded.getOffset(), encoded.getLength()));
+    return position.advance(batch.toBytes(), 1);
   }
 
   /**

@@ -188,6 +188,11 @@ public abstract class PartitioningProducer {
     return sequence.getOverlapCount();
   }
 
+  /** Returns the routing hash of the record with {@code index}. Any thread may call it. */
+  public int computeUnkeyedHash(long index) {
+    return RecordBuffer.computeUnkeyedHash(index, session.producerId.hashCode());
+  }
+
   /** May throw to end a handshake before it fences the running instance. */
   protected abstract void checkProbes(Map<TaskId, ProducerRequest.Response> probes);
 
@@ -210,10 +215,7 @@ public abstract class PartitioningProducer {
   protected Optional<SequencePrefix> markStoredRecords(int[] routingHashes, BitSet indexes) {
     int[] hashes = routingHashes.clone();
     if (getSource().keyRule().kind() == SourceKeyRule.Kind.NONE) {
-      int seed = session.producerId.hashCode();
-      Arrays.setAll(
-          hashes,
-          index -> RecordBuffer.computeUnkeyedHash(sequence.getAppendedCount() + index, seed));
+      Arrays.setAll(hashes, index -> computeUnkeyedHash(sequence.getAppendedCount() + index));
     }
     return sequence.markStoredRecords(hashes, indexes);
   }

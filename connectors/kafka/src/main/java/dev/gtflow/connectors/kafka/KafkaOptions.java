@@ -4,6 +4,7 @@ import dev.gtflow.connectors.common.ConnectorCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +14,10 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -116,15 +119,15 @@ final class KafkaOptions {
   }
 
   /**
-   * Returns the high watermarks of one topic's {@code partitions}. A broker that is cut off from
-   * its controller names itself as their leader and reports old ones, so other replicas are asked
-   * too.
+   * Like {@link #fetchEndOffsets}, for {@code partitions} of one topic. A broker that is cut off
+   * from its controller names itself as their leader and reports old offsets, so other replicas are
+   * asked too.
    */
-  Map<TopicPartition, Long> fetchLatestEndOffsets(List<TopicPartition> partitions)
-      throws IOException {
+  Map<TopicPartition, Long> fetchLatestEndOffsets(
+      List<TopicPartition> partitions, IsolationLevel isolation) throws IOException {
     Map<TopicPartition, Long> endOffsets;
     List<Node> replicas;
-    try (KafkaConsumer<String, byte[]> consumer = createConsumer(IsolationLevel.READ_UNCOMMITTED)) {
+    try (KafkaConsumer<String, byte[]> consumer = createConsumer(isolation)) {
       endOffsets = new HashMap<>(consumer.endOffsets(partitions));
       replicas =
           consumer.partitionsFor(partitions.get(0).topic()).stream()
@@ -135,19 +138,36 @@ final class KafkaOptions {
               .limit(MAX_QUERIED_REPLICA_COUNT)
               .toList();
     }
-    int timeoutCount = 0;
+    fetchEndOffsetsFromReplicas(partitions, isolation, replicas)
+        .forEach((partition, offset) -> endOffsets.merge(partition, offset, Math::max));
+    return endOffsets;
+  }
+
+  /** Returns the highest offsets at the leaders that a majority of {@code replicas} name. */
+  Map<TopicPartition, Long> fetchEndOffsetsFromReplicas(
+      List<TopicPartition> partitions, IsolationLevel isolation, List<Node> replicas)
+      throws IOException {
+    Map<TopicPartition, Long> endOffsets = new HashMap<>();
+    List<String> failedAddresses = new ArrayList<>();
     for (Node replica : replicas) {
       String address = Utils.formatAddress(replica.host(), replica.port());
-      Properties properties = createConsumerProperties(IsolationLevel.READ_UNCOMMITTED);
+      Properties properties = createConsumerProperties(isolation);
       properties.put("bootstrap.servers", address);
       try (KafkaConsumer<String, byte[]> consumer = new SizeLimitedConsumer(properties)) {
         consumer
             .endOffsets(partitions)
             .forEach((partition, offset) -> endOffsets.merge(partition, offset, Math::max));
-      } catch (TimeoutException e) {
-        // One unreachable follower must not stop the connector.
-        if (++timeoutCount > replicas.size() / 2) {
+      } catch (KafkaException e) {
+        // Only the address differs from a valid configuration, so its host name is unresolvable.
+        if (!(e instanceof TimeoutException || e.getCause() instanceof ConfigException)) {
           throw e;
+        }
+        failedAddresses.add(address);
+        // Kafka removes a dead broker from its metadata, so a later attempt does not ask it.
+        if (2 * failedAddresses.size() >= replicas.size()) {
+          throw new TimeoutException(
+              "the replicas at %s did not confirm the end offsets of %s"
+                  .formatted(failedAddresses, partitions));
         }
       }
     }

@@ -15,7 +15,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
 
 /**
  * A connector's connection to Kafka. Its position is kept in a compacted topic of its own, which
@@ -63,10 +62,6 @@ final class KafkaSession {
   /** Returns the topic that the connector reads or writes. */
   TopicDescription getTopic() {
     return topic;
-  }
-
-  boolean isTopicCompacted() {
-    return topics.fetchCleanupPolicy(topic.name()).contains(TopicConfig.CLEANUP_POLICY_COMPACT);
   }
 
   /** Includes the new {@code consumer} in {@link #requireSameTopic}. */

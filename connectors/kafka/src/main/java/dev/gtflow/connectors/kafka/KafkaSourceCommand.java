@@ -183,7 +183,8 @@ final class KafkaSourceCommand extends ConnectorCommand {
             .map(PartitionForwarder::getProducerId)
             .filter(id -> requireNonNull(mismatch.getMessage()).contains("\"" + id + "\""))
             .toList();
-    return skipsUnverifiedRecords && mismatchedProducerIds.addAll(producerIds)
+    return (skipsDeletedRecords || skipsUnverifiedRecords)
+            && mismatchedProducerIds.addAll(producerIds)
         ? new ConnectorException(cause, mismatch, ConnectorException.Kind.TRANSIENT)
         : new ConnectorException(
             cause
@@ -202,10 +203,11 @@ final class KafkaSourceCommand extends ConnectorCommand {
     }
     try (PartitionScanner scanner = kafka.createScanner(partition, IsolationLevel.READ_COMMITTED)) {
       session.monitorConsumer(scanner.consumer());
-      if (isMismatched) {
-        forwarder.skipReplay(scanner, getEndOffset(partition));
-      } else if (!session.isTopicCompacted()) {
-        forwarder.findCutAmongDeletedRecords(scanner, getEndOffset(partition));
+      // The job has no record after the start of an open transaction, at which a scan would block.
+      long stableOffset = fetchLatestEndOffset(partition, IsolationLevel.READ_COMMITTED);
+      forwarder.findCutAmongDeletedRecords(scanner, stableOffset);
+      if (isMismatched && skipsUnverifiedRecords && forwarder.isReplaying()) {
+        forwarder.skipReplay(scanner, stableOffset);
       }
       session.requireSameTopic();
     }
@@ -216,12 +218,11 @@ final class KafkaSourceCommand extends ConnectorCommand {
         .forEach(
             (partition, offset) -> {
               PartitionForwarder forwarder = getForwarder(partition);
-              if (forwarder.isMoveBlocked(offset)) {
-                forwarder.reportWaitingInput();
-              } else {
-                forwarder.moveToOffset(offset);
+              if (forwarder.tryMoveToOffset(offset)) {
                 deferredOffsets.remove(partition);
                 consumer.resume(List.of(partition));
+              } else {
+                forwarder.reportWaitingInput();
               }
             });
   }
@@ -318,7 +319,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
       // Committed records may follow the start of another producer's open transaction.
       endOffsets.putAll(
           isBounded
-              ? kafka.fetchLatestEndOffsets(added)
+              ? kafka.fetchLatestEndOffsets(added, IsolationLevel.READ_UNCOMMITTED)
               : kafka.fetchEndOffsets(added, IsolationLevel.READ_UNCOMMITTED));
       consumer.assign(forwarders.keySet());
       added.forEach(
@@ -465,8 +466,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
   /** Throws a transient error if only a former leader lacks {@code offset}. */
   private void requireCurrentLeader(TopicPartition partition, long offset) {
     try {
-      if (offset
-          <= requireNonNull(kafka.fetchLatestEndOffsets(List.of(partition)).get(partition))) {
+      if (offset <= fetchLatestEndOffset(partition, IsolationLevel.READ_UNCOMMITTED)) {
         throw new ConnectorException(
             "a former leader of %s lacks offset %d".formatted(partition, offset),
             null,
@@ -475,6 +475,12 @@ final class KafkaSourceCommand extends ConnectorCommand {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private long fetchLatestEndOffset(TopicPartition partition, IsolationLevel isolation)
+      throws IOException {
+    return requireNonNull(
+        kafka.fetchLatestEndOffsets(List.of(partition), isolation).get(partition));
   }
 
   private static ConnectorException createBeyondEndError(TopicPartition partition, long offset) {

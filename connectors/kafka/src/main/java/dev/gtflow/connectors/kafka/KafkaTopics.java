@@ -79,10 +79,6 @@ final class KafkaTopics {
     }
   }
 
-  String fetchCleanupPolicy(String topic) {
-    return fetchConfig(topic).get(CLEANUP_POLICY_CONFIG).value();
-  }
-
   private void createStateTopic(String name, TopicDescription dataTopic) {
     Map<String, String> config = new HashMap<>();
     config.put(CLEANUP_POLICY_CONFIG, CLEANUP_POLICY_COMPACT);
@@ -97,7 +93,7 @@ final class KafkaTopics {
   }
 
   private void requireCompaction(String stateTopic) {
-    String policy = fetchCleanupPolicy(stateTopic);
+    String policy = fetchConfig(stateTopic).get(CLEANUP_POLICY_CONFIG).value();
     if (!policy.equals(CLEANUP_POLICY_COMPACT)) {
       throw new ConnectorException(
           "topic \"%s\" has cleanup.policy=%s, so Kafka would delete the connector's position; set it to compact"

@@ -65,6 +65,7 @@ final class PartitionForwarder {
   private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(null);
   private Producer producer;
   private long acknowledgedCount;
+  private long truncatedOffsetCount;
   private OffsetAndMetadata acknowledgedOffset;
   private OffsetAndMetadata nextOffset;
 
@@ -87,10 +88,12 @@ final class PartitionForwarder {
             .map(saved -> openSavedPosition(SourcePosition.decode(saved)))
             .orElseGet(() -> openFirstPosition(firstOffset));
     producer = start.producer();
+    truncatedOffsetCount = start.truncatedOffsetCount();
     continueFromOffset(start.offset(), /* canRepeat= */ true);
   }
 
-  private record OpenPosition(OffsetAndMetadata offset, Producer producer) {}
+  private record OpenPosition(
+      OffsetAndMetadata offset, long truncatedOffsetCount, Producer producer) {}
 
   OffsetAndMetadata getNextOffset() {
     return nextOffset;
@@ -110,28 +113,28 @@ final class PartitionForwarder {
   }
 
   /**
-   * Returns whether {@link #moveToOffset} would wait for acknowledgments. After a truncation, the
-   * offsets of pending records belong to other records, so their intents cannot be kept.
+   * Continues at an offset that need not follow the records read so far. Returns false if that
+   * needs acknowledgments first: after a truncation, the offsets of pending records belong to other
+   * records, so their intents cannot be kept.
    */
-  boolean isMoveBlocked(OffsetAndMetadata offset) {
-    return offset.offset() < nextOffset.offset() && countPendingRecords() > 0;
-  }
-
-  /** Continues at an offset that need not follow the records read so far. */
-  void moveToOffset(OffsetAndMetadata offset) {
+  boolean tryMoveToOffset(OffsetAndMetadata offset) {
     if (offset.offset() < nextOffset.offset()) {
       if (!unacknowledgedEntries.isEmpty()) {
-        producer.flush();
+        verifyReplay(nextOffset.offset());
+        return false;
       }
+      truncatedOffsetCount += nextOffset.offset() - offset.offset();
       intents.truncateEntries(offset.offset());
       loadStoredEntries();
     }
     nextOffset = offset;
     removeAcknowledgedEntries();
+    return true;
   }
 
   /** Drops what the job has from {@code offset} on. Call it before preparing any record. */
   void truncateStoredRecords(long offset) {
+    findStoredEndOffset().ifPresent(end -> truncatedOffsetCount += end.offset() - offset);
     cancelRepeat();
     intents.truncateEntries(offset);
     loadStoredEntries();
@@ -161,7 +164,7 @@ final class PartitionForwarder {
     List<Entry> entries = new ArrayList<>();
     for (ConsumerRecord<String, byte[]> record : records) {
       if (record.value() != null && record.offset() >= nextOffset.offset()) {
-        Entry entry = createEntry(record);
+        Entry entry = Entry.create(record, producer);
         if (storedEntries.isEmpty() || !storedEntries.remove(entry)) {
           entries.add(entry);
           preparedRecords.add(record);
@@ -190,29 +193,22 @@ final class PartitionForwarder {
   }
 
   /**
-   * Continues exactly at a backup's cut, if the refused position determines it. Kafka must have
-   * lost only a prefix of the partition. Call it before preparing any record.
+   * Continues exactly at a backup's cut, if the refused position determines it. Call it before
+   * preparing any record.
    */
   void findCutAmongDeletedRecords(PartitionScanner scanner, long endOffset) {
     if (refusedPosition == null || !storedEntries.isEmpty()) {
       return;
     }
     SourcePosition refused = SourcePosition.decode(refusedPosition);
-    long refusedOffset = refused.offset().offset();
-    UnverifiedRecords unverified = new UnverifiedRecords(producer);
-    if (refusedOffset > endOffset
-        || !isOfSameJob(refused.token(), producer.getResumeToken())
-        || unverified.countMissingRecords(refused.token()).isEmpty()) {
-      return;
+    SourcePosition start =
+        new SourcePosition(nextOffset, producer.getResumeToken(), truncatedOffsetCount);
+    if (refused.offset().offset() <= endOffset && isOfSameJob(refused.token(), start.token())) {
+      UnverifiedRecords unverified = new UnverifiedRecords(producer);
+      new CutFinder(producer, unverified, scanner, start, refused)
+          .findStoredEntries()
+          .ifPresent(entries -> skipEntries(entries, unverified.getToken()));
     }
-    scanner.scanRecords(
-        nextOffset.offset(),
-        refusedOffset,
-        records -> {
-          unverified.addEntries(listUnresolvedEntries(records, refusedOffset));
-          return true;
-        });
-    skipEntries(unverified.findStoredEntries(refused.token()), unverified.getToken());
   }
 
   /**
@@ -273,7 +269,7 @@ final class PartitionForwarder {
     if (refusedPosition != null) {
       state.put(stateKey + REFUSED_KEY_SUFFIX, refusedPosition);
     }
-    String position = new SourcePosition(acknowledgedOffset, token).encode();
+    String position = new SourcePosition(acknowledgedOffset, token, truncatedOffsetCount).encode();
     state.put(stateKey, position);
     intents.removeIntentsBefore(acknowledgedOffset.offset());
     intents.collectState(state);
@@ -331,18 +327,12 @@ final class PartitionForwarder {
     producer.abort();
   }
 
-  private Entry createEntry(ConsumerRecord<String, byte[]> record) {
-    int leaderEpoch = record.leaderEpoch().orElse(SourcePosition.NO_EPOCH);
-    return new Entry(record.offset(), leaderEpoch, producer.computeRoutingHash(record.value()));
-  }
-
   /** Returns the records before {@code endOffset} that may follow the producer's position. */
   private List<Entry> listUnresolvedEntries(
       List<ConsumerRecord<String, byte[]>> records, long endOffset) {
     return records.stream()
-        .filter(record -> record.offset() < endOffset && record.value() != null)
-        .filter(record -> record.value().length <= RecordCursor.MAX_RECORD_BYTES)
-        .map(this::createEntry)
+        .filter(record -> record.offset() < endOffset && UnverifiedRecords.isSendable(record))
+        .map(record -> Entry.create(record, producer))
         .filter(entry -> !storedEntries.contains(entry))
         .toList();
   }
@@ -366,6 +356,7 @@ final class PartitionForwarder {
   private OpenPosition openPosition(SourcePosition position) {
     return new OpenPosition(
         position.offset(),
+        position.truncatedOffsetCount(),
         producerFactory.apply(ProducerOptions.DEFAULT.withResumeToken(position.token())));
   }
 

@@ -43,7 +43,9 @@ final class PositionBookmark {
   /** Returns the position of a producer whose first record is at {@code offset}. */
   SourcePosition createStartPosition(long offset) {
     return new SourcePosition(
-        new OffsetAndMetadata(offset), new ResumeToken(0, sourceName, producerId, 0, Map.of()));
+        new OffsetAndMetadata(offset),
+        new ResumeToken(0, sourceName, producerId, 0, Map.of()),
+        /* truncatedOffsetCount= */ 0);
   }
 
   void setPosition(String encodedPosition) {

@@ -1,11 +1,13 @@
 package dev.gtflow.connectors.kafka;
 
+import dev.gtflow.client.Producer;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireReader;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
@@ -20,6 +22,11 @@ record SendIntent(boolean isStored, List<Entry> entries, String text) {
   static final int MAX_ENTRY_COUNT = 40_000;
 
   record Entry(long offset, int leaderEpoch, int routingHash) {
+    static Entry create(ConsumerRecord<String, byte[]> record, Producer producer) {
+      int leaderEpoch = record.leaderEpoch().orElse(SourcePosition.NO_EPOCH);
+      return new Entry(record.offset(), leaderEpoch, producer.computeRoutingHash(record.value()));
+    }
+
     OffsetAndMetadata getNextOffset() {
       return SourcePosition.createOffset(offset + 1, leaderEpoch);
     }

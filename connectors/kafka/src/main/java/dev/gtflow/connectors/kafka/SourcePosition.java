@@ -8,8 +8,11 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 /**
  * The Kafka offset at which the records after {@code token} start. Its leader epoch is that of the
  * preceding record, by which the consumer detects a truncated log.
+ *
+ * @param truncatedOffsetCount how many offsets all accepted truncations have removed. {@code token}
+ *     may count a record for each
  */
-record SourcePosition(OffsetAndMetadata offset, ResumeToken token) {
+record SourcePosition(OffsetAndMetadata offset, ResumeToken token, long truncatedOffsetCount) {
   static final int NO_EPOCH = -1;
 
   /** Also the version of each {@link SendIntent}. Version 1 has only an offset and a token. */
@@ -28,12 +31,19 @@ record SourcePosition(OffsetAndMetadata offset, ResumeToken token) {
       leaderEpoch = Integer.parseInt(parts[3]);
     }
     return new SourcePosition(
-        createOffset(Long.parseLong(parts[0]), leaderEpoch), ResumeToken.decode(parts[1]));
+        createOffset(Long.parseLong(parts[0]), leaderEpoch),
+        ResumeToken.decode(parts[1]),
+        parts.length > 4 ? Long.parseLong(parts[4]) : 0);
   }
 
   String encode() {
+    // Earlier releases ignore the fifth field.
     return "%s %s %s %s"
-        .formatted(
-            offset.offset(), token.encode(), FORMAT_VERSION, offset.leaderEpoch().orElse(NO_EPOCH));
+            .formatted(
+                offset.offset(),
+                token.encode(),
+                FORMAT_VERSION,
+                offset.leaderEpoch().orElse(NO_EPOCH))
+        + (truncatedOffsetCount == 0 ? "" : " " + truncatedOffsetCount);
   }
 }

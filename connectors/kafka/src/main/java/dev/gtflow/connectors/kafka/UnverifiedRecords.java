@@ -7,15 +7,19 @@ import dev.gtflow.client.ResumeToken;
 import dev.gtflow.client.StoredRecords;
 import dev.gtflow.connectors.kafka.SendIntent.Entry;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.wire.RecordCursor;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PrimitiveIterator;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * Finds the records that a job has after a producer's position, if Kafka has lost some of them. Its
@@ -36,6 +40,10 @@ final class UnverifiedRecords {
     this.producer = producer;
     stored = markStoredRecords(List.of());
     addedCounts = new long[producer.getGeneration().partitionCount()];
+  }
+
+  static boolean isSendable(ConsumerRecord<String, byte[]> record) {
+    return record.value() != null && record.value().length <= RecordCursor.MAX_RECORD_BYTES;
   }
 
   /** Returns the token that follows all records that the job has. */
@@ -82,8 +90,7 @@ final class UnverifiedRecords {
   List<Entry> findStoredEntries(ResumeToken later) {
     long[] missingCounts = countMissingRecords(later).orElseThrow();
     if (!producer.hasKey()) {
-      long lostCount =
-          later.recordCount() - producer.getAcknowledgedCount() - LongStream.of(addedCounts).sum();
+      long lostCount = countLostRecords(later);
       return stored.indexes().stream()
           .filter(index -> index >= lostCount)
           .mapToObj(index -> candidates.get((int) (index - lostCount)))
@@ -98,6 +105,42 @@ final class UnverifiedRecords {
       }
     }
     return entries;
+  }
+
+  /** Returns the indexes in the producer's sequence that a source without a key lacks. */
+  PrimitiveIterator.OfLong iterateMissingIndexes() {
+    long firstIndex = producer.getAcknowledgedCount();
+    BitSet storedIndexes = stored.indexes();
+    return LongStream.iterate(0, index -> index + 1)
+        .filter(index -> index >= storedIndexes.length() || !storedIndexes.get((int) index))
+        .map(index -> firstIndex + index)
+        .iterator();
+  }
+
+  /** Returns how many records before {@code later} were not added. */
+  long countLostRecords(ResumeToken later) {
+    return later.recordCount() - producer.getAcknowledgedCount() - LongStream.of(addedCounts).sum();
+  }
+
+  /**
+   * Returns the partitions for which {@link #findStoredEntries} may be wrong if up to {@code
+   * gapCount} lost records follow the first added one.
+   */
+  List<Integer> listUncertainPartitions(ResumeToken later, long gapCount) {
+    if (gapCount == 0 || candidates.isEmpty()) {
+      return List.of();
+    }
+    if (!producer.hasKey()) {
+      return countLostRecords(later) - gapCount >= stored.indexes().length()
+          ? List.of()
+          : IntStream.range(0, addedCounts.length).boxed().toList();
+    }
+    long[] missingCounts = countMissingRecords(later).orElseThrow();
+    return candidates.stream()
+        .map(this::selectPartition)
+        .distinct()
+        .filter(partition -> addedCounts[partition] + gapCount > missingCounts[partition])
+        .toList();
   }
 
   private Optional<long[]> subtractTokens(ResumeToken later, ResumeToken earlier) {

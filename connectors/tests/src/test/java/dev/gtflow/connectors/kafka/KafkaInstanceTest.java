@@ -8,6 +8,8 @@ import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.connectors.common.ConnectorException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -31,12 +34,16 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.clients.producer.RoundRobinPartitioner;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -226,15 +233,17 @@ class KafkaInstanceTest {
                     Map.of(partition, Optional.of(new NewPartitionReassignment(List.of(1)))))
                 .all()
                 .get();
-            firstBroker.waitUntil(() -> trySaveCursor(partition, "new"));
+            // Until then, the first broker would replicate the record from the former leader.
+            firstBroker.waitUntil(() -> describePartition(partition.topic()).leader().id() == 1);
+            AtomicLong cursorOffset = new AtomicLong();
+            firstBroker.waitUntil(() -> trySaveCursor(partition, "new", cursorOffset));
             KafkaOptions formerLeader = populateOptions(new KafkaOptions(), secondBroker, "");
-            long staleEndOffset =
-                formerLeader
-                    .fetchEndOffsets(List.of(partition), IsolationLevel.READ_UNCOMMITTED)
-                    .get(partition);
-            assertThat(formerLeader.fetchLatestEndOffsets(List.of(partition)).get(partition))
+            assertThat(
+                    formerLeader
+                        .fetchLatestEndOffsets(List.of(partition), IsolationLevel.READ_UNCOMMITTED)
+                        .get(partition))
                 .as("the end offset after a write to the new leader")
-                .isGreaterThan(staleEndOffset);
+                .isGreaterThan(cursorOffset.get());
             // Consumers that are created after the producer ask the former leader.
             PRODUCER_HOOK.set(() -> populateOptions(staleOptions, secondBroker, config));
             firstBroker.waitUntil(
@@ -247,6 +256,37 @@ class KafkaInstanceTest {
     }
 
     assertThat(cursors).containsExactly("new");
+  }
+
+  @Test
+  void endOffsetNeedsOnlyAMajorityOfReplicas() throws IOException {
+    List<TopicPartition> partitions = List.of(new TopicPartition("data", 0));
+    List<Node> replicas = new ArrayList<>(listReplicas());
+    // A label of 64 characters is rejected without a DNS query.
+    replicas.add(0, new Node(3, "x".repeat(64) + ".invalid", 9092));
+
+    assertThat(
+            options.fetchEndOffsetsFromReplicas(
+                partitions, IsolationLevel.READ_UNCOMMITTED, replicas))
+        .containsEntry(partitions.get(0), 1L);
+  }
+
+  @Test
+  void endOffsetOfOneOfTwoReplicasIsNotTrusted() throws IOException {
+    List<TopicPartition> partitions = List.of(new TopicPartition("data", 0));
+    KafkaOptions shortTimeoutOptions =
+        populateOptions(new KafkaOptions(), firstBroker, "request.timeout.ms=1000");
+    try (ServerSocket silentBroker = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      Node silentNode =
+          new Node(3, silentBroker.getInetAddress().getHostAddress(), silentBroker.getLocalPort());
+      List<Node> replicas = List.of(listReplicas().get(0), silentNode);
+
+      assertThatThrownBy(
+              () ->
+                  shortTimeoutOptions.fetchEndOffsetsFromReplicas(
+                      partitions, IsolationLevel.READ_UNCOMMITTED, replicas))
+          .isInstanceOf(RetriableException.class);
+    }
   }
 
   /** Runs last, because it leaves the second broker paused. */
@@ -317,6 +357,16 @@ class KafkaInstanceTest {
         .count();
   }
 
+  private static List<Node> listReplicas() throws IOException {
+    return List.of(describePartition("data").replicas());
+  }
+
+  private static PartitionInfo describePartition(String topic) throws IOException {
+    try (var consumer = options.createConsumer(IsolationLevel.READ_UNCOMMITTED)) {
+      return consumer.partitionsFor(topic).get(0);
+    }
+  }
+
   private static KafkaProducer<String, byte[]> createProducer() {
     return new KafkaProducer<>(
         Map.of("bootstrap.servers", firstBroker.getAddress(), "max.block.ms", "1000"),
@@ -325,15 +375,17 @@ class KafkaInstanceTest {
   }
 
   /** The former leader cannot replicate the record, and so never acknowledges it. */
-  private static boolean trySaveCursor(TopicPartition partition, String cursor)
-      throws InterruptedException {
+  private static boolean trySaveCursor(
+      TopicPartition partition, String cursor, AtomicLong savedOffset) throws InterruptedException {
     KafkaProducer<String, byte[]> producer = createProducer();
     try {
-      producer
-          .send(
-              new ProducerRecord<>(
-                  partition.topic(), 0, "cursor", cursor.getBytes(StandardCharsets.UTF_8)))
-          .get(2, TimeUnit.SECONDS);
+      RecordMetadata metadata =
+          producer
+              .send(
+                  new ProducerRecord<>(
+                      partition.topic(), 0, "cursor", cursor.getBytes(StandardCharsets.UTF_8)))
+              .get(2, TimeUnit.SECONDS);
+      savedOffset.set(metadata.offset());
       return true;
     } catch (ExecutionException | TimeoutException e) {
       return false;

@@ -158,10 +158,10 @@ class KafkaLivenessTest extends KafkaTestBase {
         "skip",
         forwarder -> {
           forwarder.sendPreparedRecords();
-          forwarder.moveToOffset(new OffsetAndMetadata(5));
+          assertThat(forwarder.tryMoveToOffset(new OffsetAndMetadata(5))).isTrue();
           assertThat(forwarder.getNextOffset().offset()).isEqualTo(5);
           assertThat(forwarder.countPendingRecords()).isOne();
-          assertThat(forwarder.isMoveBlocked(new OffsetAndMetadata(0))).isTrue();
+          assertThat(forwarder.tryMoveToOffset(new OffsetAndMetadata(0))).isFalse();
         });
   }
 
@@ -172,6 +172,18 @@ class KafkaLivenessTest extends KafkaTestBase {
         forwarder -> {
           forwarder.sendPreparedRecords();
           forwarder.verifyReplay(2);
+          assertThat(forwarder.countPendingRecords()).isPositive();
+        },
+        "stored");
+  }
+
+  @Test
+  void truncationDuringAReplayWaitsForNoAcknowledgment() throws Exception {
+    prepareRecordForStoppedJob(
+        "truncated",
+        forwarder -> {
+          forwarder.sendPreparedRecords();
+          assertThat(forwarder.tryMoveToOffset(new OffsetAndMetadata(1))).isFalse();
           assertThat(forwarder.countPendingRecords()).isPositive();
         },
         "stored");

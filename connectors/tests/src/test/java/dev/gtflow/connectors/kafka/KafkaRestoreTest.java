@@ -1,5 +1,6 @@
 package dev.gtflow.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
@@ -9,25 +10,29 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ResumeToken;
 import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.testsupport.KnownIssue;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feeds jobs that were restored from a backup. */
 class KafkaRestoreTest extends KafkaTestBase {
@@ -179,35 +184,9 @@ class KafkaRestoreTest extends KafkaTestBase {
     deployJob("compacted");
     cloneJob("compacted", "compacted2");
     createTopic("compacted", 1);
-    try (Admin admin = Admin.create(config);
-        KafkaProducer<String, String> producer =
-            new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
-        KafkaConsumer<String, String> consumer =
-            new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
-      producer.send(new ProducerRecord<>("compacted", "key", "a")).get();
-      producer.send(new ProducerRecord<>("compacted", "key", "b")).get();
-      runSource("compacted", "compacted", "", 0);
-      List<AlterConfigOp> changes =
-          Stream.of(
-                  new ConfigEntry("cleanup.policy", "compact"),
-                  new ConfigEntry("segment.ms", "1"),
-                  new ConfigEntry("min.cleanable.dirty.ratio", "0"))
-              .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
-              .toList();
-      admin
-          .incrementalAlterConfigs(
-              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "compacted"), changes))
-          .all()
-          .get();
-      consumer.assign(List.of(new TopicPartition("compacted", 0)));
-      broker.waitUntil(
-          () -> {
-            // The tombstone starts a new segment, so that the previous one can be compacted.
-            producer.send(new ProducerRecord<>("compacted", "other", null)).get();
-            consumer.seekToBeginning(consumer.assignment());
-            return consumer.poll(ChildProcess.TIMEOUT).iterator().next().offset() > 0;
-          });
-    }
+    sendKeyedValues("compacted", "a", "b");
+    runSource("compacted", "compacted", "", 0);
+    compactValues("compacted", "a");
 
     assertThat(runSource("compacted2", "compacted", "", 1))
         .contains("at least 1 records of compacted-0");
@@ -263,35 +242,101 @@ class KafkaRestoreTest extends KafkaTestBase {
   @CsvSource({"true, 10", "true, 30", "false, 10"})
   void rewindFindsTheCutAmongExpiredRecords(boolean hasKey, int firstOffset) throws Exception {
     String name = "retention" + hasKey + firstOffset;
-    deployLineJob(name, hasKey);
-    String producerId = name + "/" + createTopic(name, 1) + "/0";
-    String[] words = listWords(0);
-    sendValues(name, 0, words);
-    try (GtflowClient client = cluster.connectClient();
-        Producer producer =
-            client.openProducer(
-                name, "lines", ProducerOptions.DEFAULT.withProducerId(producerId))) {
-      client
-          .saveBookmark(name, "lines", producerId, "0 " + producer.getResumeToken().encode())
-          .join();
-      Stream.of(words).limit(20).forEach(producer::sendLine);
-      producer.flush();
-      cloneJob(name, name + "-clone");
-      Stream.of(words).limit(40).skip(20).forEach(producer::sendLine);
-      producer.flush();
-      commitState(name, producerId, "40 " + producer.getResumeToken().encode());
-    }
+    cloneJobAtOffset20(name, hasKey, /* truncatedCount= */ 0);
     deleteRecords(name, 0, firstOffset);
 
     runSource(name + "-clone", name, "--skip-deleted", 0);
 
-    cluster.executeCommand("flush", name + "-clone");
-    assertThat(readSink(name + "-clone", "copies"))
-        .containsExactlyInAnyOrderElementsOf(
-            IntStream.range(0, words.length)
-                .filter(index -> index < 20 || index >= firstOffset)
-                .mapToObj(index -> "\"" + words[index] + "\"")
-                .toList());
+    assertCopiedOffsets(name + "-clone", offset -> offset < 20 || offset >= firstOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void rewindDoesNotCountBackOverAGap(int truncatedCount) throws Exception {
+    String name = "gap" + truncatedCount;
+    cloneJobAtOffset20(name, /* hasKey= */ true, truncatedCount);
+    if (truncatedCount == 0) {
+      compactValues(name, "w30", "w31", "w32", "w33");
+    }
+    deleteRecords(name, 0, 10);
+
+    assertThat(runSource(name + "-clone", name, "--skip-deleted", 1)).contains("--skip-unverified");
+
+    assertCopiedOffsets(name + "-clone", offset -> offset < 20);
+  }
+
+  @Test
+  void rewindDoesNotTakeATruncatedRecordForAnExpiredOne() throws Exception {
+    deployLineJob("hidden", /* hasKey= */ false);
+    Uuid topicId = createTopic("hidden", 1);
+    sendValues("hidden", 0, "w0");
+    Map<String, String> state = new HashMap<>();
+    prepareFirstRecords(
+        "hidden",
+        "hidden",
+        topicId,
+        0,
+        1,
+        forwarder -> {
+          forwarder.saveBookmark().join();
+          // Like a transaction marker, offset 1 is not sent.
+          forwardValue(forwarder, 2, "w2");
+          cloneJob("hidden", "hidden-clone");
+          forwardValue(forwarder, 3, "truncated");
+          forwarder.collectState(state);
+          assertThat(forwarder.tryMoveToOffset(new OffsetAndMetadata(3))).isTrue();
+          forwardValue(forwarder, 3, "w3");
+          forwarder.collectState(state);
+        });
+    String stateKey = "hidden/" + topicId + "/0";
+    commitState("hidden", stateKey, requireNonNull(state.get(stateKey)));
+    sendValues("hidden", 0, "w1", "w2", "w3");
+    deleteRecords("hidden", 0, 2);
+
+    assertThat(runSource("hidden-clone", "hidden", "--skip-deleted", 1))
+        .contains("--skip-unverified");
+
+    assertCopiedOffsets("hidden-clone", offset -> offset == 0 || offset == 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rewindFindsTheCutAfterCompactedRecords(boolean hasKey) throws Exception {
+    String name = "checksum" + hasKey;
+    cloneJobAtOffset20(name, hasKey, /* truncatedCount= */ 0);
+    compactValues(name, "w5", "w19");
+
+    runSource(name + "-clone", name, "--skip-deleted", 0);
+
+    assertCopiedOffsets(name + "-clone", offset -> true);
+  }
+
+  @Test
+  void skipUnverifiedDoesNotWaitForAnOpenTransaction() throws Exception {
+    deployLineJob("pending", /* hasKey= */ true);
+    String producerId = "pending/" + createTopic("pending", 1) + "/0";
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer =
+            client.openProducer(
+                "pending", "lines", ProducerOptions.DEFAULT.withProducerId(producerId))) {
+      Stream.of(listWords(0)).forEach(producer::sendLine);
+    }
+    // The scan finds no record for the job's other partition, so it reaches the transaction.
+    sendValues("pending", 0, Collections.nCopies(50, "same").toArray(String[]::new));
+    Map<String, Object> producerConfig = new HashMap<>(config);
+    producerConfig.putAll(Map.of("transactional.id", "pending", "transaction.timeout.ms", 900_000));
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(producerConfig, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("pending", "uncommitted")).get();
+
+      try (ChildProcess connector =
+          startConnector(
+              "kafka-source pending lines --name=pending --topic=pending --skip-unverified")) {
+        connector.waitUntil(() -> readSink("pending", "copies").contains("\"same\""));
+      }
+    }
   }
 
   @Test
@@ -423,6 +468,106 @@ class KafkaRestoreTest extends KafkaTestBase {
       Stream.of("a", "b", "c").forEach(producer::sendLine);
     }
     deleteRecords(name, 0, 1);
+  }
+
+  /**
+   * Creates a topic with 50 words, and the job NAME-clone with 20 of them and a bookmark at offset
+   * 0. The saved position is at offset 40.
+   *
+   * @param truncatedCount how many further records the original job got after the cut
+   */
+  private static void cloneJobAtOffset20(String name, boolean hasKey, int truncatedCount)
+      throws Exception {
+    deployLineJob(name, hasKey);
+    String producerId = name + "/" + createTopic(name, 1) + "/0";
+    String[] words = listWords(0);
+    sendKeyedValues(name, words);
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer =
+            client.openProducer(
+                name, "lines", ProducerOptions.DEFAULT.withProducerId(producerId))) {
+      client
+          .saveBookmark(name, "lines", producerId, "0 " + producer.getResumeToken().encode())
+          .join();
+      Stream.of(words).limit(20).forEach(producer::sendLine);
+      producer.flush();
+      cloneJob(name, name + "-clone");
+      IntStream.range(0, truncatedCount).forEach(index -> producer.sendLine("truncated" + index));
+      Stream.of(words).limit(40).skip(20).forEach(producer::sendLine);
+      producer.flush();
+      commitState(name, producerId, "40 " + producer.getResumeToken().encode());
+    }
+  }
+
+  private static void assertCopiedOffsets(String jobName, IntPredicate isExpected)
+      throws IOException {
+    String[] words = listWords(0);
+    cluster.executeCommand("flush", jobName);
+    assertThat(readSink(jobName, "copies"))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, words.length)
+                .filter(isExpected)
+                .mapToObj(offset -> "\"" + words[offset] + "\"")
+                .toList());
+  }
+
+  private static void forwardValue(PartitionForwarder forwarder, long offset, String value) {
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    forwarder.prepareRecords(
+        List.of(new ConsumerRecord<>("", 0, offset, value, bytes)),
+        new OffsetAndMetadata(offset + 1));
+    forwarder.sendPreparedRecords();
+    forwarder.flushRecords();
+  }
+
+  /** Uses each value as its own key. */
+  private static void sendKeyedValues(String topic, String... values) throws Exception {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      for (String value : values) {
+        producer.send(new ProducerRecord<>(topic, value, value)).get();
+      }
+    }
+  }
+
+  /** Makes Kafka's cleaner remove {@code values}, and then restores the cleanup policy. */
+  private static void compactValues(String topic, String... values) throws Exception {
+    try (KafkaProducer<String, String> producer =
+            new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+        PartitionScanner scanner =
+            createOptions(topic)
+                .createScanner(new TopicPartition(topic, 0), IsolationLevel.READ_COMMITTED)) {
+      for (String value : values) {
+        producer.send(new ProducerRecord<>(topic, value, null)).get();
+      }
+      configureTopic(
+          topic,
+          Map.of(
+              "cleanup.policy",
+              "compact,delete",
+              "segment.ms",
+              "1",
+              "min.cleanable.dirty.ratio",
+              "0"));
+      broker.waitUntil(
+          () -> {
+            // The tombstone starts a new segment, so that the previous one can be compacted.
+            long endOffset =
+                producer.send(new ProducerRecord<>(topic, "other", null)).get().offset();
+            List<String> remainingValues = new ArrayList<>();
+            scanner.scanRecords(
+                0,
+                endOffset,
+                records -> {
+                  records.stream()
+                      .filter(record -> record.value() != null)
+                      .forEach(record -> remainingValues.add(record.key()));
+                  return true;
+                });
+            return Collections.disjoint(remainingValues, List.of(values));
+          });
+    }
+    configureTopic(topic, Map.of("cleanup.policy", "delete"));
   }
 
   private static String[] listWords(int firstIndex) {

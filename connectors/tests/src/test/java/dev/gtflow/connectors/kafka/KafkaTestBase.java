@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -29,6 +31,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -117,7 +120,7 @@ abstract class KafkaTestBase {
             createOptions(topic), topic, session -> session.commitState(Map.of(key, value)));
   }
 
-  private static KafkaOptions createOptions(String topic) {
+  static KafkaOptions createOptions(String topic) {
     return CommandLine.populateCommand(
         new KafkaOptions(), "--bootstrap-servers=" + broker.getAddress(), "--topic=" + topic);
   }
@@ -188,9 +191,28 @@ abstract class KafkaTestBase {
 
   static Uuid createTopic(String topic, int partitionCount) throws Exception {
     try (Admin admin = Admin.create(config)) {
-      return admin
-          .createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1)))
-          .topicId(topic)
+      Uuid topicId =
+          admin
+              .createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1)))
+              .topicId(topic)
+              .get();
+      // The controller answers before the broker has applied the change.
+      broker.waitUntil(() -> admin.listTopics().names().get().contains(topic));
+      return topicId;
+    }
+  }
+
+  static void configureTopic(String topic, Map<String, String> settings) throws Exception {
+    List<AlterConfigOp> changes =
+        settings.entrySet().stream()
+            .map(setting -> new ConfigEntry(setting.getKey(), setting.getValue()))
+            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+            .toList();
+    try (Admin admin = Admin.create(config)) {
+      admin
+          .incrementalAlterConfigs(
+              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), changes))
+          .all()
           .get();
     }
   }
@@ -203,6 +225,7 @@ abstract class KafkaTestBase {
   static void deleteTopic(String topic) throws Exception {
     try (Admin admin = Admin.create(config)) {
       admin.deleteTopics(List.of(topic)).all().get();
+      broker.waitUntil(() -> !admin.listTopics().names().get().contains(topic));
     }
   }
 
