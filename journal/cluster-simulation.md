@@ -56,7 +56,7 @@ seeds, and storage's `new_incarnation_accepts_appends` passed 20,000. The script
 and `LogTest`. Storage's `rollback_is_ignored` needed up to 14,400 of its 20,000 seeds, and may be next.
 
 The ignored producer epoch later passed the script's 2,540 seeds, and 300 on 72fef351: a superseded client stops at its probe, and a batch names its
-instance. `ProducerProtocolTest` now pauses a client between probe and claim, and detects it. Removing only the batch's check passes
+instance. `ProducerProtocolTest` now sends a delayed claim, and detects it. Removing only the batch's check passes
 300 seeds, since an old grant has no holder. Two other mutations no longer compiled, and were corrected.
 
 ## The stored-format fixture

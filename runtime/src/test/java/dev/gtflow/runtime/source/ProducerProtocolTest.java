@@ -13,6 +13,7 @@ import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.client.route.TaskCall;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.ingest.ProducerErrors;
+import dev.gtflow.protocol.ingest.ProducerRequest;
 import dev.gtflow.protocol.ingest.RetireProducerRequest;
 import dev.gtflow.protocol.ingest.SourcePartition;
 import dev.gtflow.protocol.metrics.Metrics;
@@ -199,17 +200,21 @@ class ProducerProtocolTest {
 
   @Test
   void claimAfterItsSuccessorsGrantIsRefused() {
-    cluster.simulator.getNetwork().setLatency(Duration.ofMillis(10), Duration.ofMillis(11));
-    CopyJobCluster.Client paused = cluster.startClient();
-    AsyncProducer predecessor = paused.createProducer("keyed", GATEWAY);
-    // Its probes are answered before the successor starts, so only the tasks can refuse it.
-    cluster.simulator.runFor(Duration.ofMillis(36));
-    paused.process().pause();
     cluster.openProducer(GATEWAY);
+    RouteWatcher routes =
+        cluster.await(cluster.startClient().connection().watchRoutes("job").whenResolved());
+    SourcePartition partition = new SourcePartition(cluster.getTask(0), "keyed");
+    ProducerRequest delayedClaim =
+        new ProducerRequest(partition, "gateway", ProducerRequest.Action.CLAIM, 1, 1);
 
-    paused.process().resume();
+    CompletableFuture<?> grant =
+        TaskCall.startAll(
+            routes,
+            List.of(partition.task()),
+            task -> delayedClaim,
+            ProducerRequest.Response.class);
 
-    assertThat(cluster.awaitErrorCode(predecessor.whenOpen())).isEqualTo(ProducerErrors.FENCED);
+    assertThat(cluster.awaitErrorCode(grant)).isEqualTo(ProducerErrors.FENCED);
   }
 
   @Test
