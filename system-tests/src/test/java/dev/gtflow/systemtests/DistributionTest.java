@@ -47,6 +47,20 @@ class DistributionTest {
   }
 
   @Test
+  void jvmWritesNothingToStandardOutput() throws Exception {
+    Result result =
+        product.runProcess(
+            List.of(
+                "env",
+                "GTFLOW_JAVA_OPTIONS=-Xms32m -Xmn64m -Xmx256m -XX:+PrintCommandLineFlags",
+                "gtflow/bin/gtflow",
+                "--version"));
+
+    assertThat(result.output()).matches("gtflow [0-9]+\\..*\n");
+    assertThat(result.errors()).contains("[warning]", "-XX:+PrintCommandLineFlags");
+  }
+
+  @Test
   void containsEveryFileThatTheManualLinksTo() throws Exception {
     Pattern relativeLink = Pattern.compile("]\\(([^):#\\s]+)[#)]");
     try (Stream<Path> files = Files.list(product.resolvePath("gtflow/docs"))) {
