@@ -47,6 +47,22 @@ class RepartitionTest {
         .containsExactly("http", "p0", "p1");
   }
 
+  @Test
+  void omitsAnHttpIdOfWhichOnlyAFrozenReservationRemains() {
+    Simulator simulator = new Simulator(7);
+    Workload workload = startWorkload(simulator);
+    ProducerIds ids = fetchIds(simulator, workload);
+    simulator.await(
+        ids.probeForHttp("archived").thenCompose(probes -> ids.reserveForHttp("archived", probes)),
+        TIMEOUT);
+
+    workload.awaitOperation("repartition", repartitionJob(workload, 5));
+
+    assertThat(simulator.await(fetchIds(simulator, workload).listProducers(""), TIMEOUT))
+        .extracting(ProducerSummary::id)
+        .containsExactly("http", "p0", "p1");
+  }
+
   private static ProducerIds fetchIds(Simulator simulator, Workload workload) {
     SimulatedCluster cluster = workload.getCluster();
     RouteWatcher routes =

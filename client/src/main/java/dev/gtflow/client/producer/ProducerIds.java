@@ -50,11 +50,13 @@ public record ProducerIds(RouteWatcher routes, JobEndpoints.Endpoint source) {
             currentIds.add(part.id());
           }
         };
-    // An anonymous id leaves no trace when it is released.
+    // An anonymous id leaves no trace when it is released. An archived HTTP id leaves only its
+    // reservation in an earlier generation.
     Predicate<ProducerSummary> isListed =
         summary ->
             currentIds.contains(summary.id())
-                || !summary.id().startsWith(ProducerRequest.ANONYMOUS_ID_PREFIX);
+                || !(summary.id().startsWith(ProducerRequest.ANONYMOUS_ID_PREFIX)
+                    || (summary.usesHttp() && summary.recordCount() == 0));
     CompletableFuture<Void> listing = CompletableFuture.completedFuture(null);
     for (JobEndpoints.Generation generation : source.generations()) {
       List<TaskId> tasks = routes.listTasks(generation.groupId());
