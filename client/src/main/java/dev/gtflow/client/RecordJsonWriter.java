@@ -17,9 +17,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Prints encoded records as JSON, from their schema alone. */
 public final class RecordJsonWriter {
+  /** Its group matches the escape of an invalid byte, but not a surrogate pair's second half. */
+  public static final Pattern INVALID_BYTE_ESCAPE =
+      Pattern.compile("\\\\(?:\\\\|u(?i:D[89AB])..\\\\u....|u((?i:DC)\\p{XDigit}{2}))");
+
   private interface ValueWriter {
     void writeValue(JsonGenerator generator) throws IOException;
   }
@@ -44,6 +49,19 @@ public final class RecordJsonWriter {
       throw new UncheckedIOException(e);
     }
     return output.toString(UTF_8);
+  }
+
+  /** Returns equivalent JSON for Jackson, which refuses such escapes in a member name. */
+  public static String unescapeInvalidBytes(String json) {
+    return json.indexOf('\\') < 0
+        ? json
+        : INVALID_BYTE_ESCAPE
+            .matcher(json)
+            .replaceAll(
+                match ->
+                    match.group(1) == null
+                        ? "$0"
+                        : Character.toString(Integer.parseInt(match.group(1), 16)));
   }
 
   void writeRecord(JsonGenerator generator, byte[] array, int offset, int length)

@@ -55,7 +55,7 @@ public final class StateService {
 
     /** Keeps each number as its text, since no numeric type has both -0.0 and a decimal's scale. */
     static JsonNode parseJson(String text) throws IOException {
-      try (JsonParser parser = MAPPER.createParser(text);
+      try (JsonParser parser = MAPPER.createParser(RecordJsonWriter.unescapeInvalidBytes(text));
           TokenBuffer tokens = new TokenBuffer(parser)) {
         for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
           if (token.isNumeric()) {

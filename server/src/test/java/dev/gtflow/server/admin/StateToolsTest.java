@@ -63,6 +63,16 @@ class StateToolsTest {
   }
 
   @Test
+  void acceptsThePrintedFormOfInvalidUtf8InAMemberName() {
+    AdminCluster cluster = deployJob(Codecs.STRING, "a");
+    String labels = "\"labels\":{\"a\\uDCE8\":\"\\\\uDCE8 \\uD83D\\uDCC0\"}";
+
+    setState(cluster, "a", getState(cluster, "a").replace("\"labels\":null", labels));
+
+    assertThat(getState(cluster, "a").replace("📀", "\\uD83D\\uDCC0")).contains(labels);
+  }
+
+  @Test
   void findsTheKeyOfACustomTextCodec() {
     Codec<String> codec =
         new Codec<>() {
@@ -173,6 +183,7 @@ class StateToolsTest {
   /** Emits the previous value, if there is one. */
   private static OneInputOperator<Text> createOperator(KeyedContext<?> context, boolean hasTimer) {
     ValueState<Rates> state = context.getValueState("rates", OUTPUT.codec());
+    context.getValueState("labels", Codecs.ofMap(Codecs.STRING, Codecs.STRING));
     Optional<IdleTimer> timer =
         hasTimer
             ? Optional.of(context.getIdleTimer("idle-timer", Duration.ofDays(1), state::clear))

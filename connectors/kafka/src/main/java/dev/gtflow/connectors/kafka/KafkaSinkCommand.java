@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.api.codec.Utf8;
 import dev.gtflow.client.GtflowClient;
+import dev.gtflow.client.RecordJsonWriter;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.connectors.common.RecordJson;
@@ -106,7 +107,7 @@ final class KafkaSinkCommand extends SinkCommand {
     if (keyField == null) {
       return null;
     }
-    try (JsonParser parser = RecordJson.createParser(json)) {
+    try (JsonParser parser = RecordJson.createParser(RecordJsonWriter.unescapeInvalidBytes(json))) {
       parser.nextToken();
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
         if (parser.nextToken().isScalarValue() && field.equals(keyField)) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.gtflow.api.codec.Schema;
 import dev.gtflow.client.Cursor;
+import dev.gtflow.client.RecordJsonWriter;
 import dev.gtflow.client.SinkBatch;
 import dev.gtflow.connectors.common.ConnectorException;
 import dev.gtflow.connectors.common.RecordJson;
@@ -28,9 +29,6 @@ final class TableWriter {
 
   /** An escaped backslash is matched too, so that the text after it is not taken for an escape. */
   private static final Pattern NUL_ESCAPE = Pattern.compile("\\\\(?:\\\\|(u0000))");
-
-  private static final Pattern INVALID_BYTE_ESCAPE =
-      Pattern.compile("\\\\(?:\\\\|uD[89AB]..\\\\u....|(uDC..))");
 
   /** The changes of values that the operator has accepted. */
   enum AllowedChange {
@@ -143,7 +141,7 @@ final class TableWriter {
         throw new ConnectorException(
             "a record contains invalid UTF-8, which PostgreSQL cannot store; use --replace-invalid-utf8");
       }
-      json = replaceEscapes(json, INVALID_BYTE_ESCAPE);
+      json = replaceEscapes(json, RecordJsonWriter.INVALID_BYTE_ESCAPE);
     }
     return allowedChanges.contains(AllowedChange.REPLACE_NUL)
         ? replaceEscapes(json, NUL_ESCAPE)

@@ -9,12 +9,21 @@ import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KafkaSinkCommandTest {
   record Trip(long distance, Optional<String> customer) {}
+
+  @Test
+  void findsTheKeyAfterAMemberNameWithInvalidUtf8() {
+    String json = "{\"tags\":{\"\\uDCE8\":1},\"customer\":\"a\"}";
+
+    assertThat(KafkaSinkCommand.extractKey(json, Codecs.STRING.getSchema(), "customer"))
+        .isEqualTo("a");
+  }
 
   @ParameterizedTest
   @NullSource
