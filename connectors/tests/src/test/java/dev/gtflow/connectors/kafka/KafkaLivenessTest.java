@@ -7,7 +7,9 @@ import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.connectors.ChildProcess;
+import dev.gtflow.connectors.WordCountCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -98,7 +99,7 @@ class KafkaLivenessTest extends KafkaTestBase {
     deployJob("stopped");
     createTopic("backlog", 1);
     sendValues("backlog", 0, "first");
-    try (ChildProcess connector = startSourceWithSmallHeap("stopped", "backlog");
+    try (ChildProcess connector = startSourceWithSmallHeap(cluster, "stopped", "backlog");
         KafkaProducer<String, String> producer =
             new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
       connector.waitUntil(() -> !readSink("stopped", "counts").isEmpty());
@@ -122,7 +123,7 @@ class KafkaLivenessTest extends KafkaTestBase {
         "compressed", 0, Collections.nCopies(120, " ".repeat(1_000_000)).toArray(String[]::new));
     sendValues("compressed", 0, "last");
 
-    try (ChildProcess connector = startSourceWithSmallHeap("compressed", "compressed");
+    try (ChildProcess connector = startSourceWithSmallHeap(cluster, "compressed", "compressed");
         GtflowClient client = cluster.connectClient()) {
       connector.waitUntil(
           () ->
@@ -132,24 +133,32 @@ class KafkaLivenessTest extends KafkaTestBase {
     assertEachWordOnce("compressed", "last");
   }
 
+  /** A pending flush is what delays idle timers; see IdleTimeoutTest. */
   @Test
-  void keysDoNotExpireWhileTheSourceIsAtItsRecordLimit() throws Exception {
-    deployLineJob("limit", /* hasKey= */ true);
+  void sourceFlushesAtItsRecordLimit() throws Exception {
     createTopic("limit", 1);
-    sendValues("limit", 0, "poison");
     try (KafkaProducer<String, String> producer =
         new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
-      IntStream.range(0, 400_000)
-          .mapToObj(index -> new ProducerRecord<String, String>("limit", "k" + index % 10))
+      Collections.nCopies(600_000, new ProducerRecord<String, String>("limit", ""))
           .forEach(producer::send);
     }
 
-    try (ChildProcess connector = startSourceWithSmallHeap("limit", "limit")) {
-      // This is printed after 10 s, which exceeds the job's idle timeout.
-      connector.waitForOutput("waiting for the job to acknowledge records");
-      assertThat(readSink("limit", "expired")).isEmpty();
+    // With this interval, only a flush causes a checkpoint.
+    try (WordCountCluster flushOnlyCluster =
+        new WordCountCluster(
+            Files.createDirectory(directory.resolve("limit")),
+            1,
+            Map.of("checkpoint.interval.ms", "600000"))) {
+      flushOnlyCluster.deployJob();
+      try (ChildProcess connector = startSourceWithSmallHeap(flushOnlyCluster, "words", "limit");
+          GtflowClient client = flushOnlyCluster.connectClient()) {
+        // The limit of this heap and one poll are together below 300,000 records.
+        connector.waitUntil(
+            () ->
+                client.listProducers("words", "lines", "").stream()
+                    .anyMatch(producer -> producer.recordCount() > 300_000));
+      }
     }
-    assertThat(readSink("limit", "copies")).isNotEmpty();
   }
 
   @Test
@@ -245,8 +254,8 @@ class KafkaLivenessTest extends KafkaTestBase {
                 }));
   }
 
-  private static ChildProcess startSourceWithSmallHeap(String jobName, String topic)
-      throws IOException {
+  private static ChildProcess startSourceWithSmallHeap(
+      WordCountCluster targetCluster, String jobName, String topic) throws IOException {
     return ChildProcess.startCommand(
         directory,
         List.of(
@@ -262,6 +271,6 @@ class KafkaLivenessTest extends KafkaTestBase {
             "--name=" + topic,
             "--topic=" + topic,
             "--bootstrap-servers=" + broker.getAddress(),
-            cluster.getConfigOption()));
+            targetCluster.getConfigOption()));
   }
 }
