@@ -26,6 +26,8 @@ public final class HeapRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(HeapRecovery.class);
   private static final Duration MAIN_LOOP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration THREAD_EXIT_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration COLLECTION_INTERVAL = Duration.ofMillis(250);
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long MAX_USED_BYTES = MAX_HEAP_BYTES / 100 * 93;
 
@@ -117,13 +119,15 @@ public final class HeapRecovery {
     }
     ExitSuspects.beforeEviction = ExitSuspects.ofFullHeap();
     List<Long> jobIds = JobThread.listJobsByAllocation();
-    Measurement largest = findLargestJob(jobIds, usedBytes, "stopping", jobs::evictJob);
+    Measurement largest =
+        findLargestJob(jobIds, usedBytes, COMPILATION_TIMEOUT, "stopping", jobs::evictJob);
     if (largest.remainingBytes() > MAX_USED_BYTES) {
       // This comes last, because the restart of such a job adds a copy of its static fields.
       largest =
           findLargestJob(
               jobIds,
               largest.remainingBytes(),
+              Duration.ZERO,
               "releasing the functions of",
               jobId -> jobs.releaseFunctions(jobId).thenApply(ignored -> 0L));
     }
@@ -138,6 +142,7 @@ public final class HeapRecovery {
   private static Measurement findLargestJob(
       List<Long> jobIds,
       long initialBytes,
+      Duration compilationTimeout,
       String actionName,
       LongFunction<CompletableFuture<Long>> action)
       throws ExecutionException, InterruptedException, TimeoutException {
@@ -147,7 +152,9 @@ public final class HeapRecovery {
     for (long jobId : jobIds) {
       long stateBytes = action.apply(jobId).get(MAIN_LOOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
       JobThread.joinStoppedThreads(THREAD_EXIT_TIMEOUT);
-      long remainingBytes = collectGarbage();
+      // All tasks are blocked, so one wait covers the compilations of every job.
+      long remainingBytes =
+          collectUntilFree(jobId == jobIds.get(0) ? compilationTimeout : Duration.ZERO);
       long heldBytes = usedBytes - remainingBytes - stateBytes;
       LOG.warn(
           "the heap was full; {} job {} reduced it from {} to {} MiB, with {} MiB of state",
@@ -166,6 +173,19 @@ public final class HeapRecovery {
       }
     }
     return new Measurement(largestJobId, largestBytes, usedBytes);
+  }
+
+  /** A running JIT compilation retains the classes that it inlines, with their static fields. */
+  private static long collectUntilFree(Duration timeout) throws InterruptedException {
+    long usedBytes = collectGarbage();
+    long startNanos = System.nanoTime();
+    while (usedBytes > MAX_USED_BYTES
+        && !isReserveConsumed(usedBytes)
+        && System.nanoTime() - startNanos < timeout.toNanos()) {
+      Thread.sleep(COLLECTION_INTERVAL.toMillis());
+      usedBytes = collectGarbage();
+    }
+    return usedBytes;
   }
 
   /** Returns the strongly reachable bytes, unless the JVM's options prevent that. */

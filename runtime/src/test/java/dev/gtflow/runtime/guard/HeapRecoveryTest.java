@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.testsupport.KnownIssue;
+import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.nio.charset.StandardCharsets;
@@ -126,6 +127,34 @@ class HeapRecoveryTest {
     public CompletableFuture<Long> evictJob(long jobId) {
       return CompletableFuture.completedFuture(0L);
     }
+  }
+
+  /** As during a JIT compilation, a stopped job's memory survives the next collection. */
+  static final class DelayedReleaseProgram extends TwoJobsProgram {
+    private final Cleaner cleaner = Cleaner.create();
+
+    public static void main(String[] arguments) throws Exception {
+      new DelayedReleaseProgram().recoverHeap(Integer.parseInt(arguments[0]));
+    }
+
+    @Override
+    public CompletableFuture<Long> evictJob(long jobId) {
+      System.out.print("stopped=" + jobId + " ");
+      cleaner.register(new Object(), () -> releaseFunctions(jobId).join());
+      return CompletableFuture.completedFuture(0L);
+    }
+
+    @Override
+    public void restartJobs(long jobId, long heldBytes) {
+      System.out.print("blamed=" + jobId);
+    }
+  }
+
+  @Test
+  void memoryThatIsFreedLateCountsForItsOwnJob() throws Exception {
+    assertThat(runProgram(DelayedReleaseProgram.class, 90))
+        .contains("blamed=0")
+        .doesNotContain("stopped=1");
   }
 
   @Test
