@@ -98,6 +98,7 @@ class FatalJobCodeTest {
           case "field" -> cache.add(new byte[2000]);
           case "thread-local" -> RETAINED.get().add(new byte[64 << 10]);
           case "static" -> CALLBACKS.thenAccept(ByteBuffer.allocate(8000)::put);
+          case "buffer" -> CALLBACKS.thenAccept(ByteBuffer.allocate(128 << 10)::put);
           case "thread" -> new Thread(() -> LockSupport.parkNanos(Long.MAX_VALUE)).start();
           default -> {}
         }
@@ -231,6 +232,13 @@ class FatalJobCodeTest {
     waitForStallCause("the heap was full twice");
     assertOtherJobRuns(otherProducer);
     assertThat(countRunningServers()).isOne();
+  }
+
+  /** The buffers of one step of records exceed the heap's reserve. */
+  @Test
+  @SlowTest
+  void leakOfLargeBuffersSuspendsOnlyItsJob() throws Exception {
+    leakOverManyTasksSuspendsOnlyItsJob("buffer", 60_000);
   }
 
   private void waitForExitOrTimeout(int runningCount) throws Exception {

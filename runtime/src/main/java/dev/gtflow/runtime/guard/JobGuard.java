@@ -28,6 +28,14 @@ public final class JobGuard {
     return length;
   }
 
+  /** Runs before {@link java.nio.ByteBuffer#allocate}, and returns {@code capacity}. */
+  public static int checkBufferCapacity(int capacity) {
+    if (capacity >= LARGE_ARRAY_BYTES) {
+      JobThread.awaitFreeHeap();
+    }
+    return capacity;
+  }
+
   /** Runs before a multidimensional array is created, and returns {@code lengths}. */
   public static int[] checkArrayLengths(int[] lengths, int elementBytes) {
     // The product can exceed a long.

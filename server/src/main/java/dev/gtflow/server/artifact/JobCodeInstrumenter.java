@@ -96,6 +96,9 @@ final class JobCodeInstrumenter extends MethodVisitor {
       super.visitInsn(Opcodes.DUP_X2);
       callGuard("checkInvocation", "(Ljava/lang/reflect/Method;)V");
     }
+    if (method.equals("java/nio/ByteBuffer.allocate")) {
+      callGuard("checkBufferCapacity", "(I)I");
+    }
     String replacement = EXIT_REPLACEMENTS.get(method);
     if (replacement == null) {
       super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
