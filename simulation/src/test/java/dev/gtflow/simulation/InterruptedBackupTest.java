@@ -143,6 +143,63 @@ class InterruptedBackupTest {
   }
 
   @Test
+  void aDamagedConfirmedManifestStillHidesACancelledOne() throws IOException {
+    BackupManifest cancelled = createOtherJobManifest();
+    String id = job.backUpJob(repository).id();
+    store.putObject("backups", cancelled.id(), cancelled.encode());
+    store.putObject("backups", id, Bytes.encodeUtf8("damaged"));
+
+    assertThat(repository.listBackupIds()).containsExactly(id);
+  }
+
+  /**
+   * Before each request of this backup in turn, the other job's cancelled command writes its
+   * manifest and is killed, and that job's next backup runs.
+   */
+  @Test
+  void aCancelledManifestAndItsSuccessorDoNotShareALocationWithAPausedBackup() throws IOException {
+    createOtherJobManifest();
+    for (int requestIndex = 0; requestIndex < 24; requestIndex++) {
+      for (String directory : List.of("backups", "chunks", "pending", "confirmed")) {
+        store.listObjects(directory).keySet().forEach(name -> store.deleteObject(directory, name));
+      }
+      List<CompletableFuture<BackupClient.Result>> backups =
+          new ArrayList<>(List.of(startBackupWithoutManifest()));
+      store.scheduleInterruption(
+          requestIndex,
+          () -> {
+            BackupManifest cancelled = backUpOtherJobElsewhere();
+            store.putObject("backups", cancelled.id(), cancelled.encode());
+            backups.add(job.cluster.startBackupClient(repository).backUpJob("other"));
+            assertThat(simulator.runUntil(backups.get(1)::isDone, CopyJobDriver.TIMEOUT)).isTrue();
+          });
+      runCallsUntil(backups.get(0)::isDone);
+      store.scheduleInterruption(0, () -> {});
+      repository.deleteOldBackups(1);
+
+      backups.removeIf(CompletableFuture::isCompletedExceptionally);
+      assertThat(backups).as("request %d", requestIndex).hasSize(1);
+      assertThat(repository.openBackup(Optional.empty()).id())
+          .isEqualTo(backups.get(0).join().manifest().id());
+    }
+  }
+
+  @Test
+  void aBackupIsRefusedIfItsPredecessorProvesCancelledMeanwhile() throws IOException {
+    BackupManifest confirmed = createOtherJobManifest();
+    store.deleteObject("confirmed", job.backUpJob(repository).id());
+    job.sendLines(List.of("second"));
+    CompletableFuture<BackupClient.Result> backup = startBackupWithoutManifest();
+    store.putObject("backups", confirmed.id(), confirmed.encode());
+    store.putObject("confirmed", confirmed.id(), Bytes.EMPTY);
+
+    runCallsUntil(backup::isDone);
+
+    assertThatThrownBy(backup::join).hasMessageContaining("give each job its own location");
+    assertThat(repository.listBackupIds()).containsExactly(confirmed.id());
+  }
+
+  @Test
   void aBackupAvoidsTheChunksThatAKilledDeletionHasAnnounced() throws IOException {
     BackupManifest first = job.backUpJob(repository);
     Set<String> names = store.listObjects("chunks").keySet();
@@ -188,6 +245,20 @@ class InterruptedBackupTest {
                         .restoreJob(Optional.empty(), "restored", false))
                 .id())
         .isEqualTo(firstId);
+  }
+
+  /** Clones the job as "other", and returns the clone's first manifest. */
+  private BackupManifest createOtherJobManifest() {
+    BackupRepository source = new BackupRepository(new MemoryStore());
+    job.backUpJob(source);
+    job.awaitResult(
+        job.cluster.startBackupClient(source).restoreJob(Optional.empty(), "other", false));
+    return backUpOtherJobElsewhere();
+  }
+
+  private BackupManifest backUpOtherJobElsewhere() {
+    BackupClient client = job.cluster.startBackupClient(new BackupRepository(new MemoryStore()));
+    return job.awaitResult(client.backUpJob("other")).manifest();
   }
 
   /** Returns when the backup has written a new chunk. */

@@ -77,13 +77,18 @@ public final class BackupRepository {
     for (List<String> competingIds :
         ids.stream().collect(Collectors.groupingBy(BackupRepository::parseSequence)).values()) {
       for (String id : competingIds) {
-        if (competingIds.size() > 1 && store.findObject(CONFIRMATION_DIRECTORY, id).isPresent()) {
+        Optional<Bytes> confirmation =
+            competingIds.size() > 1
+                ? store.findObject(CONFIRMATION_DIRECTORY, id)
+                : Optional.empty();
+        if (confirmation.isPresent()) {
           confirmedIds.add(id);
-          Optional<BackupManifest> confirmed = findIntactManifest(MANIFEST_DIRECTORY, id);
-          if (confirmed.isPresent()) {
-            cancelledIds.addAll(
-                selectForeignNames(confirmed.get(), MANIFEST_DIRECTORY, competingIds));
-          }
+          String owner =
+              findIntactManifest(MANIFEST_DIRECTORY, id)
+                  .map(manifest -> formatOwner(manifest.cut()))
+                  .orElseGet(confirmation.get()::decodeUtf8);
+          cancelledIds.addAll(
+              selectForeignNames(owner, parseSequence(id), MANIFEST_DIRECTORY, competingIds));
         }
       }
     }
@@ -229,9 +234,15 @@ public final class BackupRepository {
   /**
    * Completes a backup, or returns empty if a concurrent deletion may take one of its chunks, or
    * another job may take the location.
+   *
+   * @param predecessor the backup that entitles the job to the location
    */
   Optional<BackupManifest> writeManifest(
-      long runId, long sequence, JobCut cut, Map<LogId, List<BackupManifest.Chunk>> chunksByLog)
+      long runId,
+      long sequence,
+      Optional<BackupManifest> predecessor,
+      JobCut cut,
+      Map<LogId, List<BackupManifest.Chunk>> chunksByLog)
       throws IOException {
     String id =
         String.format(
@@ -245,14 +256,15 @@ public final class BackupRepository {
     store.putObject(PENDING_DIRECTORY, pendingName, content);
     boolean isComplete =
         manifest.listChunks().stream().allMatch(findUsableChunks())
-            && tryExcludeOtherJobs(manifest);
+            && tryExcludeOtherJobs(manifest)
+            && (predecessor.isEmpty() || listCompetingIds(predecessor.get(), cut).isEmpty());
     if (isComplete) {
       store.putObject(MANIFEST_DIRECTORY, id, content);
       // A deletion removes the pending copies that are older than all the backups that it keeps,
       // and a backup those of other jobs.
       isComplete = listPendingNames().contains(pendingName);
       if (isComplete) {
-        store.putObject(CONFIRMATION_DIRECTORY, id, Bytes.encodeUtf8(id));
+        store.putObject(CONFIRMATION_DIRECTORY, id, Bytes.encodeUtf8(formatOwner(cut)));
       } else {
         store.deleteObject(MANIFEST_DIRECTORY, id);
       }
@@ -261,9 +273,23 @@ public final class BackupRepository {
     return isComplete ? Optional.of(manifest) : Optional.empty();
   }
 
-  /** Cancels other jobs' pending backups since the cut, and returns false if one has a manifest. */
+  /**
+   * Lists the manifests that are not older than {@code predecessor}, and belong neither to its job
+   * nor to that of {@code cut}. Their commands may have cancelled {@code predecessor}, and may
+   * still succeed.
+   */
+  List<String> listCompetingIds(BackupManifest predecessor, JobCut cut) throws IOException {
+    return selectForeignNames(
+        formatOwner(cut),
+        0,
+        MANIFEST_DIRECTORY,
+        selectForeignNames(predecessor, MANIFEST_DIRECTORY, listBackupIds()));
+  }
+
+  /** Cancels other jobs' pending backups, and returns false if one has a manifest since the cut. */
   private boolean tryExcludeOtherJobs(BackupManifest manifest) throws IOException {
-    for (String name : selectForeignNames(manifest, PENDING_DIRECTORY, listPendingNames())) {
+    for (String name :
+        selectForeignNames(formatOwner(manifest.cut()), 0, PENDING_DIRECTORY, listPendingNames())) {
       store.deleteObject(PENDING_DIRECTORY, name);
     }
     return selectForeignNames(manifest, MANIFEST_DIRECTORY, listBackupIds()).isEmpty();
@@ -272,15 +298,16 @@ public final class BackupRepository {
   /** Selects the manifests of other jobs whose sequence number is not below that of {@code own}. */
   private List<String> selectForeignNames(BackupManifest own, String directory, List<String> names)
       throws IOException {
+    return selectForeignNames(formatOwner(own.cut()), parseSequence(own.id()), directory, names);
+  }
+
+  private List<String> selectForeignNames(
+      String owner, long minSequence, String directory, List<String> names) throws IOException {
     List<String> selected = new ArrayList<>();
     for (String name : names) {
-      if (parseSequence(name) >= parseSequence(own.id())
+      if (parseSequence(name) >= minSequence
           && findIntactManifest(directory, name)
-              .map(BackupManifest::cut)
-              .filter(
-                  cut ->
-                      cut.clusterId() != own.cut().clusterId()
-                          || cut.job().id() != own.cut().job().id())
+              .filter(manifest -> !formatOwner(manifest.cut()).equals(owner))
               .isPresent()) {
         selected.add(name);
       }
@@ -349,6 +376,10 @@ public final class BackupRepository {
 
   private static boolean isStored(BackupManifest.Chunk chunk, Map<String, Long> sizes) {
     return sizes.getOrDefault(chunk.objectName(), -1L) == chunk.sizeBytes();
+  }
+
+  private static String formatOwner(JobCut cut) {
+    return cut.clusterId() + "/" + cut.job().id();
   }
 
   private static long parseSequence(String backupId) {

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -86,9 +87,6 @@ final class JobBackup {
   }
 
   private CompletableFuture<BackupClient.Result> copyCut(JobCut cut, long sequence) {
-    // A pinned checkpoint log grows and lengthens a failover, so those are copied first.
-    List<LogRange> ranges =
-        cut.logs().stream().sorted(Comparator.comparing(range -> range.log().kind())).toList();
     return transfer
         .callRepository(
             repository -> {
@@ -96,13 +94,26 @@ final class JobBackup {
               if (repository.computeNextSequence() != sequence) {
                 throw createOverlapError();
               }
-              return repository.findLatestIntactManifest();
+              Optional<BackupManifest> latest = repository.findLatestIntactManifest();
+              if (latest.isPresent() && !repository.listCompetingIds(latest.get(), cut).isEmpty()) {
+                throw new RequestException(
+                    AdminErrors.INVALID_REQUEST,
+                    "two jobs have written to the location at the time of backup %s; give each job its own location"
+                        .formatted(latest.get().id()));
+              }
+              return latest;
             })
-        .thenCompose(
-            latest ->
-                latest
-                    .map(manifest -> continueAfter(manifest, cut))
-                    .orElseGet(() -> CompletableFuture.completedFuture(null)))
+        .thenCompose(latest -> copyCutAfter(latest, cut, sequence));
+  }
+
+  private CompletableFuture<BackupClient.Result> copyCutAfter(
+      Optional<BackupManifest> latest, JobCut cut, long sequence) {
+    // A pinned checkpoint log grows and lengthens a failover, so those are copied first.
+    List<LogRange> ranges =
+        cut.logs().stream().sorted(Comparator.comparing(range -> range.log().kind())).toList();
+    return latest
+        .map(manifest -> continueAfter(manifest, cut))
+        .orElseGet(() -> CompletableFuture.completedFuture(null))
         .thenCompose(unused -> transfer.callRepository(BackupRepository::findUsableChunks))
         .thenAccept(
             isUsable ->
@@ -117,7 +128,8 @@ final class JobBackup {
                   range ->
                       chunksByLog.put(range.log(), List.copyOf(getChunks(range.log()).values())));
               return transfer.callRepository(
-                  repository -> repository.writeManifest(pinId, sequence, cut, chunksByLog));
+                  repository ->
+                      repository.writeManifest(pinId, sequence, latest, cut, chunksByLog));
             })
         .thenApply(
             manifest -> {
