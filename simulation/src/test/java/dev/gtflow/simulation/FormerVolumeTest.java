@@ -183,6 +183,32 @@ class FormerVolumeTest {
   }
 
   @Test
+  void restoredServersBesideAFormerVolumeStartWhenTheirSlowClocksAreCorrected() {
+    job.deployJob(Map.of());
+    List<SimulatedDisk> copies = servers.stream().map(node -> node.getDisk().copy()).toList();
+    job.restartServers();
+    sendBlocks("abandoned");
+    SimulatedDisk formerVolume = servers.get(2).getDisk();
+    restartWithDisks(servers, copies);
+    List<String> expected = sendBlocks("after-restore");
+
+    servers.forEach(server -> server.setClockOffset(Duration.ofMinutes(-30)));
+    restartWithDisks(servers, List.of(copies.get(0), copies.get(1), formerVolume));
+    simulator.runFor(Duration.ofSeconds(20));
+    assertThat(servers).noneMatch(SimulatedNode::isConnected);
+    servers.forEach(server -> server.setClockOffset(Duration.ZERO));
+
+    simulator.runFor(Duration.ofSeconds(20));
+    assertThat(servers.subList(0, 2)).allMatch(SimulatedNode::isConnected);
+    assertThat(readIds()).isEqualTo(expected);
+  }
+
+  @Test
+  void aMajorityOnFormerVolumesKeepsWaitingWhileTheTimeOfItsFastClocksPasses() {
+    checkFormerMajorityWaits(Duration.ofSeconds(30), Duration.ZERO);
+  }
+
+  @Test
   void aVolumeThatIsTooOldToCompareIsRebuilt() {
     job.deployJob(Map.of());
     job.sendLines(List.of("line"));

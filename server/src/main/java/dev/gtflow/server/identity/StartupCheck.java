@@ -1,6 +1,7 @@
 package dev.gtflow.server.identity;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.gtflow.protocol.cluster.Member;
@@ -47,6 +48,7 @@ final class StartupCheck {
       new Decision(
           new Incarnations(Member.FIRST_INCARNATION, Member.FIRST_INCARNATION), Optional.empty());
 
+  private final Environment environment;
   private final EventLoop loop;
   private final LocalIdentity identity;
   private final List<ServerAddress> configuredServers;
@@ -55,7 +57,6 @@ final class StartupCheck {
   private final Supplier<DiskHistory> localHistory;
   private final WitnessPoll poll;
   private final long startNanos;
-  private final long startTimeMillis;
   private final boolean wasInCluster;
   private final CompletableFuture<Decision> result = new CompletableFuture<>();
   private final Set<String> callerIds = new HashSet<>();
@@ -78,6 +79,7 @@ final class StartupCheck {
       List<ServerAddress> configuredServers,
       Function<String, List<Observation>> localObservations,
       Supplier<DiskHistory> localHistory) {
+    this.environment = environment;
     this.identity = identity;
     this.configuredServers = configuredServers;
     this.localObservations = localObservations;
@@ -85,7 +87,6 @@ final class StartupCheck {
     ownObservations = localObservations.apply(identity.getLocalNode().nodeId());
     loop = environment.getMainLoop();
     startNanos = loop.nowNanos();
-    startTimeMillis = environment.getWallClockMillis();
     wasInCluster = identity.getClusterId() != 0;
     poll = new WitnessPoll(environment, messenger, identity, this::advanceCheck);
     identity.addMembershipListener(this::updateWitnesses);
@@ -304,6 +305,9 @@ final class StartupCheck {
   }
 
   private Optional<Decision> decideJoining(DiskState state, HistoryComparison histories) {
+    // It follows a correction of the clock, but waiting does not make a wrong recorded time valid.
+    long startTimeMillis =
+        environment.getWallClockMillis() - NANOSECONDS.toMillis(loop.nowNanos() - startNanos);
     Optional<String> waitCause = histories.findWaitCause(startTimeMillis);
     if (waitCause.isPresent()) {
       return deferDecision(waitCause.get());
