@@ -6,4 +6,6 @@
 In the second run the first partition was restored 2.8 s before the last task, for which the flush waited, so its records had expired.
 
 **Fix.** The test lengthens the retention before the restart. Its assertions are unchanged. A first version did so after the restart; an independent
-model checker noted that this upgrade could hide a stall. The test no longer notices if new records expire within a second after a restart.
+model checker noted that this upgrade could hide a stall. The test then no longer noticed an early expiry after a restart.
+
+**Test.** `TimeCursorTest.recordsAfterARestartExpireOnTime` and `recordsFromBeforeARestartExpireOnTime` check that in simulated time. Both fail if the cutoff is moved by 1 s after an outage.

@@ -19,4 +19,8 @@ An independent model reviewer found two more omissions:
 - **A second error.** Clocks that were a day behind for 12 s deleted every correct period. A query now only skips a period that starts after both T and the present.
 - **A restore into another cluster.** The steps were not in the backup. They are now part of the job's `SinkClock`, through any number of restores.
 
+A further model review found that skipping a period still omitted its records if T preceded it and the clocks were behind T: before the first reading, or within a long outage.
+A period is now skipped only if T lies between the start of a later period and the present (plus 5 s for the client's clock). Then the stored readings are the same whether that period's clocks were fast or the present ones are slow,
+and T is taken to be the later period's time. Otherwise the period's records are included. The cost: after fast clocks were corrected, a T in the future returns the records since that error, until the wrong time has passed.
+
 **Test.** `TimeCursorTest`.

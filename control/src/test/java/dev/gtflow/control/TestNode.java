@@ -3,7 +3,9 @@ package dev.gtflow.control;
 import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.control.metadata.ControlContext;
+import dev.gtflow.control.time.ClockService;
 import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.NodeRole;
@@ -40,6 +42,7 @@ final class TestNode {
   private final Map<Member, Long> witnessedPositions;
   private @Nullable SimulatedProcess process;
   private @Nullable ControlPlane control;
+  private @Nullable Messenger messenger;
   private Metrics metrics = new Metrics();
 
   TestNode(
@@ -69,7 +72,7 @@ final class TestNode {
   private void startControlPlane(SimulatedProcess started) {
     process = started;
     metrics = new Metrics();
-    Messenger messenger = new Messenger(process);
+    messenger = new Messenger(process);
     messenger.serve(PrepareMove.class, Permission.NODE, (peer, request) -> preparation);
     ControlPlane plane =
         new ControlPlane(
@@ -95,6 +98,13 @@ final class TestNode {
     plane.startVoter(
         incarnation, (server, startId, seen) -> witnessedPositions.merge(server, seen, Math::max));
     plane.joinCluster(new Incarnations(incarnation, incarnation));
+  }
+
+  /** Completes when this node has the cluster time. */
+  CompletableFuture<Void> startClock(JobCatalog catalog) {
+    return new ClockService(
+            getProcess(), requireNonNull(messenger), getView(), catalog, getControl()::findLeaderId)
+        .start();
   }
 
   SimulatedProcess getProcess() {

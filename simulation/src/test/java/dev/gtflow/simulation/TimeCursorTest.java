@@ -2,7 +2,9 @@ package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.Cursor;
 import dev.gtflow.client.backup.BackupRepository;
+import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
 import java.util.List;
@@ -63,6 +65,15 @@ class TimeCursorTest {
   }
 
   @Test
+  void forwardStepDoesNotUndoACorrection() {
+    restartWithFastClocks();
+    stepClocks(Duration.ofMinutes(30));
+
+    simulator.runFor(RETENTION.minusMinutes(2));
+    assertThat(job.readLines()).containsExactly("old");
+  }
+
+  @Test
   void forwardStepThatWasUndoneAddsNoRecords() {
     for (Duration offset : List.of(Duration.ofDays(365), Duration.ZERO)) {
       stepClocks(offset);
@@ -118,6 +129,94 @@ class TimeCursorTest {
     simulator.runFor(RETENTION.minusSeconds(70));
     assertThat(job.readLines()).containsExactly("old");
     simulator.runFor(Duration.ofSeconds(20));
+    assertThat(job.readLines()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void restartThatUndoesABackwardStepExpiresNoRecordEarly(int slowRestartCount) {
+    stepClocks(Duration.ofMinutes(-30));
+    job.sendLines(List.of("new"));
+    simulator.runFor(Duration.ofSeconds(3));
+    for (int count = 0; count < slowRestartCount; count++) {
+      job.restartServers();
+    }
+
+    servers.forEach(server -> server.setClockOffset(Duration.ZERO));
+    job.restartServers();
+
+    simulator.runFor(RETENTION.minusMinutes(2));
+    assertThat(job.readLines()).containsExactly("old", "new");
+    simulator.runFor(Duration.ofMinutes(3));
+    assertThat(job.readLines()).isEmpty();
+  }
+
+  @Test
+  void includesAllRecordsSinceATimeBeforeTheFirstReadingWhileClocksAreBehind() {
+    long timeMillis = simulator.getWallClockMillis() - Duration.ofMinutes(1).toMillis();
+    stepClocks(Duration.ofMinutes(-30));
+
+    assertThat(job.readLinesAfter(job.findCursor(timeMillis))).containsExactly("old");
+  }
+
+  @Test
+  void includesRecordsSinceATimeWithinALongOutageWhileClocksAreBehind() {
+    servers.forEach(server -> server.getProcess().kill());
+    // The clocks show an outage of 3 hours.
+    servers.forEach(server -> server.setClockOffset(Duration.ofHours(3)));
+    job.restartServers();
+    long timeMillis = sendNewRecord() + Duration.ofHours(2).toMillis();
+    stepClocks(Duration.ofDays(-1));
+
+    assertThat(job.readLinesAfter(job.findCursor(timeMillis))).containsExactly("new");
+  }
+
+  @Test
+  void backupOfAClusterWithFastClocksAddsNoRecordsToALaterTime() {
+    CopyJobDriver original =
+        new CopyJobDriver(
+            simulator, "fast-", server -> server.setClockOffset(Duration.ofDays(365)));
+    original.deployJob(Map.of());
+    original.sendLines(List.of("old"));
+    simulator.runFor(Duration.ofSeconds(40));
+    BackupRepository repository = new BackupRepository(new MemoryStore());
+    original.backUpJob(repository);
+    job.changeJob(ChangeJob.Action.DELETE);
+    job.restoreJob(repository, /* isStopped= */ false);
+
+    assertThat(job.readLinesAfter(job.findCursor(sendNewRecord()))).containsExactly("new");
+  }
+
+  /** The outage is shorter than the retention, longer, or longer than can count as age. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 180})
+  void recordsAfterARestartExpireOnTime(int outageMinutes) {
+    simulator.runFor(RETENTION.plusMinutes(1));
+    assertThat(job.readLines()).isEmpty();
+    Cursor cursor = job.findEndCursor();
+    servers.forEach(server -> server.setClockOffset(Duration.ofMinutes(outageMinutes)));
+    job.restartServers();
+    job.sendLines(List.of("new"));
+
+    simulator.runFor(RETENTION.minusMillis(500));
+    assertThat(job.readLines()).containsExactly("new");
+    assertThat(job.readLinesAfter(cursor)).containsExactly("new");
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(job.readLines()).isEmpty();
+  }
+
+  @Test
+  void recordsFromBeforeARestartExpireOnTime() {
+    job.sendLines(List.of("new"));
+    long expiryNanos = simulator.nowNanos() + RETENTION.toNanos();
+    simulator.runFor(Duration.ofSeconds(3));
+    servers.forEach(server -> server.getProcess().kill());
+    simulator.runFor(Duration.ofMinutes(1));
+    job.restartServers();
+
+    simulator.runFor(Duration.ofNanos(expiryNanos - simulator.nowNanos()).minusMillis(500));
+    assertThat(job.readLines()).containsExactly("new");
+    simulator.runFor(Duration.ofSeconds(10));
     assertThat(job.readLines()).isEmpty();
   }
 

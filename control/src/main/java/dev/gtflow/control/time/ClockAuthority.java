@@ -23,10 +23,19 @@ final class ClockAuthority {
 
   private static final long NO_DISAGREEMENT = -1;
 
+  /**
+   * A first time that awaits its commit.
+   *
+   * @param baseMillis the local steady time at the instant of {@code reading}
+   */
+  private record Proposal(
+      ClockReading reading, long baseMillis, long maxLagMillis, boolean isProvisional) {}
+
   private final EventLoop loop;
   private final LocalClock clock;
   private final JobCatalog catalog;
   private CompletableFuture<Void> recording = CompletableFuture.completedFuture(null);
+  private Optional<Proposal> proposal = Optional.empty();
   private long disagreementStartNanos = NO_DISAGREEMENT;
 
   ClockAuthority(EventLoop loop, LocalClock clock, JobCatalog catalog) {
@@ -36,12 +45,20 @@ final class ClockAuthority {
   }
 
   /**
-   * Sets the clock when no node has the time, and returns whether that was possible.
+   * Sets the clock when no node has the time, and returns whether it has done so. It first commits
+   * that time, because a later leader could not tell which part of it was an outage.
    *
    * @param offsetsMillis wall clocks minus the local steady time, from which {@code range} follows
    */
   boolean establishTime(MajorityRange range, Collection<Long> offsetsMillis) {
     Optional<ClockReading> recorded = catalog.findRecordedTime();
+    if (!recording.isDone()) {
+      return false;
+    }
+    if (proposal.isPresent() && proposal.map(Proposal::reading).equals(recorded)) {
+      adoptProposal(proposal.get());
+      return true;
+    }
     long baseMillis = clock.getSteadyMillis();
     long offsetMillis = range.lowMillis();
     if (range.getWidthMillis() > ClockService.MAX_CLOCK_ERROR_MILLIS) {
@@ -61,13 +78,25 @@ final class ClockAuthority {
     long timeMillis = baseMillis + offsetMillis;
     long steadyMillis =
         recorded.map(last -> continueSteadyTime(last, timeMillis)).orElse(timeMillis);
-    clock.setMaxLagMillis(range.highMillis() - offsetMillis);
-    clock.setProvisional(range.getWidthMillis() > ClockService.MAX_CLOCK_ERROR_MILLIS);
-    clock.setReading(new ClockReading(timeMillis, steadyMillis));
-    clearDisagreement();
+    ClockReading reading = new ClockReading(timeMillis, steadyMillis);
+    boolean isProvisional = range.getWidthMillis() > ClockService.MAX_CLOCK_ERROR_MILLIS;
+    proposal =
+        Optional.of(
+            new Proposal(reading, baseMillis, range.highMillis() - offsetMillis, isProvisional));
     // Also if it is not due: this time orders the histories that a restore from copies has forked.
-    recording = catalog.recordTime(clock.getReading(), /* isAfterOutage= */ recorded.isPresent());
-    return true;
+    recording = catalog.recordTime(reading, /* isAfterOutage= */ recorded.isPresent());
+    return false;
+  }
+
+  private void adoptProposal(Proposal committed) {
+    long elapsedMillis = clock.getSteadyMillis() - committed.baseMillis();
+    ClockReading reading = committed.reading();
+    clock.setMaxLagMillis(committed.maxLagMillis());
+    clock.setProvisional(committed.isProvisional());
+    clock.setReading(
+        new ClockReading(
+            reading.timeMillis() + elapsedMillis, reading.steadyMillis() + elapsedMillis));
+    clearDisagreement();
   }
 
   /** Steps the time of day into {@code range}, which is relative to the steady time. */

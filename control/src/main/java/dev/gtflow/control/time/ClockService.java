@@ -53,10 +53,16 @@ public final class ClockService {
   record ExchangeTime(boolean hasTime, long steadyMillis, Map<String, Long> wallOffsetsMillis)
       implements Message {}
 
+  /**
+   * Answers {@link ExchangeTime}.
+   *
+   * @param recordedSteadyMillis the last steady time in the sender's metadata, or 0
+   */
   record TimeResponse(
       Optional<ClockReading> reading,
       @Since(FormatLevel.V3) boolean isProvisional,
-      @Since(FormatLevel.V3) long maxLagMillis) {}
+      @Since(FormatLevel.V3) long maxLagMillis,
+      @Since(FormatLevel.V3) long recordedSteadyMillis) {}
 
   /** One caller's offsets, relative to the local steady time. */
   private record Report(long receiveNanos, Map<String, Long> wallOffsetsMillis) {}
@@ -65,6 +71,7 @@ public final class ClockService {
   private final EventLoop loop;
   private final Messenger messenger;
   private final ClusterView cluster;
+  private final JobCatalog catalog;
   private final Supplier<Optional<String>> leaderId;
   private final RandomGenerator random;
   private final LocalClock clock;
@@ -82,6 +89,7 @@ public final class ClockService {
     this.environment = environment;
     this.messenger = messenger;
     this.cluster = cluster;
+    this.catalog = catalog;
     this.leaderId = leaderId;
     loop = environment.getMainLoop();
     random = environment.createRandom();
@@ -136,7 +144,12 @@ public final class ClockService {
     return new TimeResponse(
         hasTime ? Optional.of(clock.getReading()) : Optional.empty(),
         clock.isProvisional(),
-        clock.getMaxLagMillis());
+        clock.getMaxLagMillis(),
+        getRecordedSteadyMillis());
+  }
+
+  private long getRecordedSteadyMillis() {
+    return catalog.findRecordedTime().map(ClockReading::steadyMillis).orElse(0L);
   }
 
   private void pollTime(boolean hasParentFailed) {
@@ -208,7 +221,9 @@ public final class ClockService {
       clock.followReading(reading, NANOSECONDS.toMillis(roundTripNanos));
       clock.setMaxLagMillis(response.maxLagMillis());
       clock.setProvisional(response.isProvisional());
-    } else if (roundTripNanos <= POLL_INTERVAL_NANOS) {
+    } else if (roundTripNanos <= POLL_INTERVAL_NANOS
+        // Retention needs the local metadata to have the outage that the reading includes.
+        && getRecordedSteadyMillis() >= response.recordedSteadyMillis()) {
       clock.setReading(reading);
       clock.setMaxLagMillis(response.maxLagMillis());
       clock.setProvisional(response.isProvisional());

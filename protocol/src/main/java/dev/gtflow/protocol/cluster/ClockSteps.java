@@ -13,6 +13,9 @@ import java.util.List;
 public record ClockSteps(List<ClockReading> readings, List<Outage> outages) {
   public static final ClockSteps EMPTY = new ClockSteps(List.of(), List.of());
 
+  /** How far the clock of a client may be ahead without being evidence of a wrong cluster time. */
+  private static final long MAX_CLIENT_LEAD_MILLIS = 5_000;
+
   private static final int MAX_PERIOD_COUNT = 64;
   private static final int MAX_OUTAGE_COUNT = 64;
 
@@ -50,12 +53,22 @@ public record ClockSteps(List<ClockReading> readings, List<Outage> outages) {
   /** Returns a steady time at or before the first occurrence of {@code timeMillis}. */
   public long toEarliestSteadyMillis(long timeMillis, ClockReading now) {
     long earliestMillis = timeMillis - getOffsetMillis(now);
-    for (int index = 0; index + 1 < readings.size(); index++) {
+    boolean isFutureTime = timeMillis > now.timeMillis() + MAX_CLIENT_LEAD_MILLIS;
+    boolean hasOccurredLater = false;
+    for (int index = readings.size() - 2; index >= 0; index--) {
       ClockReading start = readings.get(index);
+      ClockReading next = readings.get(index + 1);
+      hasOccurredLater |= !isFutureTime && next.timeMillis() <= timeMillis;
       long steadyMillis = timeMillis - getOffsetMillis(start);
-      // A period in the future is skipped but stays stored, because now may be the wrong time.
-      if (start.timeMillis() <= Math.max(timeMillis, now.timeMillis())
-          && steadyMillis <= readings.get(index + 1).steadyMillis()) {
+      // Either this period or now has the wrong time. The requested time indicates which.
+      if (start.timeMillis() > Math.max(timeMillis, now.timeMillis())) {
+        if (hasOccurredLater) {
+          continue;
+        }
+        // Records from before format level 3 precede the first reading.
+        steadyMillis = index == 0 ? steadyMillis : start.steadyMillis();
+      }
+      if (steadyMillis <= next.steadyMillis()) {
         earliestMillis = Math.min(earliestMillis, steadyMillis);
       }
     }
@@ -64,7 +77,8 @@ public record ClockSteps(List<ClockReading> readings, List<Outage> outages) {
 
   /**
    * Returns the steady time of the records whose age is {@code ageMillis}. An outage counts less by
-   * as much as the clocks that measured it have since been set back.
+   * as much as the clocks were set back: a later step may correct the clocks that measured it, and
+   * the restart may have undone an earlier one.
    */
   public long computeSteadyMillisAtAge(long ageMillis, ClockReading now) {
     long steadyMillis = now.steadyMillis() - ageMillis;
@@ -74,10 +88,24 @@ public record ClockSteps(List<ClockReading> readings, List<Outage> outages) {
       if (steadyMillis - deductedMillis >= outage.end().steadyMillis()) {
         break;
       }
-      long correctionMillis = getOffsetMillis(outage.end()) - getOffsetMillis(now) - deductedMillis;
+      long correctionMillis = computeBackwardStepMillis(outage.end(), now) - deductedMillis;
       deductedMillis += Math.max(0, Math.min(correctionMillis, outage.durationMillis()));
     }
     return steadyMillis - deductedMillis;
+  }
+
+  /** Returns the greatest offset up to {@code instant} minus the least one from then on. */
+  private long computeBackwardStepMillis(ClockReading instant, ClockReading now) {
+    long maxOffsetMillis = getOffsetMillis(instant);
+    long minOffsetMillis = Math.min(maxOffsetMillis, getOffsetMillis(now));
+    for (ClockReading start : readings) {
+      if (start.steadyMillis() <= instant.steadyMillis()) {
+        maxOffsetMillis = Math.max(maxOffsetMillis, getOffsetMillis(start));
+      } else {
+        minOffsetMillis = Math.min(minOffsetMillis, getOffsetMillis(start));
+      }
+    }
+    return maxOffsetMillis - minOffsetMillis;
   }
 
   /**

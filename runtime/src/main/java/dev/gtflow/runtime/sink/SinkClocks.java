@@ -12,27 +12,29 @@ public final class SinkClocks {
 
   /** Returns the clock for a backup at {@code cut}, whose history includes {@code steps}. */
   public static SinkClock cutClock(SinkClock clock, ClockSteps steps, ClockReading cut) {
-    Stream<SinkClock.Reading> readings =
-        Stream.concat(steps.readings().stream(), Stream.of(cut))
-            .map(
-                reading ->
-                    new SinkClock.Reading(
-                        reading.timeMillis(), reading.steadyMillis() + clock.offsetMillis()));
-    return clock.withCut(
-        cut.steadyMillis(), Stream.concat(clock.history().stream(), readings).distinct().toList());
+    return clock.withCut(cut.steadyMillis(), extendHistory(clock, steps, cut));
   }
 
   /** Converts a time of day to the earliest time of {@code clock} that it may mean. */
   static long toEarliestJobMillis(
       SinkClock clock, ClockSteps steps, long timeMillis, ClockReading now) {
     List<ClockReading> history =
-        clock.history().stream()
+        extendHistory(clock, steps, now).stream()
             .map(reading -> new ClockReading(reading.timeMillis(), reading.jobMillis()))
             .toList();
     ClockReading jobNow =
         new ClockReading(now.timeMillis(), now.steadyMillis() + clock.offsetMillis());
-    return Math.min(
-        steps.toEarliestSteadyMillis(timeMillis, now) + clock.offsetMillis(),
-        new ClockSteps(history, List.of()).toEarliestSteadyMillis(timeMillis, jobNow));
+    return new ClockSteps(history, List.of()).toEarliestSteadyMillis(timeMillis, jobNow);
+  }
+
+  private static List<SinkClock.Reading> extendHistory(
+      SinkClock clock, ClockSteps steps, ClockReading end) {
+    Stream<SinkClock.Reading> readings =
+        Stream.concat(steps.readings().stream(), Stream.of(end))
+            .map(
+                reading ->
+                    new SinkClock.Reading(
+                        reading.timeMillis(), reading.steadyMillis() + clock.offsetMillis()));
+    return Stream.concat(clock.history().stream(), readings).distinct().toList();
   }
 }
