@@ -17,4 +17,6 @@ At 50 Mbit/s the `send` took 25 to 34 s, but 2 of 6 runs still had [one failover
 At first, a shard that a closed connection had lost also waited those 15 s, and `ConnectionLossTest` missed its 5 s in one of five runs. An entry is now retransmitted if a member has
 connected since it was sent. Retransmitting every entry that had waited 2 s without congestion was tried and dropped: no test showed a gain, and its one run had two such events.
 
-**Test.** `CongestionTest`, `CongestionDetectorTest`.
+A model review found the same wait for a shard that an overloaded journal had dropped. From feature level 3 on, the member answers `OVERLOADED`, and the writer retransmits with its usual backoff.
+
+**Test.** `LogTest.repeatsAShardThatAnOverloadedJournalHasDroppedDuringCongestion`, `CongestionTest`, `CongestionDetectorTest`.

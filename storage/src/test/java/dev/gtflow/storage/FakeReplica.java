@@ -14,6 +14,7 @@ import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.EventLoop;
 import dev.gtflow.protocol.net.RequestException;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.simulator.Simulator;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -101,6 +102,11 @@ final class FakeReplica implements ClusterView, LogCatalog, FailureReporter {
   @Override
   public StripeGroups getStripeGroups() {
     return controller.getStripeGroups();
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return FormatLevel.CURRENT;
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.gtflow.protocol.cluster.Member;
 import dev.gtflow.protocol.cluster.NodeState;
 import dev.gtflow.protocol.cluster.SegmentList;
 import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.env.MemoryBudget;
 import dev.gtflow.protocol.env.Network;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.simulator.SimulatedDisk;
@@ -62,6 +63,28 @@ class LogTest {
 
     assertThat(confirmation).isNotDone();
     assertThat(fencedEpochs).containsExactly(1L);
+  }
+
+  @Test
+  void repeatsAShardThatAnOverloadedJournalHasDroppedDuringCongestion() {
+    Log log = openLog(0);
+    appendEntries(log, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    cluster.simulator.getNetwork().setCongested(true);
+    for (TestServer server : cluster.servers) {
+      MemoryBudget budget = server.getProcess().getMemoryBudget();
+      budget.acquireBytes(budget.getLimitBytes());
+      server.getProcess().getDisk().hangFor(Duration.ofMillis(500));
+    }
+
+    // One batch is being written, the second fills the queue, and the third entry is dropped.
+    for (int index = 0; index < 3; index++) {
+      log.append(Bytes.wrap(new byte[2 << 20]));
+      cluster.simulator.runFor(Duration.ofMillis(100));
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+
+    assertThat(log.getDurableIndex()).isEqualTo(4);
   }
 
   @Test

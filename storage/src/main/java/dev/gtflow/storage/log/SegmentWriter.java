@@ -59,6 +59,9 @@ final class SegmentWriter {
     /** Members whose retransmission waits for a shorter socket queue. */
     final BitSet retransmissionMask = new BitSet();
 
+    /** Members that have dropped their shard since it was last sent. */
+    final BitSet droppedMask = new BitSet();
+
     /** By member; {@code startNanos} until its shard is sent. */
     final long[] lastSendNanos;
 
@@ -146,6 +149,8 @@ final class SegmentWriter {
     if (result.status() == AppendStatus.DISK_FULL) {
       fullMask.set(memberIndex);
       context.selector().excludeMember(sender, /* isFull= */ true);
+    } else if (result.status() == AppendStatus.OVERLOADED) {
+      entry.droppedMask.set(memberIndex);
     } else if (result.status() == AppendStatus.DURABLE && !entry.confirmedMask.get(memberIndex)) {
       fullMask.clear(memberIndex);
       entry.confirmedMask.set(memberIndex);
@@ -236,6 +241,7 @@ final class SegmentWriter {
         entry.sentMask.set(index);
         entry.lastSendNanos[index] = context.loop().nowNanos();
         entry.retransmissionMask.clear(index);
+        entry.droppedMask.clear(index);
         Shard shard = new Shard(index, entry.length, entry.shards.get(index));
         AppendShard append =
             new AppendShard(
@@ -301,10 +307,14 @@ final class SegmentWriter {
     }
   }
 
-  /** A congested connection only delays shards, but its predecessor may have lost them. */
+  /**
+   * A congested connection only delays shards, but its predecessor or the member may have lost
+   * them.
+   */
   private boolean mayBeLost(InFlightEntry entry, int memberIndex) {
-    return context.hasConnectedSince(
-        segment.members().get(memberIndex), entry.lastSendNanos[memberIndex]);
+    return entry.droppedMask.get(memberIndex)
+        || context.hasConnectedSince(
+            segment.members().get(memberIndex), entry.lastSendNanos[memberIndex]);
   }
 
   /** A retransmission, other members or another owner would then only add traffic. */

@@ -38,7 +38,9 @@ public final class ShardMessages {
     FENCED,
     /** The member has another incarnation than the segment names. */
     WRONG_INCARNATION,
-    DISK_FULL
+    DISK_FULL,
+    /** The member has dropped the shard. Sent from feature level 3 on. */
+    OVERLOADED
   }
 
   /** The outcome for one entry. */
