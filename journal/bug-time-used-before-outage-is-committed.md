@@ -7,7 +7,7 @@
 **Cause.** Only the leader that establishes the time knows that an outage precedes it. It published the time while it proposed the reading. A follower could also have the time before its metadata had the outage,
 and apply retention without the deduction.
 
-**Fix.** The leader sets its clock only when the reading is the recorded one, and otherwise proposes again. A follower takes its first time only when its metadata has the sender's recorded reading (format level 3).
+**Fix.** After an outage, the leader sets its clock only when the reading is the recorded one, and otherwise proposes again. A follower takes its first time only when its metadata has the sender's last outage (format level 3).
 
 **Cost.** A restart of all nodes waits for one more commit, and one or two polls of 50 ms.
 

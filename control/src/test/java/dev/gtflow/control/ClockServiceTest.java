@@ -2,12 +2,15 @@ package dev.gtflow.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.protocol.cluster.ClockReading;
+import dev.gtflow.protocol.cluster.ClockSteps;
+import dev.gtflow.protocol.cluster.ClusterView;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** No node may use a steady time that includes an outage, unless its metadata has that outage. */
@@ -15,50 +18,65 @@ class ClockServiceTest {
   private final TestCluster cluster = TestCluster.startCluster(1, 3, 0);
   private final TestNode leader = cluster.getLeader();
   private final List<TestNode> followers = cluster.listFollowers();
-  private boolean isCatalogDelayed = true;
+  private boolean isDelayed = true;
+
+  @BeforeEach
+  void recordTimeBeforeOutage() {
+    long timeMillis = cluster.simulator.getWallClockMillis() - 60_000;
+    cluster.awaitResult(
+        getCatalog(leader)
+            .recordTime(new ClockReading(timeMillis, timeMillis), /* isAfterOutage= */ false));
+  }
 
   @Test
-  void theNextLeaderEstablishesTheTimeIfTheFirstReadingIsNeverCommitted() {
-    CompletableFuture<Void> leaderTime =
-        leader.startClock(createDelayedCatalog(leader, "recordTime", new CompletableFuture<>()));
+  void theNextLeaderRecordsTheOutageIfTheFirstNeverCommitsIt() {
+    JobCatalog catalog =
+        stubMethod(JobCatalog.class, getCatalog(leader), "recordTime", new CompletableFuture<>());
+    CompletableFuture<Void> leaderTime = leader.startClock(leader.getView(), catalog);
     List<CompletableFuture<Void>> followerTimes =
         followers.stream().map(ClockServiceTest::startClock).toList();
 
     cluster.simulator.runFor(Duration.ofSeconds(1));
-    assertThat(leaderTime).isNotDone();
-    assertThat(followerTimes).noneMatch(CompletableFuture::isDone);
-
     leader.getProcess().kill();
-    followerTimes.forEach(cluster::awaitResult);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(followers.get(0).getView().getClockSteps().outages()).hasSize(1);
+    assertThat(followerTimes).allMatch(CompletableFuture::isDone);
+    assertThat(leaderTime).isNotDone();
   }
 
   @Test
-  void aFollowerWaitsUntilItsMetadataHasTheFirstReading() {
+  void aFollowerWaitsUntilItsMetadataHasTheOutage() {
     TestNode lagging = followers.get(0);
-    CompletableFuture<Void> laggingTime =
-        lagging.startClock(createDelayedCatalog(lagging, "findRecordedTime", Optional.empty()));
+    ClusterView view =
+        stubMethod(ClusterView.class, lagging.getView(), "getClockSteps", ClockSteps.EMPTY);
+    CompletableFuture<Void> laggingTime = lagging.startClock(view, getCatalog(lagging));
     List.of(startClock(leader), startClock(followers.get(1))).forEach(cluster::awaitResult);
 
     cluster.simulator.runFor(Duration.ofSeconds(1));
     assertThat(laggingTime).isNotDone();
 
-    isCatalogDelayed = false;
+    isDelayed = false;
     cluster.awaitResult(laggingTime);
   }
 
   private static CompletableFuture<Void> startClock(TestNode node) {
-    return node.startClock(node.getControl().getJobCatalog());
+    return node.startClock(node.getView(), getCatalog(node));
   }
 
-  /** While {@link #isCatalogDelayed}, the method {@code methodName} only returns {@code result}. */
-  private JobCatalog createDelayedCatalog(TestNode node, String methodName, Object result) {
-    return (JobCatalog)
+  private static JobCatalog getCatalog(TestNode node) {
+    return node.getControl().getJobCatalog();
+  }
+
+  /** While {@link #isDelayed}, the method {@code methodName} only returns {@code result}. */
+  private <T> T stubMethod(Class<T> type, T target, String methodName, Object result) {
+    return type.cast(
         Proxy.newProxyInstance(
-            JobCatalog.class.getClassLoader(),
-            new Class<?>[] {JobCatalog.class},
+            type.getClassLoader(),
+            new Class<?>[] {type},
             (proxy, method, arguments) ->
-                isCatalogDelayed && method.getName().equals(methodName)
+                isDelayed && method.getName().equals(methodName)
                     ? result
-                    : method.invoke(node.getControl().getJobCatalog(), arguments));
+                    : method.invoke(target, arguments)));
   }
 }

@@ -101,9 +101,9 @@ final class TestNode {
   }
 
   /** Completes when this node has the cluster time. */
-  CompletableFuture<Void> startClock(JobCatalog catalog) {
+  CompletableFuture<Void> startClock(ClusterView view, JobCatalog catalog) {
     return new ClockService(
-            getProcess(), requireNonNull(messenger), getView(), catalog, getControl()::findLeaderId)
+            getProcess(), requireNonNull(messenger), view, catalog, getControl()::findLeaderId)
         .start();
   }
 

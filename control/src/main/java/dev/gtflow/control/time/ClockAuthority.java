@@ -45,8 +45,9 @@ final class ClockAuthority {
   }
 
   /**
-   * Sets the clock when no node has the time, and returns whether it has done so. It first commits
-   * that time, because a later leader could not tell which part of it was an outage.
+   * Sets the clock when no node has the time, and returns whether it has done so. After an outage
+   * it first commits that time, because a later leader could not tell which part of it was the
+   * outage.
    *
    * @param offsetsMillis wall clocks minus the local steady time, from which {@code range} follows
    */
@@ -85,7 +86,10 @@ final class ClockAuthority {
             new Proposal(reading, baseMillis, range.highMillis() - offsetMillis, isProvisional));
     // Also if it is not due: this time orders the histories that a restore from copies has forked.
     recording = catalog.recordTime(reading, /* isAfterOutage= */ recorded.isPresent());
-    return false;
+    if (recorded.isEmpty()) {
+      adoptProposal(proposal.get());
+    }
+    return recorded.isEmpty();
   }
 
   private void adoptProposal(Proposal committed) {

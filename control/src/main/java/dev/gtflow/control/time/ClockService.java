@@ -56,13 +56,13 @@ public final class ClockService {
   /**
    * Answers {@link ExchangeTime}.
    *
-   * @param recordedSteadyMillis the last steady time in the sender's metadata, or 0
+   * @param outageEndMillis the steady time after the last outage in the sender's metadata, or 0
    */
   record TimeResponse(
       Optional<ClockReading> reading,
       @Since(FormatLevel.V3) boolean isProvisional,
       @Since(FormatLevel.V3) long maxLagMillis,
-      @Since(FormatLevel.V3) long recordedSteadyMillis) {}
+      @Since(FormatLevel.V3) long outageEndMillis) {}
 
   /** One caller's offsets, relative to the local steady time. */
   private record Report(long receiveNanos, Map<String, Long> wallOffsetsMillis) {}
@@ -71,7 +71,6 @@ public final class ClockService {
   private final EventLoop loop;
   private final Messenger messenger;
   private final ClusterView cluster;
-  private final JobCatalog catalog;
   private final Supplier<Optional<String>> leaderId;
   private final RandomGenerator random;
   private final LocalClock clock;
@@ -89,7 +88,6 @@ public final class ClockService {
     this.environment = environment;
     this.messenger = messenger;
     this.cluster = cluster;
-    this.catalog = catalog;
     this.leaderId = leaderId;
     loop = environment.getMainLoop();
     random = environment.createRandom();
@@ -145,11 +143,14 @@ public final class ClockService {
         hasTime ? Optional.of(clock.getReading()) : Optional.empty(),
         clock.isProvisional(),
         clock.getMaxLagMillis(),
-        getRecordedSteadyMillis());
+        getOutageEndMillis());
   }
 
-  private long getRecordedSteadyMillis() {
-    return catalog.findRecordedTime().map(ClockReading::steadyMillis).orElse(0L);
+  private long getOutageEndMillis() {
+    return cluster.getClockSteps().outages().stream()
+        .mapToLong(outage -> outage.end().steadyMillis())
+        .max()
+        .orElse(0);
   }
 
   private void pollTime(boolean hasParentFailed) {
@@ -223,7 +224,7 @@ public final class ClockService {
       clock.setProvisional(response.isProvisional());
     } else if (roundTripNanos <= POLL_INTERVAL_NANOS
         // Retention needs the local metadata to have the outage that the reading includes.
-        && getRecordedSteadyMillis() >= response.recordedSteadyMillis()) {
+        && getOutageEndMillis() >= response.outageEndMillis()) {
       clock.setReading(reading);
       clock.setMaxLagMillis(response.maxLagMillis());
       clock.setProvisional(response.isProvisional());
