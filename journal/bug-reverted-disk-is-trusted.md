@@ -13,7 +13,8 @@ directory is deleted. If the old disks are a majority and no disk that A knows i
 have been used again, and later state was computed without them. The cost is a rebuild and a warning even if none of the lost writes had been acknowledged.
 
 The first version warned only if a reverted minority answered. An independent model tester found it silent if B had been removed, if A had been paused, or if one reverted machine ran most
-servers. It now warns unless it sees a restore. A witness that has also lost `journal/positions` cannot tell the two apart, and only keeps `journal.old-N`.
+servers. It now warns unless it sees a restore. A witness that had also lost `journal/positions` at first assumed a restore, and did not warn. It now assumes one only if its server has since run with another copy of that disk.
+The cost is a needless warning if such a volume returns after a restore in which its server had no copy.
 
 **Test.** `RevertedDiskTest`.
 

@@ -23,13 +23,18 @@ class RevertedDiskTest {
 
   @ParameterizedTest
   @CsvSource({
-    "false, false, false",
-    "true, false, false",
-    "false, true, false",
-    "false, false, true"
+    "false, false, false, true",
+    "true, false, false, true",
+    "false, true, false, true",
+    "false, false, true, true",
+    "false, false, false, false",
+    "false, true, false, false"
   })
   void theWitnessReportsTheLossAndKeepsTheRecordsForSalvage(
-      boolean isWitnessRunning, boolean isRevertedServerUnreachable, boolean isArchivingInterrupted)
+      boolean isWitnessRunning,
+      boolean isRevertedServerUnreachable,
+      boolean isArchivingInterrupted,
+      boolean hasPositions)
       throws IOException {
     job.deployJob(Map.of());
     job.sendLines(List.of("first"));
@@ -44,6 +49,9 @@ class RevertedDiskTest {
     simulator.getNetwork().isolate(witness.getAddress());
     if (!isWitnessRunning) {
       witness.getProcess().kill();
+    }
+    if (!hasPositions) {
+      witness.getDisk().loseFile("journal/positions");
     }
     reverted.replaceDisk(snapshot);
     reverted.ensureRunning();

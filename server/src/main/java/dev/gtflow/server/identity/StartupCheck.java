@@ -327,9 +327,12 @@ final class StartupCheck {
       return deferDecision(poll.findAddressProblem().get());
     }
     if (isAbandoned) {
-      // Without observations, a restore cannot be told from a reverted disk, and is far likelier.
-      boolean mayBeAccident =
-          !isOnlyUnverifiable && !ownObservations.isEmpty() && !histories.isRestore();
+      // Without observations, only this server's run with another copy is evidence of a restore.
+      boolean isRestore =
+          ownObservations.isEmpty()
+              ? !listRepliesWith(identity.getStoredClaim()::lacksStart).isEmpty()
+              : histories.isRestore();
+      boolean mayBeAccident = !isOnlyUnverifiable && !isRestore;
       if (mayBeAccident
           && !listMissingWitnesses().isEmpty()
           && !hasElapsed(RESTORE_EVIDENCE_TIMEOUT_NANOS)) {
