@@ -17,3 +17,6 @@ by the time for which the job had been idle. After `--stopped`, no record expire
 
 The first version of the fix added the offset when it read a time, but not when it dated a commit. An independent model tester of the fix showed that a
 restored job then deleted new records unread. `RestoredRetentionTest` now also sends a record after each restore.
+
+A target at level 2 refused only a job that had a retention. An independent model tester of the operator's tools restored one without: after `cluster finalize`, `read --since` omitted its records, and a retention
+that was added later deleted them. Level 2 cannot store the offset, so it now refuses every job of another cluster (`aClusterThatCannotStoreTheAgesRefusesUntilItIsFinalized`).

@@ -26,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The age of sink records in a job that is restored from a backup. */
 class RestoredRetentionTest {
@@ -135,9 +136,10 @@ class RestoredRetentionTest {
     assertThat(original.readLines()).isEmpty();
   }
 
-  @Test
-  void aClusterThatCannotStoreTheAgesRefusesUntilItIsFinalized() {
-    original.deployJob(Map.of(CopyJobDriver.SINK, RETENTION.toMillis()));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClusterThatCannotStoreTheAgesRefusesUntilItIsFinalized(boolean hasRetention) {
+    original.deployJob(hasRetention ? Map.of(CopyJobDriver.SINK, RETENTION.toMillis()) : Map.of());
     original.sendLines(List.of("line"));
     rewriteManifest(original.backUpJob(repository), FormatLevel.V2);
     CopyJobDriver restored =

@@ -108,11 +108,8 @@ final class JobRestoration {
     } catch (IllegalArgumentException | IllegalStateException e) {
       throw new RequestException(AdminErrors.INVALID_JOB, String.valueOf(e.getMessage()));
     }
-    // Without a stored clock offset, the retention would misjudge the age of another cluster's
-    // records.
-    boolean needsClock =
-        request.cut().clusterId() != context.getCluster().getClusterId()
-            && !definition.retentionMillis().isEmpty();
+    // Without a stored clock offset, another cluster's records would keep a wrong age.
+    boolean needsClock = request.cut().clusterId() != context.getCluster().getClusterId();
     if (Math.max(
             JobDefinitions.getFormatLevel(original), needsClock ? FormatLevel.V3 : FormatLevel.BASE)
         > context.getCluster().getFeatureLevel()) {
