@@ -42,8 +42,12 @@ public final class BackupsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     BackupRepository repository = BackupLocation.openRepository(location);
+    List<String> ids = repository.listBackupIds();
+    if (verifiesData && ids.isEmpty()) {
+      throw new IOException(location + " has no complete backup");
+    }
     int exitCode = CommandLine.ExitCode.OK;
-    for (String id : repository.listBackupIds()) {
+    for (String id : ids) {
       List<String> failures = verifiesData ? verifyBackup(repository, id) : List.of();
       if (failures.isEmpty()) {
         command.commandLine().getOut().println(id);

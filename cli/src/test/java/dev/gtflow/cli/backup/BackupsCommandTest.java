@@ -3,6 +3,7 @@ package dev.gtflow.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gtflow.client.backup.BackupManifest;
+import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.protocol.backup.JobCut;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
@@ -43,6 +44,37 @@ class BackupsCommandTest {
 
     assertThat(exitCode).isEqualTo(1);
     assertThat(errors.toString()).contains(names);
+  }
+
+  @Test
+  void verificationFailsWithoutABackup() {
+    StringWriter errors = new StringWriter();
+
+    int exitCode =
+        new CommandLine(new BackupsCommand())
+            .setErr(new PrintWriter(errors))
+            .execute(directory.resolve("unmounted").toString(), "--verify");
+
+    assertThat(exitCode).isEqualTo(1);
+    assertThat(errors.toString()).contains("unmounted has no complete backup");
+  }
+
+  @Test
+  void aDeletionRemovesTheTemporaryFilesOfKilledCommands() throws IOException {
+    DirectoryStore store = new DirectoryStore(directory);
+    store.putObject("backups", BACKUP_ID, encodeManifest(List.of()));
+    store.putObject("backups", "notes-1.tmp", Bytes.EMPTY);
+    store.putObject("backups", BACKUP_ID + "-123.tmp", Bytes.EMPTY);
+    store.putObject("confirmed", BACKUP_ID + "-123.tmp", Bytes.EMPTY);
+    store.putObject("pending", BACKUP_ID + "-" + "a".repeat(16) + "-123.tmp", Bytes.EMPTY);
+    store.putObject("deletions", "1_" + "a".repeat(36) + "-123.tmp", Bytes.EMPTY);
+
+    new BackupRepository(store).deleteOldBackups(1);
+
+    try (Stream<Path> paths = Files.walk(directory)) {
+      assertThat(paths.filter(Files::isRegularFile).map(path -> path.toFile().getName()))
+          .containsExactlyInAnyOrder(BACKUP_ID, "notes-1.tmp");
+    }
   }
 
   private static Bytes encodeManifest(List<String> chunkNames) {

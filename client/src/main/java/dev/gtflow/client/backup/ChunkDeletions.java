@@ -15,9 +15,9 @@ import java.util.regex.Pattern;
  * told from a paused one, so its announcement stays for a week. Thread-safe; it blocks.
  */
 final class ChunkDeletions {
-  private static final String DIRECTORY = "deletions";
+  static final String DIRECTORY = "deletions";
   private static final Duration MAX_AGE = Duration.ofDays(7);
-  private static final Pattern NAME_PATTERN = Pattern.compile("\\d{1,18}_[0-9a-f-]{36}");
+  static final Pattern NAME_PATTERN = Pattern.compile("\\d{1,18}_[0-9a-f-]{36}");
 
   private final ObjectStore store;
   private volatile Set<String> lastListedNames = Set.of();
