@@ -69,14 +69,17 @@ class BlockedDrainTest {
         .append(IntStream.range(0, 6000).mapToObj(index -> Bytes.encodeUtf8("k" + index)).toList());
     simulator.runFor(Duration.ofSeconds(20));
 
-    assertThatThrownBy(
-            () ->
-                simulator.await(
-                    cluster
-                        .startAdminClient()
-                        .changeNode("server-1", ChangeNode.Action.DRAIN, Duration.ofSeconds(20)),
-                    DeployedJob.TIMEOUT))
-        .hasMessageContaining(message);
+    // The second command finds the tasks already reassigned.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(
+              () ->
+                  simulator.await(
+                      cluster
+                          .startAdminClient()
+                          .changeNode("server-1", ChangeNode.Action.DRAIN, Duration.ofSeconds(20)),
+                      DeployedJob.TIMEOUT))
+          .hasMessageContaining(message);
+    }
   }
 
   private static void defineJob(Pipeline pipeline, JobParameters parameters) {

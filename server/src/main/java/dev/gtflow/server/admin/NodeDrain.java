@@ -17,6 +17,8 @@ public final class NodeDrain {
   public static CompletableFuture<Void> drainNode(
       AdminContext context, String nodeId, BooleanSupplier isActive) {
     ClusterView cluster = context.getCluster();
+    // A repeat cannot tell which tasks the first attempt has moved, and so waits for all.
+    boolean isRepeat = isDraining(cluster, nodeId);
     // The tasks of a job that is being deployed or restored do not start until that has ended.
     List<TaskId> tasks =
         cluster.getJobs().stream()
@@ -24,10 +26,11 @@ public final class NodeDrain {
             .flatMap(job -> job.listTasks().stream())
             .filter(
                 task ->
-                    cluster
-                        .findAssignment(task)
-                        .filter(owner -> owner.nodeId().equals(nodeId))
-                        .isPresent())
+                    isRepeat
+                        || cluster
+                            .findAssignment(task)
+                            .filter(owner -> owner.nodeId().equals(nodeId))
+                            .isPresent())
             .toList();
     return context
         .control()
@@ -42,6 +45,10 @@ public final class NodeDrain {
                     () -> requireOtherLeader(context, nodeId)));
   }
 
+  private static boolean isDraining(ClusterView cluster, String nodeId) {
+    return cluster.findNode(nodeId).filter(node -> node.state() == NodeState.DRAINING).isPresent();
+  }
+
   private static CompletableFuture<Void> requireOtherLeader(AdminContext context, String nodeId) {
     List<String> nonVoterIds = context.control().getVoters().nonVoterIds();
     boolean hasSuccessor =
@@ -49,13 +56,7 @@ public final class NodeDrain {
             .filter(server -> !nonVoterIds.contains(server.id()))
             .anyMatch(server -> server.state() == NodeState.UP && !server.id().equals(nodeId));
     // A restart ends the drain, and the node may then lead again.
-    boolean isDraining =
-        context
-            .getCluster()
-            .findNode(nodeId)
-            .filter(node -> node.state() == NodeState.DRAINING)
-            .isPresent();
-    if (isDraining
+    if (isDraining(context.getCluster(), nodeId)
         && hasSuccessor
         && context.control().findLeaderId().orElse(nodeId).equals(nodeId)) {
       throw Retries.createUnavailable("no other node is the controller yet");
