@@ -12,3 +12,6 @@ a call to an owner that times out now starts probes. And if the leader was the e
 refused; so such a leader hands over to a server without broken links when a reconfiguration begins.
 
 **Test.** `UnreachableOwnerTest.flushAndUpgradeFinishWhileALinkBetweenServersIsBroken` in `simulation`.
+
+A model developer later saw the hang in 11 of 80 runs of that test with another start-up timing. An operation that only polled its tasks' statuses started no probes. An owner that misses such a poll is now probed too,
+unless there are so many owners that relays collect the statuses (`resumeFinishesWhileOnlyStatusRequestsUseABrokenLink`).

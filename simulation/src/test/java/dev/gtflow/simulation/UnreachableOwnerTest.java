@@ -7,6 +7,8 @@ import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.control.metadata.Failover;
+import dev.gtflow.protocol.admin.ChangeJob;
+import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.wire.Bytes;
@@ -90,6 +92,30 @@ class UnreachableOwnerTest {
 
     simulator.await(producer.flush(), DeployedJob.TIMEOUT);
     assertThat(job.readSink("out", Codecs.STRING)).hasSize(30);
+  }
+
+  /** The drained server has no traffic that would reveal the broken link. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 2", "2, 1", "2, 2", "3, 1", "3, 2"})
+  void resumeFinishesWhileOnlyStatusRequestsUseABrokenLink(long seed, int peerIndex) {
+    Simulator simulator = new Simulator(seed);
+    CopyJobDriver job = new CopyJobDriver(simulator, "");
+    List<SimulatedNode> servers = job.cluster.getServers();
+    job.deployJob(Map.of());
+    job.awaitResult(
+        job.admin.changeNode(
+            servers.get(0).getId(), ChangeNode.Action.DRAIN, CopyJobDriver.TIMEOUT));
+    job.changeJob(ChangeJob.Action.STOP);
+    simulator.runFor(Duration.ofSeconds(10));
+    simulator
+        .getNetwork()
+        .partition(
+            List.of(servers.get(0).getAddress()), List.of(servers.get(peerIndex).getAddress()));
+
+    job.changeJob(ChangeJob.Action.RESUME);
+
+    job.sendLines(List.of("line"));
+    assertThat(job.readLines()).containsExactly("line");
   }
 
   private static List<String> fetchWarnings(Workload workload) {

@@ -2,6 +2,7 @@ package dev.gtflow.server.status;
 
 import dev.gtflow.protocol.admin.DiskUsage;
 import dev.gtflow.protocol.cluster.ClusterView;
+import dev.gtflow.protocol.cluster.FailureReporter;
 import dev.gtflow.protocol.cluster.NodeInfo;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.net.Message;
@@ -68,11 +69,13 @@ public final class StatusCollector {
       @Since(FormatLevel.V3) long spilledKeyCount) {}
 
   private final ClusterView cluster;
+  private final FailureReporter failureReporter;
   private final Messenger messenger;
 
   /** Also serves {@code localReport} to other nodes. */
   public StatusCollector(NodeServices services, Supplier<NodeReport> localReport) {
     cluster = services.cluster();
+    failureReporter = services.failureReporter();
 
     messenger = services.messenger();
     messenger.serve(
@@ -98,6 +101,13 @@ public final class StatusCollector {
     return collectReports(owners)
         .thenApply(
             reports -> {
+              // Starts the probes by which this node finds a broken link.
+              if (owners.size() <= MAX_DIRECT_COUNT) {
+                owners.stream()
+                    .map(NodeInfo::id)
+                    .filter(id -> !reports.containsKey(id) && !id.equals(cluster.getLocalNodeId()))
+                    .forEach(failureReporter::reportUnresponsive);
+              }
               Map<TaskId, TaskStatus> statuses = mergeStatuses(reports.values());
               statuses.keySet().retainAll(selection);
               return statuses;
