@@ -9,3 +9,6 @@
 **Fix.** The cut ends at each log's completed appends. The others have released nothing, and are held like later ones.
 
 **Test.** `SinkDeletionTest.aBackupOnFullDisksHasTheAcknowledgedRecords`.
+
+If not even the reserve is free, the Raft stores cannot be written, so there is no controller and no cut. The error then only asked whether a majority was up. It now names the server's unwritable store, as do those of the other
+administration commands (`aBackupOnUnwritableDisksNamesThem`). The command still retries for its three minutes first.

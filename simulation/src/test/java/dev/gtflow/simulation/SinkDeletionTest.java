@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gtflow.client.AsyncProducer;
 import dev.gtflow.client.Cursor;
 import dev.gtflow.client.SinkTrimmer;
+import dev.gtflow.client.backup.BackupClient;
 import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.admin.ChangeJob;
@@ -142,6 +143,21 @@ class SinkDeletionTest {
     assertThat(restored.readLines())
         .startsWith("first")
         .hasSize((int) producer.getAcknowledgedCount());
+  }
+
+  @Test
+  void aBackupOnUnwritableDisksNamesThem() {
+    job.deployJob(Map.of());
+    AsyncProducer producer = job.sendLines(List.of("first"));
+    job.cluster.getServers().forEach(server -> server.getDisk().setCapacityBytes(0));
+    sendUnconfirmedLines(producer, "pending", 8);
+
+    BackupClient client = job.cluster.startBackupClient(new BackupRepository(new MemoryStore()));
+
+    assertThatThrownBy(
+            () -> simulator.await(client.backUpJob(CopyJobDriver.JOB), Duration.ofMinutes(4)))
+        .hasMessageContaining("needs writable disks")
+        .hasMessageContaining("cannot write the Raft store");
   }
 
   @Test

@@ -166,7 +166,15 @@ public final class AdminService {
     if (!context.control().isConnected()) {
       throw Retries.createUnavailable(
           context.getCluster().getLocalNodeId()
-              + " has no contact with a controller; is a majority of machines up?");
+              + " has no contact with a controller; "
+              + context
+                  .control()
+                  .findStoreFault()
+                  .map(
+                      fault ->
+                          "a majority of the servers needs writable disks, and this one reports: "
+                              + fault)
+                  .orElse("is a majority of machines up?"));
     }
   }
 
