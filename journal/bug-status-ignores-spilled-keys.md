@@ -10,4 +10,4 @@
 
 **What remains.** The restore is no faster. The rate is an assumption, and a node's keys are divided among its tasks by their resident state.
 
-**Test.** `SpilledStateTest.statusCountsTheRestoreTimeOfSpilledKeys`.
+**Test.** `SpilledStateTest.statusCountsTheRestoreTimeOfSpilledKeys`. `inputContinuesAfterAFailoverOfManySpilledKeys`, in which each read of a page takes 0.2 ms, is expected to fail.

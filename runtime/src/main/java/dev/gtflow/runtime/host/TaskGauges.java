@@ -74,6 +74,8 @@ final class TaskGauges {
 
   void removeGauges() {
     registrations.forEach(Cancellable::cancel);
+    // They refer to the task's state and operators, which a heap recovery must free.
+    registrations.clear();
   }
 
   private String[] appendLabels(String... labels) {

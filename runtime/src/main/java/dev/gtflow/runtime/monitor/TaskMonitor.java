@@ -28,6 +28,7 @@ public final class TaskMonitor {
   private static final long NOT_IN_USER_CODE = -1;
   private static final long USER_CODE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long DISK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long SLOW_ACCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long RESTORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The task as of its last completed action; see {@link TaskStatus}. */
@@ -51,11 +52,15 @@ public final class TaskMonitor {
   private volatile Supplier<List<EventTimeProgress>> eventTimeProgress = List::of;
   private volatile Supplier<List<String>> hotKeys = List::of;
   private volatile long userCodeStartNanos = NOT_IN_USER_CODE;
+  private long diskSampleNanos;
+  private long sampledAccessCount;
+  private boolean wasDiskSlow;
 
   public TaskMonitor(TaskSpec spec, SpillFile spillFile, long startNanos) {
     this.spec = spec;
     this.spillFile = spillFile;
     this.startNanos = startNanos;
+    diskSampleNanos = startNanos;
     meter = new TaskMeter(startNanos);
   }
 
@@ -111,7 +116,21 @@ public final class TaskMonitor {
   }
 
   boolean isBlockedOnDisk(long nowNanos) {
-    return spillFile.isAccessingDisk() && getUserCodeNanos(nowNanos) >= DISK_TIMEOUT_NANOS;
+    return spillFile.isAccessingDisk()
+        && getUserCodeNanos(nowNanos) >= DISK_TIMEOUT_NANOS
+        && isDiskSlow(nowNanos);
+  }
+
+  /** A call that spills many keys is long also on a healthy disk. */
+  private synchronized boolean isDiskSlow(long nowNanos) {
+    long elapsedNanos = Math.min(nowNanos - diskSampleNanos, getUserCodeNanos(nowNanos));
+    if (elapsedNanos >= DISK_TIMEOUT_NANOS) {
+      long accessCount = spillFile.getAccessCount();
+      wasDiskSlow = (accessCount - sampledAccessCount) * SLOW_ACCESS_NANOS < elapsedNanos;
+      sampledAccessCount = accessCount;
+      diskSampleNanos = nowNanos;
+    }
+    return wasDiskSlow;
   }
 
   public Optional<TaskLoad> sampleLoad(long nowNanos, long intervalNanos) {

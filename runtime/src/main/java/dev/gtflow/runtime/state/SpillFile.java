@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ public final class SpillFile {
   private final Disk disk;
   private final String path;
   private final Map<Integer, ArrayDeque<Long>> freePositionsBySize = new HashMap<>();
+  private final AtomicLong accessCount = new AtomicLong();
   private @Nullable DiskFile file;
   private long endPosition;
   private long permittedSize;
@@ -46,6 +48,11 @@ public final class SpillFile {
   /** Returns whether the task's thread is in a file operation. Any thread may ask. */
   public boolean isAccessingDisk() {
     return isAccessingDisk;
+  }
+
+  /** Returns the count of file operations so far. Any thread may ask. */
+  public long getAccessCount() {
+    return accessCount.get();
   }
 
   long getSize() {
@@ -73,9 +80,10 @@ public final class SpillFile {
 
   /** Returns the position of a new block, or -1 if the disk cannot take it. */
   long writeBlock(Bytes content) {
-    isAccessingDisk = true;
+    beginAccess();
+    long position = -1;
     try {
-      long position = allocateBlock(content.length());
+      position = allocateBlock(content.length());
       if (position >= 0) {
         if (file == null) {
           file = disk.open(path);
@@ -87,6 +95,9 @@ public final class SpillFile {
       return position;
     } catch (IOException e) {
       hasFailedWrite = true;
+      if (position >= 0) {
+        getFreePositions(content.length()).addFirst(position);
+      }
       LOG.debug("cannot spill to {}; the block stays in memory", path, e);
       return -1;
     } finally {
@@ -96,7 +107,7 @@ public final class SpillFile {
 
   byte[] readBlock(long position, int length, int checksum) {
     byte[] content = new byte[length];
-    isAccessingDisk = true;
+    beginAccess();
     try {
       Objects.requireNonNull(file).read(position, ByteBuffer.wrap(content));
       if (Bytes.wrap(content).computeChecksum() != checksum) {
@@ -119,7 +130,7 @@ public final class SpillFile {
   }
 
   void delete() {
-    isAccessingDisk = true;
+    beginAccess();
     try {
       if (file != null) {
         file.close();
@@ -133,6 +144,11 @@ public final class SpillFile {
     freePositionsBySize.clear();
     endPosition = 0;
     permittedSize = 0;
+  }
+
+  private void beginAccess() {
+    accessCount.incrementAndGet();
+    isAccessingDisk = true;
   }
 
   private long allocateBlock(int length) throws IOException {

@@ -64,7 +64,7 @@ final class BatchQueue implements InputQueue {
   }
 
   /** Stops joining batches, and reports the sender of the records of each {@link #peekRecords}. */
-  void setSenderListener(IntConsumer listener) {
+  void setSenderListener(@Nullable IntConsumer listener) {
     senderListener = listener;
   }
 

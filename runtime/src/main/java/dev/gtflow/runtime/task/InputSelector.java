@@ -136,6 +136,9 @@ final class InputSelector {
 
   void close() {
     addBacklogBytes(-backlogBytes);
+    // The queues outlive the chain, to which their listeners refer.
+    plan.inboundChannels()
+        .forEach(channel -> ports.getChannelQueue(channel).setSenderListener(null));
   }
 
   /**

@@ -11,9 +11,11 @@ import dev.gtflow.runtime.spec.TaskSpec;
 import dev.gtflow.runtime.state.KeyedStore;
 import dev.gtflow.runtime.state.SpillFile;
 import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.Simulator;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 class TaskMonitorTest {
   private TaskMonitor monitor;
+  private long nowNanos;
 
   @Test
   void blamesTheDiskOnlyDuringALongWaitForTheSpillFile() {
@@ -36,6 +39,39 @@ class TaskMonitorTest {
         (Disk)
             Proxy.newProxyInstance(
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, observer);
+
+    spillListInOneCall(disk);
+
+    assertThat(verdictsDuringAccess).containsExactly(List.of(false, true));
+    assertThat(listVerdictsAfter(500)).containsExactly(false);
+  }
+
+  @Test
+  void blamesTheDiskDuringALongCallOnlyOnceItsAccessesAreSlow() {
+    SimulatedDisk disk = new Simulator(0).createDisk();
+    ListState<String> list = spillListInOneCall(disk);
+
+    assertThat(readForTwoSeconds(list, disk, /* readNanos= */ 500_000)).containsOnly(false);
+    assertThat(readForTwoSeconds(list, disk, /* readNanos= */ 20_000_000)).endsWith(true);
+  }
+
+  /** Returns the verdict during each read. */
+  private List<Boolean> readForTwoSeconds(
+      ListState<String> list, SimulatedDisk disk, long readNanos) {
+    List<Boolean> verdicts = new ArrayList<>();
+    disk.failReadsIf(
+        path -> {
+          nowNanos += readNanos;
+          verdicts.add(monitor.hasDiskFault(nowNanos));
+          return false;
+        });
+    for (long endNanos = nowNanos + MILLISECONDS.toNanos(2000); nowNanos < endNanos; ) {
+      list.forEach(element -> {});
+    }
+    return verdicts;
+  }
+
+  private ListState<String> spillListInOneCall(Disk disk) {
     SpillFile spillFile = new SpillFile(disk, "spill");
     monitor =
         new TaskMonitor(new TaskSpec(new TaskId(1, 0, 0), 1, null, null, null, null), spillFile, 0);
@@ -46,9 +82,7 @@ class TaskMonitorTest {
 
     monitor.enterUserCode(0, () -> false);
     Stream.generate(() -> "x".repeat(1000)).limit(1000).forEach(list::add);
-
-    assertThat(verdictsDuringAccess).containsExactly(List.of(false, true));
-    assertThat(listVerdictsAfter(500)).containsExactly(false);
+    return list;
   }
 
   private List<Boolean> listVerdictsAfter(Integer... delaysMillis) {

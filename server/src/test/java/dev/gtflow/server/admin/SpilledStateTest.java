@@ -9,6 +9,7 @@ import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.SimulatedDisk;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ import org.junit.jupiter.api.Test;
 /** Sums for several times as many keys as the state limit of each node holds. */
 class SpilledStateTest {
   private static final int KEY_COUNT = 15_000;
+
+  /** About an uncached read from an SSD. */
+  private static final long PAGE_READ_NANOS = 200_000;
 
   private final AdminCluster cluster =
       new AdminCluster(1, /* hasHotStandbys= */ true, TaskSettings.DEFAULT.limitToHeap(1 << 20));
@@ -88,14 +92,7 @@ class SpilledStateTest {
 
   @Test
   void statusCountsTheRestoreTimeOfSpilledKeys() {
-    AdminCluster large =
-        new AdminCluster(
-            1, /* hasHotStandbys= */ false, TaskSettings.DEFAULT.limitToHeap(16 << 20));
-    large.awaitResult(
-        large.admin.deployJob(
-            AdminCluster.JOB,
-            AdminCluster.JAR,
-            new DeployOptions(Map.of(), Optional.of(1), Map.of(), true, Map.of())));
+    AdminCluster large = deploySinglePartition();
     storeKeys(large, 0, 150_000);
     assertThat(large.getStatus().tolerance().present()).isOne();
 
@@ -126,6 +123,53 @@ class SpilledStateTest {
 
     cluster.awaitResult(sendAmounts());
     assertTotals();
+  }
+
+  @Test
+  @KnownIssue(title = "Spilled keys restore slowly", failurePattern = "committed within 30 s")
+  void inputContinuesAfterAFailoverOfManySpilledKeys() {
+    AdminCluster large = deploySinglePartition();
+    storeKeys(large, 0, 300_000);
+    for (String nodeId : List.of("a", "b", "c")) {
+      large
+          .getProcess(nodeId)
+          .getDisk()
+          .failReadsIf(
+              path -> {
+                large.simulator.chargeTime(path.startsWith("spill/") ? PAGE_READ_NANOS : 0);
+                return false;
+              });
+    }
+
+    large
+        .getProcess(
+            large.getJob().tasks().stream()
+                .filter(task -> task.stages().contains("sum"))
+                .findFirst()
+                .orElseThrow()
+                .node())
+        .kill();
+    CompletableFuture<Void> flushed =
+        large
+            .sendLines("k0,1")
+            .thenCompose(sent -> large.admin.flushJob(AdminCluster.JOB, AdminCluster.TIMEOUT));
+
+    assertThat(large.simulator.runUntil(flushed::isDone, Duration.ofSeconds(30)))
+        .as("committed within 30 s")
+        .isTrue();
+    assertThat(flushed).isCompleted();
+  }
+
+  private static AdminCluster deploySinglePartition() {
+    AdminCluster large =
+        new AdminCluster(
+            1, /* hasHotStandbys= */ false, TaskSettings.DEFAULT.limitToHeap(16 << 20));
+    large.awaitResult(
+        large.admin.deployJob(
+            AdminCluster.JOB,
+            AdminCluster.JAR,
+            new DeployOptions(Map.of(), Optional.of(1), Map.of(), true, Map.of())));
+    return large;
   }
 
   private static void storeKeys(AdminCluster target, int startIndex, int endIndex) {
