@@ -318,9 +318,10 @@ final class MarkTracker {
             });
     startMillisBySubject.forEach((subject, millis) -> writeMarkEntry(subject, 0, millis));
     for (Vertex vertex : vertices.values()) {
+      vertex.marksByChannel.forEach(marks -> marks.storeTags(this::writeMarkEntry));
       restoreFinalTime(vertex);
       if (vertex.runner.getOperator() instanceof ProgressOperator<?> operator) {
-        // A drain does not wait for this pass, and the next upgrade may add a producer again.
+        // Not every upgrade drains, and the next one may add a producer again.
         for (boolean hasMoreKeys = true; hasMoreKeys; ) {
           hasMoreKeys = vertex.runner.updateRestoredKeys();
         }

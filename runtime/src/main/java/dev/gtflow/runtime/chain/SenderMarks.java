@@ -68,6 +68,13 @@ final class SenderMarks {
     return true;
   }
 
+  /** An earlier release stores marks without tags, which would count after any upgrade. */
+  void storeTags(EntryWriter writer) {
+    for (int sender = 0; sender < tags.length; sender++) {
+      writer.writeEntry(channelName + TAG_SUFFIX, sender, tags[sender]);
+    }
+  }
+
   long computeLeastMillis() {
     long millis = Long.MAX_VALUE;
     for (int sender = 0; sender < marks.length; sender++) {

@@ -47,6 +47,7 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
   KeyedStore store;
   OperatorChain chain;
   final SimulatedDisk disk = new Simulator(0).createDisk();
+  long deploymentId;
   long maxUsedBytes;
   int maxSectionBytes;
   int formatLevel = FormatLevel.CURRENT;
@@ -175,6 +176,11 @@ final class EventTimeChain implements ChainEnvironment, ChainOutput {
   @Override
   public ChainOutput getSinkOutput(String sinkName) {
     return this;
+  }
+
+  @Override
+  public long getDeploymentId() {
+    return deploymentId;
   }
 
   @Override

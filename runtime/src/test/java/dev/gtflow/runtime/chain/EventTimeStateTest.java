@@ -308,6 +308,23 @@ class EventTimeStateTest {
   }
 
   @Test
+  void aMarkWithoutATagCountsOnlyInItsDeployment() {
+    EventTimeChain task = new EventTimeChain("sort", LIMIT_BYTES, flow -> flow.sortByTime("sort"));
+    task.sendEvent(0, new Reading("k", 5, "id"));
+    task.sendMark(0, Long.MAX_VALUE);
+
+    task.deploymentId = 1;
+    task.restart();
+    task.runUntilIdle();
+    assertThat(task.results).isEmpty();
+
+    task.sendMark(0, SenderMarks.computeTag(1));
+    task.sendMark(0, 6);
+    task.runUntilIdle();
+    assertThat(task.results).hasSize(1);
+  }
+
+  @Test
   void anEditRaisesAProducersMarkButCannotLowerIt() {
     EventTimeChain task =
         new EventTimeChain("in-progress", LIMIT_BYTES, flow -> flow.sortByTime("sort"));
