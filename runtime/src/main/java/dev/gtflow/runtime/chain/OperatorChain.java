@@ -317,6 +317,11 @@ public final class OperatorChain {
     return false;
   }
 
+  /** Estimates the restored keys that this code must still update before other code gets them. */
+  public long countPendingUpdates() {
+    return runnersByStage.values().stream().mapToLong(StageRunner::countPendingUpdates).sum();
+  }
+
   /** Runs a bounded number of due timers, and returns whether it ran any. */
   public boolean runTimers() {
     return runCallbacks(

@@ -69,6 +69,7 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
   private @Nullable KeyScan updateScan;
 
   private boolean isUpdateComplete;
+  private long unvisitedKeyCount;
 
   /** Whether internal state was writable when that pass began. */
   private boolean wasFinalized;
@@ -192,7 +193,9 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
       Optional.ofNullable(updateScan).ifPresent(KeyScan::close);
       wasFinalized = mayWriteInternalState();
       updateScan = new KeyScan(invocation.store);
+      unvisitedKeyCount = invocation.store.getKeyCount();
     }
+    unvisitedKeyCount -= KEYS_PER_UPDATE_STEP;
     RestoreHandler handler = Objects.requireNonNull(restoreHandler);
     KeyedStore store = invocation.store;
     for (int count = 0; count < KEYS_PER_UPDATE_STEP; count++) {
@@ -207,6 +210,14 @@ final class StageRunner implements KeyedContext<Object>, InternalStates {
       }
     }
     return true;
+  }
+
+  /** Estimates the keys that {@link #updateRestoredKeys} has yet to visit; 0 only at its end. */
+  long countPendingUpdates() {
+    if (!hasRestoreUpdates()) {
+      return 0;
+    }
+    return Math.max(1, updateScan == null ? invocation.store.getKeyCount() : unvisitedKeyCount);
   }
 
   private boolean hasRestoreUpdates() {

@@ -152,6 +152,10 @@ final class ChainDriver implements TaskComponent {
     monitor.setSources(chain::getRecordCounts, chain::getEventTimeProgress, chain::describeHotKeys);
   }
 
+  long countPendingUpdates() {
+    return chain.countPendingUpdates();
+  }
+
   boolean hasDeferredWork() {
     return chain.hasResumptions() || selector.getBacklogBytes() > 0;
   }

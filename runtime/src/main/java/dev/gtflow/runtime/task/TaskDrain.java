@@ -41,7 +41,8 @@ final class TaskDrain {
   /** Called after every action of a task that may commit. */
   void makeProgress(CommitScheduler commits) {
     if (step != Step.PROCESSING_BACKLOG
-        || inputs.filter(InputSelector::hasUncarriedBacklog).isPresent()) {
+        || inputs.filter(InputSelector::hasUncarriedBacklog).isPresent()
+        || countPendingUpdates() > 0) {
       return;
     }
     step = Step.DELIVERING_OUTPUT;
@@ -78,6 +79,13 @@ final class TaskDrain {
     return waiter.thenApply(unused -> createResponse());
   }
 
+  /** They count as waiting records, so that a long pass over the keys shows progress. */
+  private long countPendingUpdates() {
+    return isProcessing() && task.isProcessing() && task.findCommits().isPresent()
+        ? task.findComponent(ChainDriver.class).map(ChainDriver::countPendingUpdates).orElse(0L)
+        : 0;
+  }
+
   /**
    * A suspended task commits nothing more, so only its last checkpoint counts. The content of that
    * is unknown while a commit is in flight, and after a failed restore.
@@ -85,7 +93,8 @@ final class TaskDrain {
   private DrainTask.Response createResponse() {
     long waitingCount =
         channels.stream().mapToLong(OutboundChannel::countReleasedRecords).sum()
-            + task.countUncarriedRecords();
+            + task.countUncarriedRecords()
+            + countPendingUpdates();
     Optional<CommitScheduler> commits = task.findCommits();
     if (task.isProcessing()
         || (isCheckpointed && commits.filter(CommitScheduler::isCommitInFlight).isPresent())) {
