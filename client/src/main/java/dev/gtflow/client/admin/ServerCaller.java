@@ -1,8 +1,11 @@
 package dev.gtflow.client.admin;
 
 import dev.gtflow.client.cluster.ClientDirectory;
+import dev.gtflow.protocol.admin.CheckHealth;
+import dev.gtflow.protocol.admin.CheckUpgradeSupport;
 import dev.gtflow.protocol.admin.Operation;
 import dev.gtflow.protocol.admin.Retries;
+import dev.gtflow.protocol.admin.UpgradeJob;
 import dev.gtflow.protocol.env.Cancellable;
 import dev.gtflow.protocol.env.Environment;
 import dev.gtflow.protocol.env.EventLoop;
@@ -78,8 +81,37 @@ public final class ServerCaller {
             preparation
                 .apply(server)
                 .thenCompose(prepared -> request.pollOperation(server, operation));
-    loop.execute(() -> request.start(timeout, attempt));
+    loop.execute(
+        () ->
+            request.start(
+                timeout,
+                operation instanceof UpgradeJob
+                    ? server -> selectUpgradedServer(server).thenCompose(attempt)
+                    : attempt));
     return request.result;
+  }
+
+  /** Replaces a server of an earlier release, which would start a migration in a mixed cluster. */
+  private CompletableFuture<Peer> selectUpgradedServer(Peer server) {
+    return checkUpgradeSupport(server)
+        .exceptionallyCompose(
+            cause -> {
+              if (!RequestException.from(cause).getCode().equals(RequestException.UNAVAILABLE)) {
+                return CompletableFuture.failedFuture(cause);
+              }
+              CompletableFuture<Peer> selected = new CompletableFuture<>();
+              return CompletableFuture.allOf(
+                      directory.get().getServers().stream()
+                          .map(other -> checkUpgradeSupport(other).thenAccept(selected::complete))
+                          .toArray(CompletableFuture<?>[]::new))
+                  .handle((unused, failure) -> selected.getNow(server))
+                  .applyToEither(selected, Function.identity());
+            });
+  }
+
+  private CompletableFuture<Peer> checkUpgradeSupport(Peer server) {
+    return callServer(server, new CheckUpgradeSupport(), CheckHealth.Health.class)
+        .thenApply(health -> server);
   }
 
   private List<Peer> selectCandidates() {

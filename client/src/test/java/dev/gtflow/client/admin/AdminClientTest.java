@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.protocol.admin.CheckHealth;
+import dev.gtflow.protocol.admin.CheckUpgradeSupport;
+import dev.gtflow.protocol.admin.FindJob;
 import dev.gtflow.protocol.admin.FlushJob;
 import dev.gtflow.protocol.admin.Operation;
+import dev.gtflow.protocol.admin.UpgradeJob;
+import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.identity.Membership;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.Permission;
@@ -14,6 +18,7 @@ import dev.gtflow.protocol.rpc.Messenger;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -21,6 +26,42 @@ import org.junit.jupiter.api.Test;
 
 class AdminClientTest {
   private final Simulator simulator = new Simulator(1);
+  private final List<Messenger> messengers = new ArrayList<>();
+
+  @Test
+  void anUpgradeGoesToTheOnlyServerOfThisRelease() {
+    List<Peer> servers =
+        IntStream.range(0, 40).mapToObj(index -> new Peer("host-" + index, 7400)).toList();
+    servers.forEach(server -> startServer(server, servers, true));
+    List<Peer> receivers = new ArrayList<>();
+    for (Messenger messenger : messengers) {
+      messenger.serve(
+          FindJob.class,
+          Permission.ANY,
+          (peer, request) -> CompletableFuture.completedFuture(new FindJob.JobVersion(1, 1, 0)));
+      messenger.serve(
+          UpgradeJob.class,
+          Permission.ANY,
+          (peer, request) -> {
+            receivers.add(messenger.getLocalPeer());
+            return CompletableFuture.completedFuture(new Operation.Progress(true));
+          });
+    }
+    AdminClient client = createClient(servers);
+
+    simulator.await(client.upgradeJob("job", UpgradeOptions.DEFAULT), Duration.ofMinutes(1));
+    assertThat(receivers).containsOnly(servers.get(0));
+    receivers.clear();
+    messengers
+        .get(39)
+        .serve(
+            CheckUpgradeSupport.class,
+            Permission.ANY,
+            (peer, request) -> CompletableFuture.completedFuture(new CheckHealth.Health(true)));
+    simulator.await(client.upgradeJob("job", UpgradeOptions.DEFAULT), Duration.ofMinutes(1));
+
+    assertThat(receivers).containsOnly(servers.get(39));
+  }
 
   @Test
   void reachesTheMajorityQuicklyWhenTheFirst499ServersAreSilent() {
@@ -51,6 +92,7 @@ class AdminClientTest {
   private SimulatedProcess startServer(Peer address, List<Peer> servers, boolean isFlushComplete) {
     SimulatedProcess process = simulator.startNode(address, simulator.createDisk());
     Messenger messenger = new Messenger(process);
+    messengers.add(messenger);
     messenger.serve(
         Membership.Query.class,
         Permission.ANY,

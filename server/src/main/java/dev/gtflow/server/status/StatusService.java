@@ -2,6 +2,7 @@ package dev.gtflow.server.status;
 
 import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.admin.CheckHealth;
+import dev.gtflow.protocol.admin.CheckUpgradeSupport;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.ClusterStatus.FailoverSummary;
 import dev.gtflow.protocol.admin.ClusterStatus.FaultTolerance;
@@ -74,6 +75,13 @@ public final class StatusService {
         .messenger()
         .serve(
             CheckHealth.class,
+            Permission.ANY,
+            (peer, request) ->
+                CompletableFuture.completedFuture(new CheckHealth.Health(control.isConnected())));
+    services
+        .messenger()
+        .serve(
+            CheckUpgradeSupport.class,
             Permission.ANY,
             (peer, request) ->
                 CompletableFuture.completedFuture(new CheckHealth.Health(control.isConnected())));
