@@ -1,15 +1,20 @@
-# kafka-sink does not notice an unclean leader election
+# kafka-sink did not notice an unclean leader election
 
 **Found by** an independent model tester of the clients.
 
 **Symptom.** With `unclean.leader.election.enable=true`, such an election left 200 of 300 records if it hit the data topic, and 400 if it hit the state topic. The connector printed nothing.
 
-**Cause.** Kafka loses acknowledged writes of one topic, which exactly-once delivery excludes. The saved cursor has no Kafka offset by which the connector could notice that.
+**Cause.** Kafka loses acknowledged writes of one topic, which exactly-once delivery excludes. The saved cursor had no Kafka offset by which the connector could notice that.
 
-**Still open.** No fix was attempted, and there is no test. These options were considered:
+**Fix.** Each transaction also saves the offset and timestamp of its last record in each partition, under state keys that earlier releases ignore. A transaction whose
+offsets do not exceed the saved ones ends its session. Each session first reads the saved records back, and stops if one is missing or replaced, unless retention or
+compaction explains that. Comparing end offsets is not enough, since aborted records refill the log. The heartbeat writes the cursor again.
 
-| Option | What it lacks |
-|---|---|
-| Stop if a partition's offset does not rise | A restarted connector continues silently |
-| Write the cursor with each heartbeat | A connector that restarts first reads the older one |
-| Save each data partition's last offset and leader epoch with the cursor | It detects only a loss in the data topic, and needs a new format and an option that accepts the loss |
+**Cost.** A transaction takes one more round trip, since its state follows its records. A session starts only while each partition with a saved record has a leader.
+If compaction removed a saved record and was then disabled, the connector reports a loss.
+
+**Still open.** A session that starts after Kafka has lost the cursor repeats records: without a header, its own later records look like another producer's. A running
+connector misses a truncation whose offsets other producers have reused; noticing that would take a read in each transaction.
+
+**Test.** `KafkaTopicChangeTest.sinkStopsAtTruncatedRecordsUntilTheirLossIsAccepted` and `heartbeatWritesTheCursorAgain`;
+`sinkRepeatsNoRecordAfterKafkaHasLostItsCursor` is marked as a known issue.

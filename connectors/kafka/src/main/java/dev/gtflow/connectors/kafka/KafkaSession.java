@@ -9,12 +9,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
 
 /**
  * A connector's connection to Kafka. Its position is kept in a compacted topic of its own, which
@@ -64,6 +66,10 @@ final class KafkaSession {
     return topic;
   }
 
+  boolean isTopicCompacted() {
+    return topics.fetchCleanupPolicy(topic.name()).contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+  }
+
   /** Includes the new {@code consumer} in {@link #requireSameTopic}. */
   void monitorConsumer(KafkaConsumer<?, ?> consumer) {
     topicIdMonitor.monitorConsumer(consumer);
@@ -86,10 +92,17 @@ final class KafkaSession {
     return Collections.unmodifiableMap(state);
   }
 
-  /** Only a commit tells an idle instance that a newer one has fenced it. */
-  void commitHeartbeatIfDue() {
+  /**
+   * Only a commit tells an idle instance that a newer one has fenced it. It writes {@code
+   * repeatedKeys} again, in case Kafka has lost them.
+   */
+  void commitHeartbeatIfDue(String... repeatedKeys) {
     if (System.nanoTime() - lastCommitNanos >= HEARTBEAT_INTERVAL_NANOS) {
-      commitRecords(List.of(), Map.of(HEARTBEAT_KEY, ""));
+      Map<String, String> entries = new HashMap<>(Map.of(HEARTBEAT_KEY, ""));
+      for (String key : repeatedKeys) {
+        findState(key).ifPresent(value -> entries.put(key, value));
+      }
+      commitRecords(List.of(), unused -> entries);
     }
   }
 
@@ -98,14 +111,22 @@ final class KafkaSession {
     Map<String, String> changes = new HashMap<>(entries);
     changes.entrySet().removeAll(state.entrySet());
     if (!changes.isEmpty()) {
-      commitRecords(List.of(), changes);
+      commitRecords(List.of(), unused -> changes);
     }
   }
 
-  /** Commits records and state entries in one transaction. */
-  void commitRecords(List<ProducerRecord<String, byte[]>> records, Map<String, String> entries) {
+  /** Commits records, and the state entries for their metadata, in one transaction. */
+  void commitRecords(
+      List<ProducerRecord<String, byte[]>> records,
+      Function<List<RecordMetadata>, Map<String, String>> entryFactory) {
     producer.beginTransaction();
-    records.forEach(producer::send);
+    List<Future<RecordMetadata>> results = records.stream().map(producer::send).toList();
+    if (!records.isEmpty()) {
+      producer.flush();
+      requireSameTopic();
+    }
+    Map<String, String> entries =
+        entryFactory.apply(results.stream().map(KafkaTopics::awaitResult).toList());
     entries.forEach(
         (key, value) ->
             producer.send(
@@ -114,10 +135,6 @@ final class KafkaSession {
                     statePartition.partition(),
                     key,
                     value.getBytes(StandardCharsets.UTF_8))));
-    if (!records.isEmpty()) {
-      producer.flush();
-      requireSameTopic();
-    }
     // Throws if any of the sends failed.
     producer.commitTransaction();
     state.putAll(entries);

@@ -73,17 +73,26 @@ final class KafkaSinkCommand extends SinkCommand {
     return topic.name() + ":" + topic.topicId();
   }
 
-  private void writeTopic(GtflowClient client, KafkaSession session) {
+  private void writeTopic(GtflowClient client, KafkaSession session) throws IOException {
     String target = formatTarget(session.getTopic());
+    WrittenRecords written = new WrittenRecords(kafka, session);
+    written.requireNoLoss(target, previousTarget);
     copyTransactions(
         client,
         findPosition(session.getState()).map(saved -> checkPosition(saved, target)),
-        session::commitHeartbeatIfDue,
+        () -> session.commitHeartbeatIfDue(CURSOR_KEY),
         (batches, cursor) -> {
           List<ProducerRecord<String, byte[]>> records =
               batches.stream().flatMap(batch -> convertBatch(batch, session.getTopic())).toList();
           String position = new SinkPosition(cursor, target).encode();
-          return () -> session.commitRecords(records, Map.of(CURSOR_KEY, position));
+          return () ->
+              session.commitRecords(
+                  records,
+                  metadata -> {
+                    Map<String, String> entries = written.createEntries(metadata);
+                    entries.put(CURSOR_KEY, position);
+                    return entries;
+                  });
         });
   }
 

@@ -79,6 +79,10 @@ final class KafkaTopics {
     }
   }
 
+  String fetchCleanupPolicy(String topic) {
+    return fetchConfig(topic).get(CLEANUP_POLICY_CONFIG).value();
+  }
+
   private void createStateTopic(String name, TopicDescription dataTopic) {
     Map<String, String> config = new HashMap<>();
     config.put(CLEANUP_POLICY_CONFIG, CLEANUP_POLICY_COMPACT);
@@ -93,7 +97,7 @@ final class KafkaTopics {
   }
 
   private void requireCompaction(String stateTopic) {
-    String policy = fetchConfig(stateTopic).get(CLEANUP_POLICY_CONFIG).value();
+    String policy = fetchCleanupPolicy(stateTopic);
     if (!policy.equals(CLEANUP_POLICY_COMPACT)) {
       throw new ConnectorException(
           "topic \"%s\" has cleanup.policy=%s, so Kafka would delete the connector's position; set it to compact"

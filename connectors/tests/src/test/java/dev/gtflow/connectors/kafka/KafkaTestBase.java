@@ -8,6 +8,7 @@ import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.SinkReader;
 import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.connectors.WordCountCluster;
+import dev.gtflow.connectors.common.ConnectorCommand;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -134,9 +135,14 @@ abstract class KafkaTestBase {
   static String runSource(
       String jobName, String topic, String name, String options, int expectedCode)
       throws Exception {
-    String arguments =
-        "%s lines --until-end --topic=%s --name=%s --bootstrap-servers=%s %s"
-            .formatted(jobName, topic, name, broker.getAddress(), options);
+    return runConnector(
+        new KafkaSourceCommand(),
+        "%s lines --topic=%s --name=%s %s".formatted(jobName, topic, name, options),
+        expectedCode);
+  }
+
+  static String runConnector(ConnectorCommand command, String options, int expectedCode) {
+    String arguments = "--until-end --bootstrap-servers=" + broker.getAddress() + " " + options;
     String[] allArguments =
         Stream.concat(Stream.of(arguments.split(" ")), Stream.of(cluster.getConfigOption()))
             .toArray(String[]::new);
@@ -147,8 +153,7 @@ abstract class KafkaTestBase {
     try {
       int exitCode =
           assertTimeoutPreemptively(
-              ChildProcess.TIMEOUT,
-              () -> new CommandLine(new KafkaSourceCommand()).execute(allArguments));
+              ChildProcess.TIMEOUT, () -> new CommandLine(command).execute(allArguments));
       String output = errorBytes.toString(StandardCharsets.UTF_8);
       assertThat(exitCode).as(output).isEqualTo(expectedCode);
       return output;

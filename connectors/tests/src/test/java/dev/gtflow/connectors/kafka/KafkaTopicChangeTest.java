@@ -1,21 +1,32 @@
 package dev.gtflow.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.connectors.ChildProcess;
+import dev.gtflow.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 
 /** Replaces and truncates the topics of connectors that have a saved position. */
@@ -35,6 +46,79 @@ class KafkaTopicChangeTest extends KafkaTestBase {
         startConnector(sink + "second --continue-from=first:" + firstId)) {
       assertThat(readTopicUntil(connector, "second", "late")).isEqualTo(formatCounts("late"));
     }
+  }
+
+  @Test
+  void sinkStopsAtTruncatedRecordsUntilTheirLossIsAccepted() throws Exception {
+    createTopic("lossy", 1);
+    cluster.sendLine("lost");
+    runSink("lossy", "", 0);
+
+    broker.truncateLog("lossy-0", 0);
+
+    assertThat(runSink("lossy", "", 1)).contains("lost committed records of [lossy-0]");
+    // A running connector finds out only after its aborted records have replaced the lost ones.
+    KafkaOptions options = createOptions("lossy");
+    KafkaInstance.SessionBody body =
+        session ->
+            session.commitRecords(
+                Collections.nCopies(1000, new ProducerRecord<>("lossy", new byte[1])),
+                new WrittenRecords(options, session)::createEntries);
+    assertThatThrownBy(() -> new KafkaInstance().runSession(options, "lossy", body))
+        .hasMessageContaining("assigned the offset");
+    String error = runSink("lossy", "", 1).strip();
+    runSink("lossy", error.substring(error.indexOf("--continue-from")).replace("'", ""), 0);
+    runSink("lossy", "", 0);
+  }
+
+  @Test
+  void heartbeatWritesTheCursorAgain() throws Exception {
+    createTopic("repeated", 1);
+    commitState("repeated", "cursor", "current");
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(new TopicPartition("gtflow-connector-repeated", 0)));
+      List<String> values = new ArrayList<>();
+      KafkaInstance.SessionBody body =
+          session -> {
+            while (Collections.frequency(values, "current") < 2) {
+              session.commitHeartbeatIfDue("cursor");
+              consumer.poll(Duration.ofMillis(50)).forEach(record -> values.add(record.value()));
+            }
+          };
+      assertTimeoutPreemptively(
+          ChildProcess.TIMEOUT,
+          () -> new KafkaInstance().runSession(createOptions("repeated"), "repeated", body));
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      title = "kafka-sink can miss an unclean leader election",
+      failurePattern = "end offset after the restart")
+  void sinkRepeatsNoRecordAfterKafkaHasLostItsCursor() throws Exception {
+    createTopic("rewound", 1);
+    cluster.sendLine("once");
+    runSink("rewound", "", 0);
+    // A new session waits for the previous one's transaction marker.
+    runSink("rewound", "", 0);
+    List<TopicPartition> partitions = List.of(new TopicPartition("rewound", 0));
+    KafkaOptions options = createOptions("rewound");
+    var endOffsets = options.fetchEndOffsets(partitions, IsolationLevel.READ_UNCOMMITTED);
+    deleteTopic("gtflow-connector-rewound");
+
+    runSink("rewound", "", 0);
+
+    assertThat(options.fetchEndOffsets(partitions, IsolationLevel.READ_UNCOMMITTED))
+        .as("end offset after the restart")
+        .isEqualTo(endOffsets);
+  }
+
+  private static String runSink(String topic, String options, int expectedCode) {
+    return runConnector(
+        new KafkaSinkCommand(),
+        "words counts --topic=%s --name=%s %s".formatted(topic, topic, options),
+        expectedCode);
   }
 
   @Test
