@@ -31,9 +31,10 @@ record WrittenRecords(KafkaOptions kafka, KafkaSession session) {
   Map<String, String> createEntries(List<RecordMetadata> records) {
     Map<Integer, RecordMetadata> lastRecords = new HashMap<>();
     for (RecordMetadata record : records) {
+      // The offset after the saved record belongs to its commit marker, or to an earlier write.
       if (lastRecords.put(record.partition(), record) == null
           && findSavedId(record.partition())
-              .filter(id -> id.offset() >= record.offset() && record.hasOffset())
+              .filter(id -> id.offset() + 1 >= record.offset() && record.hasOffset())
               .isPresent()) {
         // The next session reports the loss.
         throw new ConnectorException(

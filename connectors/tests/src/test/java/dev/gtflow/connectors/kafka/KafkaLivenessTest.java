@@ -143,7 +143,7 @@ class KafkaLivenessTest extends KafkaTestBase {
           .forEach(producer::send);
     }
 
-    // With this interval, only a flush causes a checkpoint.
+    // With this interval, only a flush causes a checkpoint in the first 75 s.
     try (WordCountCluster flushOnlyCluster =
         new WordCountCluster(
             Files.createDirectory(directory.resolve("limit")),

@@ -51,7 +51,8 @@ class KafkaTopicChangeTest extends KafkaTestBase {
   @Test
   void sinkStopsAtTruncatedRecordsUntilTheirLossIsAccepted() throws Exception {
     createTopic("lossy", 1);
-    cluster.sendLine("lost");
+    // The restarted broker may write the commit marker again, which must not refill the log.
+    cluster.sendLine("lost ".repeat(50));
     runSink("lossy", "", 0);
 
     broker.truncateLog("lossy-0", 0);
