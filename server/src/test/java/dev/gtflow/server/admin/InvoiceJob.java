@@ -41,7 +41,7 @@ final class InvoiceJob implements Job {
 
   record Parties(String gateway, String customer) {}
 
-  record NestedCharge(Parties parties, String note, Instant time, long cents) {}
+  record NestedCharge(Parties parties, Instant time, long cents, String note) {}
 
   record Identifier(String value) {}
 
@@ -104,9 +104,9 @@ final class InvoiceJob implements Job {
                   charge ->
                       new NestedCharge(
                           new Parties(charge.gateway, charge.customer),
-                          "",
                           charge.time,
-                          charge.cents)),
+                          charge.cents,
+                          "")),
           "wrapped",
               Codecs.ofConverted(
                   Codecs.ofRecord(WrappedCharge.class),
@@ -182,6 +182,22 @@ final class InvoiceJob implements Job {
     String sortName = parameters.getString("sortName", "");
     if (!sortName.isEmpty()) {
       charges = charges.sortByTime(sortName);
+    }
+    if (parameters.getBoolean("delaysCharges", false)) {
+      charges =
+          charges
+              .<Charge>process(
+                  "delay",
+                  Codecs.ofRecord(Charge.class),
+                  (context, emitter) ->
+                      new Reminder(
+                          context,
+                          invoice ->
+                              emitter.emit(
+                                  new Charge(
+                                      "north", invoice.customer, Instant.EPOCH, invoice.cents)),
+                          Duration.ofDays(30)))
+              .keyBy(CUSTOMER, selector);
     }
     long hopDays = parameters.getLong("hopDays", 0);
     var aggregate =

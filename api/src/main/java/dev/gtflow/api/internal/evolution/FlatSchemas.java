@@ -14,7 +14,15 @@ import java.util.stream.Stream;
  * is encoded as its fields in order, so each has the encoding of its original.
  */
 record FlatSchemas(Schema from, Schema to) {
-  private record Leaf(List<String> path, Schema schema) {
+  private record Leaf(List<String> path, List<Integer> indexes, Schema schema) {
+    /** Returns whether one of the two may be the other, renamed at its index. */
+    boolean hasSameIndex(Leaf other) {
+      int last = path.size() - 1;
+      return indexes.equals(other.indexes)
+          || (path.subList(0, last).equals(other.path.subList(0, other.path.size() - 1))
+              && indexes.get(last).equals(other.indexes.get(last)));
+    }
+
     boolean hasSamePath(Leaf other) {
       return path.equals(other.path);
     }
@@ -33,13 +41,16 @@ record FlatSchemas(Schema from, Schema to) {
 
   /** Returns empty unless a field has moved into or out of a nested record. */
   static Optional<FlatSchemas> matchMovedFields(Schema from, Schema to, MigrationRules rules) {
-    List<Leaf> oldLeaves = listLeaves(List.of(""), from, rules);
-    List<Leaf> newLeaves = listLeaves(List.of(""), to, MigrationRules.NONE);
+    List<Leaf> oldLeaves = listLeaves(List.of(""), List.of(0), from, rules);
+    List<Leaf> newLeaves = listLeaves(List.of(""), List.of(0), to, MigrationRules.NONE);
     List<Leaf> unmatched = new ArrayList<>(oldLeaves);
     Map<Leaf, Leaf> oldLeavesByNew = new HashMap<>();
     for (BiPredicate<Leaf, Leaf> criterion :
         List.<BiPredicate<Leaf, Leaf>>of(
-            Leaf::hasSamePath, Leaf::isWrappedOrUnwrapped, Leaf::hasSameName)) {
+            Leaf::hasSamePath,
+            (old, leaf) -> old.isWrappedOrUnwrapped(leaf) && old.hasSameName(leaf),
+            Leaf::isWrappedOrUnwrapped,
+            Leaf::hasSameName)) {
       for (Leaf leaf : newLeaves) {
         if (!oldLeavesByNew.containsKey(leaf)) {
           unmatched.stream()
@@ -53,24 +64,40 @@ record FlatSchemas(Schema from, Schema to) {
         }
       }
     }
-    return oldLeavesByNew.entrySet().stream()
-            .allMatch(pair -> pair.getKey().hasSamePath(pair.getValue()))
+    // A field that also looks renamed at its index is not taken for a namesake in another record.
+    boolean isAmbiguous =
+        newLeaves.stream()
+            .filter(leaf -> !oldLeavesByNew.containsKey(leaf))
+            .anyMatch(
+                added ->
+                    oldLeavesByNew.entrySet().stream()
+                        .anyMatch(
+                            pair ->
+                                !pair.getKey().hasSamePath(pair.getValue())
+                                    && added.hasSameIndex(pair.getValue())));
+    return isAmbiguous
+            || oldLeavesByNew.entrySet().stream()
+                .allMatch(pair -> pair.getKey().hasSamePath(pair.getValue()))
         ? Optional.empty()
         : Optional.of(
             new FlatSchemas(
                 createRecord(oldLeaves, Map.of()), createRecord(newLeaves, oldLeavesByNew)));
   }
 
-  private static List<Leaf> listLeaves(List<String> path, Schema schema, MigrationRules rules) {
+  private static List<Leaf> listLeaves(
+      List<String> path, List<Integer> indexes, Schema schema, MigrationRules rules) {
     if (schema.kind() != Schema.Kind.RECORD) {
-      return List.of(new Leaf(path, schema));
+      return List.of(new Leaf(path, indexes, schema));
     }
     List<Leaf> leaves = new ArrayList<>();
     for (Schema.Field field : schema.fields()) {
       String name = rules.renames().getOrDefault(schema.name() + "." + field.name(), field.name());
       leaves.addAll(
           listLeaves(
-              Stream.concat(path.stream(), Stream.of(name)).toList(), field.schema(), rules));
+              Stream.concat(path.stream(), Stream.of(name)).toList(),
+              Stream.concat(indexes.stream(), Stream.of(schema.fields().indexOf(field))).toList(),
+              field.schema(),
+              rules));
     }
     return leaves;
   }

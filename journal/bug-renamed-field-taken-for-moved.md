@@ -1,0 +1,13 @@
+# A renamed key field was taken for a nested field of its old name
+
+**Found by** a model reviewer of the fix for [moved key fields](bug-moved-key-field-refused.md), which caused it.
+
+**Symptom.** `id` became `customerId`, and `product.id` was added. A selector of `product.id` passed, and one of `customerId` was refused.
+
+**Cause.** A match by name overrode the rename at the field's index.
+
+**Fix.** If both readings fit, the schemas are not flattened, so the rename holds as before. A wrapped field also prefers its own name.
+
+**Cost.** Moving a key field, and adding another at its index, needs `--allow-regrouping`.
+
+**Test.** `SampleConversionTest`.
