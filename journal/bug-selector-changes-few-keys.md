@@ -17,6 +17,7 @@ The first key with each feature is sampled too. These are real records, so an un
 **Still open.** A change of an ordinary key, such as an alias for one customer, passes, as does one in an upstream `map`. Two inputs that differ only in a field
 of an unsampled record leave equal state, and a new selector may differ on just that field, so only the whole input could decide it.
 Keys that had state before `cluster finalize`, or when their feature's sample expired, are sampled only by bucket.
+A job without a record since then has no sample, so any selector passes (`refusesAKeySelectorForStateFromBeforeTheFinalization`); a refusal would also stop every correct upgrade of such a job.
 
 **Cost.** One pass over the bytes of each new key, not measured, and up to 16 KiB more for each keyed input. Records of keys with state pay nothing.
 

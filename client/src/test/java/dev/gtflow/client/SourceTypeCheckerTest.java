@@ -65,7 +65,8 @@ class SourceTypeCheckerTest {
             false,
             Optional.of(new Migration(1, MigrationRules.NONE, List.of())),
             true,
-            true);
+            true,
+            false);
     var change =
         new Reconfiguration(
             1,

@@ -262,6 +262,13 @@ public final class OperatorChain {
   }
 
   /**
+   * States that keys may have changed even if no sample shows it. Precedes {@link #finishRestore}.
+   */
+  public void recordRegrouping() {
+    windowDefinitions.recordRegrouping();
+  }
+
+  /**
    * Must follow the replay of the store. With {@code checksGrouping}, it throws a {@link
    * StageFailure} if this code gives records other keys or windows than those of their state.
    */

@@ -91,7 +91,9 @@ final class WindowDefinitions {
     long endMillis = regroupings.copyEntries().values().stream().reduce(Long.MIN_VALUE, Math::max);
     if (endMillis != Long.MIN_VALUE) {
       windowResults.forEach(
-          results -> results.acceptRegrouping(endMillis, invocation::markKeyObsolete));
+          results ->
+              results.acceptRegrouping(
+                  endMillis, invocation::markKeyObsolete, invocation::isKeyObsolete));
     }
   }
 

@@ -207,6 +207,9 @@ final class ChainDriver implements TaskComponent {
   @Override
   public CompletableFuture<Void> finishRestore() {
     store.finishReplay();
+    if (selector.getPhase().allowsRegrouping()) {
+      chain.recordRegrouping();
+    }
     selector.finishRestore();
     if (interruptions != null) {
       interruptions.finishRestore();

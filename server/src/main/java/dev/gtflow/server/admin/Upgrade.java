@@ -321,7 +321,8 @@ final class Upgrade {
             options.allowsMixedVersions(),
             plan.migration(),
             mustDrain && !options.allowsRegrouping(),
-            /* carriesEvents= */ true);
+            /* carriesEvents= */ true,
+            options.allowsRegrouping());
     return new ReconfigurationSteps(context)
         .beginChange(job, request.operationId(), plan.plan(), Optional.of(upgrade), mustDrain)
         .exceptionally(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Encodings;
+import dev.gtflow.api.internal.operator.InternalStates;
 import dev.gtflow.api.internal.operator.StateEditHandler;
 import dev.gtflow.api.library.EventWindows;
 import dev.gtflow.api.library.Window;
@@ -12,8 +13,10 @@ import dev.gtflow.api.operator.Emitter;
 import dev.gtflow.api.operator.KeyedContext;
 import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.state.MapState;
+import dev.gtflow.api.state.ValueState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Folds each event into its windows on arrival, so it stores accumulators and no events. */
@@ -34,6 +37,10 @@ public final class EventWindowOperator<K, T, A, R>
   private long cacheStartMillis;
   private long cacheEndMillis;
   private Consumer<Window> resultListener = window -> {};
+  private BooleanSupplier isKeyObsolete = () -> false;
+
+  /** The latest end of the windows that a fused earlier stage opened under an obsolete key. */
+  private final ValueState<Long> obsoleteEndMillis;
 
   public EventWindowOperator(
       KeyedContext<K> stage,
@@ -48,6 +55,8 @@ public final class EventWindowOperator<K, T, A, R>
         stage.getMapState(
             "accumulators", Codecs.ofRecord(Window.class), aggregate.accumulatorCodec());
     openWindows = new EventQueue<>(stage, "open-windows", Codecs.LONG);
+    obsoleteEndMillis =
+        ((InternalStates) stage).getInternalValueWithFallback("obsolete-end", Codecs.LONG);
   }
 
   @Override
@@ -59,6 +68,10 @@ public final class EventWindowOperator<K, T, A, R>
         accumulator = aggregate.accumulatorCodec().copy(aggregate.initialValue());
         openWindows.addEvent(new Event<>(window.endMillis(), window.startMillis()));
         EventTimers.setIfEarlier(stage, window.endMillis());
+        if (isKeyObsolete.getAsBoolean()) {
+          obsoleteEndMillis.set(
+              Math.max(window.endMillis(), obsoleteEndMillis.getOrDefault(Long.MIN_VALUE)));
+        }
       }
       accumulators.put(window, aggregate.addFunction().apply(accumulator, event.value()));
     }
@@ -102,11 +115,17 @@ public final class EventWindowOperator<K, T, A, R>
   }
 
   @Override
-  public void acceptRegrouping(long endMillis, Runnable markKeyObsolete) {
+  public void acceptRegrouping(
+      long endMillis, Runnable markKeyObsolete, BooleanSupplier isKeyObsolete) {
+    this.isKeyObsolete = isKeyObsolete;
     resultListener =
         window -> {
-          if (window.startMillis() < endMillis) {
+          if (window.startMillis() < endMillis
+              || window.endMillis() <= obsoleteEndMillis.getOrDefault(Long.MIN_VALUE)) {
             markKeyObsolete.run();
+          }
+          if (window.endMillis() >= obsoleteEndMillis.getOrDefault(Long.MAX_VALUE)) {
+            obsoleteEndMillis.clear();
           }
         };
   }

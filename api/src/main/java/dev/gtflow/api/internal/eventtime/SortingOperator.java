@@ -14,6 +14,7 @@ import dev.gtflow.api.operator.OneInputOperator;
 import dev.gtflow.api.operator.Operator;
 import dev.gtflow.api.operator.TwoInputOperator;
 import dev.gtflow.api.state.ValueState;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +153,8 @@ public final class SortingOperator<K, A, B>
   }
 
   @Override
-  public void acceptRegrouping(long endMillis, Runnable markKeyObsolete) {
+  public void acceptRegrouping(
+      long endMillis, Runnable markKeyObsolete, BooleanSupplier isKeyObsolete) {
     regrouping = new Regrouping(endMillis, markKeyObsolete);
   }
 

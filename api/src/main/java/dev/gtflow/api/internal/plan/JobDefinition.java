@@ -186,7 +186,14 @@ public record JobDefinition(
             .upgrade()
             .orElse(
                 new Reconfiguration.Upgrade(
-                    parameters, retentionMillis, artifact, false, Optional.empty(), false, false));
+                    parameters,
+                    retentionMillis,
+                    artifact,
+                    false,
+                    Optional.empty(),
+                    false,
+                    false,
+                    false));
     List<ExecutionPlan> retired = new ArrayList<>(retiredPlans);
     if (isReplacingTasks()) {
       retired.add(plan);

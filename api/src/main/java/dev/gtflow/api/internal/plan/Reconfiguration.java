@@ -31,6 +31,7 @@ public record Reconfiguration(
    * @param checksGrouping whether tasks refuse code that gives records other keys or windows
    * @param carriesEvents whether new tasks take the waiting records of complete channels too. Like
    *     {@code checksGrouping}, it is read as false until every node supports it
+   * @param allowsRegrouping whether the operator has declared that keys may change
    */
   public record Upgrade(
       Map<String, String> parameters,
@@ -39,7 +40,8 @@ public record Reconfiguration(
       boolean allowsMixedVersions,
       Optional<Migration> migration,
       @Since(3) boolean checksGrouping,
-      @Since(3) boolean carriesEvents) {}
+      @Since(3) boolean carriesEvents,
+      @Since(3) boolean allowsRegrouping) {}
 
   public Optional<Migration> findMigration() {
     return upgrade.flatMap(Upgrade::migration);
