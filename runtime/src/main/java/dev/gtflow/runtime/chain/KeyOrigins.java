@@ -24,7 +24,10 @@ final class KeyOrigins {
     this.originCount = originCount;
     columns = store.getInternalColumns();
     durableOrigin = columns.createValue("#origins/" + channelName, Codecs.LONG);
-    transientOrigins = new TransientValues(store);
+    transientOrigins =
+        isCheckpointed
+            ? columns.createTransientValues(this::persistOrigin)
+            : new TransientValues(store);
   }
 
   /** Returns false if {@code key} has come from another origin. No key may be active. */
@@ -49,5 +52,10 @@ final class KeyOrigins {
       durableOrigin.set(current);
     }
     return true;
+  }
+
+  private void persistOrigin(byte[] key, byte[] encoded) {
+    columns.selectTaskLocalKey(key);
+    durableOrigin.set(Codecs.LONG.decode(encoded, 0, encoded.length));
   }
 }

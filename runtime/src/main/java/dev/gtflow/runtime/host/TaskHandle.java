@@ -221,7 +221,11 @@ final class TaskHandle {
 
   /** Tells the task of a change of its job or of the feature level that took no new epoch. */
   void updatePhase() {
-    task.setFeatureLevel(services.cluster().getFeatureLevel());
+    if (task.getFeatureLevel() != services.cluster().getFeatureLevel()) {
+      task.setFeatureLevel(services.cluster().getFeatureLevel());
+      // Wakes an idle task, which may have values to store at the new level.
+      task.getLoop().execute(() -> {});
+    }
     JobInfo job = services.cluster().findJob(spec.id().jobId()).orElseThrow();
     if (job.version() != phase.jobVersion()) {
       TaskPhase next = TaskPhase.of(job);

@@ -8,10 +8,13 @@ import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.state.ListState;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.wire.FormatLevel;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +27,15 @@ public final class InternalColumns {
   private static final String VALUE_SUFFIX = "#internal-value";
   private static final String LIST_SUFFIX = "#internal-list";
   private static final String ENTRIES_SUFFIX = "#internal-entries";
+  private static final int VALUES_PER_PERSIST_STEP = 1024;
+
+  private record Fallback(TransientValues values, BiConsumer<byte[], byte[]> persister) {}
 
   private final KeyedStore store;
   private final ColumnSet columns;
   private final Map<String, UpdatedColumn> columnsByName = new HashMap<>();
   private final Map<String, StateAccessor> accessorsByName = new TreeMap<>();
+  private final List<Fallback> fallbacks = new ArrayList<>();
 
   InternalColumns(KeyedStore store, ColumnSet columns) {
     this.store = store;
@@ -49,6 +56,38 @@ public final class InternalColumns {
   /** Creates a value that may always be set. It is transient until {@link #isWritable}. */
   public <T> ValueState<T> createValueWithFallback(String name, Codec<T> codec) {
     return new TransientFallbackValue<>(store, createValue(name, codec), codec);
+  }
+
+  /** Creates values that {@code persister} gets, each with its key, once {@link #isWritable}. */
+  public TransientValues createTransientValues(BiConsumer<byte[], byte[]> persister) {
+    TransientValues values = new TransientValues(store);
+    fallbacks.add(new Fallback(values, persister));
+    return values;
+  }
+
+  /** Returns how many transient values {@link #persistTransientValues} can move now. */
+  public long countPersistableValues() {
+    long valueCount = 0;
+    for (Fallback fallback : fallbacks) {
+      valueCount += fallback.values.getValueCount();
+    }
+    return valueCount > 0 && isWritable() ? valueCount : 0;
+  }
+
+  /**
+   * Moves some transient values to their columns, and returns whether it moved any. No key may be
+   * active.
+   */
+  public boolean persistTransientValues() {
+    if (countPersistableValues() == 0) {
+      return false;
+    }
+    for (Fallback fallback : fallbacks) {
+      for (int count = 0; count < VALUES_PER_PERSIST_STEP && !fallback.values.isEmpty(); count++) {
+        fallback.values.moveOldestValue(fallback.persister);
+      }
+    }
+    return true;
   }
 
   /** Selects a key that need not belong to this partition. No other task imports its state. */

@@ -15,7 +15,14 @@ final class TransientFallbackValue<T> implements ValueState<T> {
     this.store = store;
     this.durable = durable;
     this.codec = codec;
-    transientValues = new TransientValues(store);
+    transientValues =
+        store
+            .getInternalColumns()
+            .createTransientValues(
+                (key, value) -> {
+                  store.selectKey(key, 0, key.length);
+                  durable.set(codec.decode(value, 0, value.length));
+                });
   }
 
   @Override

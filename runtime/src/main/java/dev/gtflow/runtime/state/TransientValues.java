@@ -3,6 +3,7 @@ package dev.gtflow.runtime.state;
 import dev.gtflow.api.codec.Text;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,10 @@ public final class TransientValues {
     return valuesByKey.isEmpty();
   }
 
+  int getValueCount() {
+    return valuesByKey.size();
+  }
+
   public byte @Nullable [] findValue(Text key) {
     return valuesByKey.get(key);
   }
@@ -46,6 +51,13 @@ public final class TransientValues {
     if (value != null) {
       addBytes(-(ENTRY_OVERHEAD_BYTES + key.getLength() + value.length));
     }
+  }
+
+  /** Removes the least recently written value, and passes it with its key to {@code consumer}. */
+  void moveOldestValue(BiConsumer<byte[], byte[]> consumer) {
+    Map.Entry<Text, byte[]> oldest = valuesByKey.entrySet().iterator().next();
+    consumer.accept(oldest.getKey().toByteArray(), oldest.getValue());
+    removeValue(oldest.getKey());
   }
 
   private void addBytes(int byteCount) {

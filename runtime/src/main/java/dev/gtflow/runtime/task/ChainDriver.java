@@ -153,7 +153,7 @@ final class ChainDriver implements TaskComponent {
   }
 
   long countPendingUpdates() {
-    return chain.countPendingUpdates();
+    return chain.countPendingUpdates() + store.getInternalColumns().countPersistableValues();
   }
 
   boolean hasDeferredWork() {
@@ -238,7 +238,8 @@ final class ChainDriver implements TaskComponent {
   /** Gives each kind of work one turn, and returns whether any made progress. */
   private boolean runRound() {
     List<Input> inputs = selector.selectInputs();
-    boolean hasProgress = chain.runResumptions();
+    boolean hasProgress = store.getInternalColumns().persistTransientValues();
+    hasProgress |= chain.runResumptions();
     if (deferredWorkDone != null && !hasDeferredWork()) {
       CompletableFuture<Void> done = deferredWorkDone;
       deferredWorkDone = null;

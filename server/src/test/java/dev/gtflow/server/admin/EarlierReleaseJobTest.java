@@ -25,6 +25,7 @@ import dev.gtflow.api.operator.TwoInputOperator;
 import dev.gtflow.api.state.ValueState;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.JobInfo;
+import dev.gtflow.protocol.cluster.NodeProfile;
 import dev.gtflow.protocol.cluster.TaskGroup;
 import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.JobDefinitions;
@@ -37,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -62,7 +64,7 @@ class EarlierReleaseJobTest {
   private static final List<String> SPELLINGS = List.of("7", findOtherSpelling("7"));
 
   private final List<Wiring> versions = new ArrayList<>(List.of(lines -> lines));
-  private final AdminCluster cluster =
+  private AdminCluster cluster =
       new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> this::defineJob);
 
   @Test
@@ -77,6 +79,38 @@ class EarlierReleaseJobTest {
     upgradeJob(lines -> commitArrivalOrder(lines.unordered()));
     sendLines("7,1");
     assertThat(cluster.flushAndReadTotals()).isEqualTo(Map.of("7", 6L));
+  }
+
+  @Test
+  void gapsFromBeforeTheFinalizationSurviveARestartOfAnIdleJob() {
+    startUnfinalizedCluster();
+    deployUnchecked(lines -> commitArrivalOrder(lines.unordered()).deduplicate("unique", Line::id));
+    sendLines(createLinesOfManyKeys(1));
+    sendLines(createLinesOfManyKeys(3));
+
+    cluster.awaitResult(cluster.admin.finalizeUpgrade());
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    List.of("a", "b", "c").forEach(cluster::restartNode);
+    sendLines(createLinesOfManyKeys(2));
+
+    assertThat(Set.copyOf(cluster.flushAndReadTotals().values())).containsExactly(3L);
+  }
+
+  @Test
+  @KnownIssue(
+      title = "Jobs of 0.1.0 keep some wiring mistakes",
+      failurePattern = "the late record is counted")
+  void gapsSurviveARestartBeforeTheFinalization() {
+    startUnfinalizedCluster();
+    deployUnchecked(lines -> commitArrivalOrder(lines.unordered()).deduplicate("unique", Line::id));
+    sendLines("7,1", "7,3");
+
+    List.of("a", "b", "c").forEach(cluster::restartNode);
+    sendLines("7,2");
+
+    assertThat(cluster.flushAndReadTotals())
+        .as("the late record is counted")
+        .isEqualTo(Map.of("7", 3L));
   }
 
   @Test
@@ -315,6 +349,10 @@ class EarlierReleaseJobTest {
     return lines.keyBy(KEY, Line::key).commitArrivalOrder("arrival");
   }
 
+  private static String[] createLinesOfManyKeys(long id) {
+    return IntStream.rangeClosed(1, 5000).mapToObj(key -> key + "," + id).toArray(String[]::new);
+  }
+
   private static String findOtherSpelling(String key) {
     Function<String, Integer> computePartition =
         text -> Partitioner.computePartition(Codecs.STRING.encode(text), 0, text.length(), 3);
@@ -355,6 +393,15 @@ class EarlierReleaseJobTest {
         .writeTo("sums", BY_KEY);
   }
 
+  private void startUnfinalizedCluster() {
+    NodeProfile earlierRelease = new NodeProfile("", 1, Long.MAX_VALUE, FormatLevel.V2);
+    cluster =
+        new AdminCluster(
+            1, false, TaskSettings.DEFAULT, simulator -> this::defineJob, earlierRelease);
+    List.of("a", "b", "c").forEach(nodeId -> cluster.restartNode(nodeId, NodeProfile.DEFAULT));
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+  }
+
   private void deployUnchecked(Wiring wiring) {
     deployUnchecked(wiring, Map.of());
   }
@@ -388,7 +435,10 @@ class EarlierReleaseJobTest {
     groups.addAll(ReconfigurationSteps.listUsedGroups(job, definition));
     JobInfo replacement =
         job.withContent(
-            job.state(), groups, JobDefinitions.encodeDefinition(definition, FormatLevel.CURRENT));
+            job.state(),
+            groups,
+            JobDefinitions.encodeDefinition(
+                definition, node.getControl().getClusterView().getFeatureLevel()));
     cluster.awaitResult(
         CompletableFuture.supplyAsync(
                 () -> node.getControl().getJobCatalog().updateJob(replacement, true),
