@@ -53,6 +53,7 @@ public final class AsyncReader {
     final Deque<EncodedChunk> chunks = new ArrayDeque<>();
     long endOffset = UNKNOWN_END;
     long committedOffset;
+    boolean hasResponded;
     int fetchBytes = INITIAL_FETCH_BYTES;
     CompletableFuture<?> call = CompletableFuture.completedFuture(null);
 
@@ -92,6 +93,7 @@ public final class AsyncReader {
   private @Nullable SinkConversion conversion;
   private int generationIndex;
   private boolean isBulkAllowed;
+  private boolean mayFirstRequestWait = true;
   private boolean hasReturnedRecords;
   private @Nullable CompletableFuture<Void> waiter;
   private @Nullable RequestException failure;
@@ -213,6 +215,15 @@ public final class AsyncReader {
         || generationIndex < sink.generations().size() - 1
         || unfinishedPartitions.stream()
             .anyMatch(partition -> getOffset(partition) < partition.committedOffset);
+  }
+
+  /** Makes a partition without new records respond at once to a follower's first request. */
+  public void disableFirstRequestWait() {
+    mayFirstRequestWait = false;
+  }
+
+  public boolean haveAllPartitionsResponded() {
+    return unfinishedPartitions.stream().allMatch(partition -> partition.hasResponded);
   }
 
   public void allowBulkFetches() {
@@ -430,6 +441,10 @@ public final class AsyncReader {
         (isBulkAllowed && partitionCount <= MAX_BULK_FETCH_COUNT)
             || bulkPartitions.contains(partition);
     int shareCount = isBulk ? Math.min(partitionCount, MAX_BULK_FETCH_COUNT) : partitionCount;
+    boolean mayWait =
+        isFollowing
+            && getOffset(partition) != ReadRequest.EARLIEST
+            && (mayFirstRequestWait || partition.hasResponded);
     ReadRequest request =
         new ReadRequest(
             partition.task,
@@ -440,7 +455,7 @@ public final class AsyncReader {
                 partition.fetchBytes,
                 (isBulkAllowed ? PREFETCH_BYTES : SMALL_PREFETCH_BYTES) / shareCount),
             !isBulk,
-            isFollowing && getOffset(partition) != ReadRequest.EARLIEST ? POLL_MILLIS : 0,
+            mayWait ? POLL_MILLIS : 0,
             !isFollowing && partition.endOffset == UNKNOWN_END);
     CompletableFuture<ReadRequest.Response> call =
         TaskCall.start(
@@ -472,6 +487,7 @@ public final class AsyncReader {
     if (!hasReturnedRecords && !response.chunks().isEmpty() && lookUpFirstOffsets(partition)) {
       return;
     }
+    partition.hasResponded = true;
     partition.committedOffset = response.endOffset();
     if (request.confirmsEnd()) {
       partition.endOffset = response.endOffset();

@@ -8,10 +8,14 @@ import dev.gtflow.api.Key;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.producer.ProducerIds;
+import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ClusterStatus;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.cluster.TaskId;
+import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.NumberedRecords;
@@ -148,6 +152,36 @@ class RelayTest {
         .containsExactlyInAnyOrder("bad,0", "healthy,1", "bad,3");
   }
 
+  @Test
+  void supersededRelayDoesNotAnswerARepeat() {
+    // The repeats start at sequence 1, since sequence 0 also probes every source partition.
+    simulator.await(postLines("gateway", 0, "healthy,0\nhealthy,1"), TIMEOUT);
+    List<SimulatedNode> nodes = job.getCluster().getNodes();
+    RouteWatcher routes =
+        simulator.await(
+            nodes.get(0).getNode().getConnection().watchRoutes("job").whenResolved(), TIMEOUT);
+    TaskId relay = new ProducerIds(routes, routes.getSource("in")).selectRelay("gateway");
+    Peer owner = nodes.get(0).getView().findOwnerAddress(relay).orElseThrow();
+    SimulatedNode superseded =
+        nodes.stream().filter(node -> node.getAddress().equals(owner)).findAny().orElseThrow();
+    List<SimulatedNode> majority = nodes.stream().filter(node -> !node.equals(superseded)).toList();
+    assertThat(simulator.await(postLines(superseded, "gateway", 1, "healthy,1"), TIMEOUT))
+        .isEqualTo(2);
+    simulator
+        .getNetwork()
+        .partition(List.of(owner), majority.stream().map(SimulatedNode::getAddress).toList());
+    assertThat(
+            simulator.await(
+                postLines(majority.get(0), "gateway", 2, "healthy,2"), DeployedJob.TIMEOUT))
+        .isEqualTo(3);
+
+    CompletableFuture<Long> repeat = postLines(superseded, "gateway", 1, "healthy,1");
+    simulator.runFor(TIMEOUT);
+    simulator.getNetwork().heal();
+
+    assertThat(simulator.await(repeat, DeployedJob.TIMEOUT)).isEqualTo(3);
+  }
+
   private long abandonRecords(long sequence) {
     return simulator.await(
         job.getCluster()
@@ -194,12 +228,14 @@ class RelayTest {
   }
 
   private CompletableFuture<Long> postLines(String producerId, long sequence, String text) {
+    return postLines(job.getCluster().getNodes().get(0), producerId, sequence, text);
+  }
+
+  private CompletableFuture<Long> postLines(
+      SimulatedNode node, String producerId, long sequence, String text) {
     WireWriter body = new WireWriter();
     text.lines().forEach(body::writeString);
-    return job.getCluster()
-        .getNodes()
-        .get(0)
-        .getNode()
+    return node.getNode()
         .getConnection()
         .watchRoutes("job")
         .whenResolved()

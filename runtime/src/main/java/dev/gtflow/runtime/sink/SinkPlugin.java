@@ -124,16 +124,14 @@ public final class SinkPlugin implements TaskPlugin {
                   service.hideExpiredRecords(cutoffMillis);
                   return request.timeMillis() == FindOffset.FIRST_STORED
                       ? service.findFirstOffset()
-                      : CompletableFuture.completedFuture(service.getDeletedOffset());
+                      : service.findDeletedOffset();
                 });
           }
           long steadyMillis = retention.convertTime(request.task().jobId(), request.timeMillis());
           return router.call(
               request.task(),
               Sinks.class,
-              sinks ->
-                  CompletableFuture.completedFuture(
-                      sinks.getSink(request.sinkName()).readService().findOffset(steadyMillis)));
+              sinks -> sinks.getSink(request.sinkName()).readService().findOffset(steadyMillis));
         });
     messenger.serve(
         TrimRequest.class,

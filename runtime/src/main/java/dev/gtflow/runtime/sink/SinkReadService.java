@@ -39,9 +39,10 @@ final class SinkReadService {
     partition.setCommitListener(() -> waiters.releaseUpTo(partition.getCommittedOffset()));
   }
 
+  /** A follower at the end needs no confirmation, since it gets only records of a later commit. */
   CompletableFuture<ReadRequest.Response> handleRequest(ReadRequest request) {
-    return confirmOwnershipIf(
-            request.confirmsEnd() || request.offset() > partition.getCommittedOffset())
+    boolean isAtEnd = Math.max(0, request.offset()) == partition.getCommittedOffset();
+    return confirmOwnershipIf(request.confirmsEnd() || !isAtEnd)
         .thenCompose(unused -> waitForRecords(request))
         .thenCompose(unused -> readRecords(request));
   }
@@ -80,26 +81,34 @@ final class SinkReadService {
     partition.getHistory().hideRecords(findCommittedOffset(cutoffMillis));
   }
 
-  FindOffset.Response findOffset(long steadyMillis) {
-    long offset = findCommittedOffset(steadyMillis);
-    return new FindOffset.Response(context.getEpoch(), offset == 0 ? ReadRequest.EARLIEST : offset);
+  CompletableFuture<FindOffset.Response> findOffset(long steadyMillis) {
+    return context
+        .confirmOwnership()
+        .thenApply(unused -> findCommittedOffset(steadyMillis))
+        .thenApply(offset -> createOffsetResponse(offset == 0 ? ReadRequest.EARLIEST : offset));
   }
 
-  FindOffset.Response getDeletedOffset() {
-    return new FindOffset.Response(context.getEpoch(), partition.getHistory().getDeletedOffset());
+  CompletableFuture<FindOffset.Response> findDeletedOffset() {
+    return context
+        .confirmOwnership()
+        .thenApply(unused -> createOffsetResponse(partition.getHistory().getDeletedOffset()));
   }
 
   /** Reads a record, since only the log knows what earlier releases have deleted. */
   CompletableFuture<FindOffset.Response> findFirstOffset() {
-    return partition
-        .readRecords(0, 1, /* isSizeStrict= */ false)
+    return context
+        .confirmOwnership()
+        .thenCompose(unused -> partition.readRecords(0, 1, /* isSizeStrict= */ false))
         .thenApply(
             chunks ->
-                new FindOffset.Response(
-                    context.getEpoch(),
+                createOffsetResponse(
                     chunks.isEmpty()
                         ? partition.getCommittedOffset()
                         : chunks.get(0).firstOffset()));
+  }
+
+  private FindOffset.Response createOffsetResponse(long offset) {
+    return new FindOffset.Response(context.getEpoch(), offset);
   }
 
   private long findCommittedOffset(long steadyMillis) {
@@ -161,9 +170,9 @@ final class SinkReadService {
     }
   }
 
-  /** A superseded owner's end is too low, so it must neither report it nor refuse a cursor. */
-  private CompletableFuture<Void> confirmOwnershipIf(boolean isEndNeeded) {
-    return isEndNeeded ? context.confirmOwnership() : CompletableFuture.completedFuture(null);
+  /** A superseded owner's end is too low, and it has records that its successor has trimmed. */
+  private CompletableFuture<Void> confirmOwnershipIf(boolean isRequired) {
+    return isRequired ? context.confirmOwnership() : CompletableFuture.completedFuture(null);
   }
 
   private void checkCursor(long offset, Optional<Integer> historyId) {

@@ -64,7 +64,12 @@ final class ProducerRegistrar {
         .thenApply(unused -> new RetireProducerRequest.Response(context.getEpoch()));
   }
 
-  ListProducersRequest.Response listProducers(ListProducersRequest request) {
+  /** A superseded owner lacks new ids and ages active ones, and clients retire ids by this list. */
+  CompletableFuture<ListProducersRequest.Response> listProducers(ListProducersRequest request) {
+    return context.confirmOwnership().thenApply(unused -> createPage(request));
+  }
+
+  private ListProducersRequest.Response createPage(ListProducersRequest request) {
     List<ProducerSummary> producers =
         table
             .streamEntries()
@@ -89,11 +94,16 @@ final class ProducerRegistrar {
     return new ListProducersRequest.Response(context.getEpoch(), producers);
   }
 
-  FindUnlistedProducers.Response findUnlistedProducers(List<String> producerIds) {
-    return new FindUnlistedProducers.Response(
-        context.getEpoch(),
-        producerIds.stream().filter(this::isRetiredOrArchived).toList(),
-        table.getUptimeMinutes());
+  CompletableFuture<FindUnlistedProducers.Response> findUnlistedProducers(
+      List<String> producerIds) {
+    return context
+        .confirmOwnership()
+        .thenApply(
+            unused ->
+                new FindUnlistedProducers.Response(
+                    context.getEpoch(),
+                    producerIds.stream().filter(this::isRetiredOrArchived).toList(),
+                    table.getUptimeMinutes()));
   }
 
   void close() {

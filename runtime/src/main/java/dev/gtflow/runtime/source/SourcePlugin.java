@@ -114,17 +114,13 @@ public final class SourcePlugin implements TaskPlugin {
             callRegistrar(
                 router,
                 request.partition(),
-                registrar ->
-                    CompletableFuture.completedFuture(
-                        registrar.findUnlistedProducers(request.producerIds()))));
+                registrar -> registrar.findUnlistedProducers(request.producerIds())));
     messenger.serve(
         ListProducersRequest.class,
         Permission.READ,
         (sender, request) ->
             callRegistrar(
-                router,
-                request.partition(),
-                registrar -> CompletableFuture.completedFuture(registrar.listProducers(request))));
+                router, request.partition(), registrar -> registrar.listProducers(request)));
   }
 
   @Override

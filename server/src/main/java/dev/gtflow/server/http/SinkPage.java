@@ -77,6 +77,9 @@ record SinkPage(List<SinkBatch> batches, Function<Collection<SinkBatch>, Cursor>
             sinkName,
             new ReaderOptions(isLongPoll, start),
             () -> lag.complete(null));
+    if (waitMillis < SLOW_PARTITION_MILLIS) {
+      reader.disableFirstRequestWait();
+    }
 
     Collector collector =
         new Collector(
@@ -163,7 +166,7 @@ record SinkPage(List<SinkBatch> batches, Function<Collection<SinkBatch>, Cursor>
 
     /**
      * An empty page would tell the client that there are no records, so stored ones extend the
-     * wait.
+     * wait. So does a partition that has not responded, up to {@link #SLOW_PARTITION_MILLIS}.
      */
     void waitForRecords(long delayMillis, long maxMillis, boolean wasCatchingUp) {
       timer =
@@ -171,7 +174,10 @@ record SinkPage(List<SinkBatch> batches, Function<Collection<SinkBatch>, Cursor>
               MILLISECONDS.toNanos(delayMillis),
               () -> {
                 boolean isCatchingUp = reader.isCatchingUp();
-                if ((isCatchingUp || wasCatchingUp) && delayMillis < maxMillis) {
+                long elapsedMillis = MAX_WAIT_MILLIS - maxMillis + delayMillis;
+                boolean isResponseDue =
+                    elapsedMillis < SLOW_PARTITION_MILLIS && !reader.haveAllPartitionsResponded();
+                if ((isCatchingUp || wasCatchingUp || isResponseDue) && delayMillis < maxMillis) {
                   waitForRecords(CATCH_UP_CHECK_MILLIS, maxMillis - delayMillis, isCatchingUp);
                 } else if (isCatchingUp) {
                   page.completeExceptionally(

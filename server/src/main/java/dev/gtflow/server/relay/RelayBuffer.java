@@ -250,7 +250,8 @@ final class RelayBuffer {
     String producerId = call.request().producerId();
     NumberedRecords body = call.request().body();
     long overlapCount = stored.recordCount() - body.sequence();
-    if (overlapCount < body.recordCount()) {
+    boolean hasNewRecords = overlapCount < body.recordCount();
+    if (hasNewRecords) {
       Bytes added = RecordCursor.skipRecords(body.records(), overlapCount);
       producers.setPosition(
           producerId,
@@ -272,11 +273,17 @@ final class RelayBuffer {
     awaitRecords(
         call,
         body.sequence() + body.recordCount(),
-        () ->
-            respond(
-                call,
-                Math.min(
-                    producers.getDurableCount(producerId), transfers.getStoredLimit(producerId))));
+        () -> {
+          long storedCount =
+              Math.min(producers.getDurableCount(producerId), transfers.getStoredLimit(producerId));
+          if (hasNewRecords) {
+            respond(call, storedCount);
+          } else {
+            // A repeat writes no checkpoint, which would show that this relay is not superseded.
+            Futures.reportFailure(
+                context.confirmOwnership().thenRun(() -> respond(call, storedCount)));
+          }
+        });
   }
 
   /** A client may discard all records below a count that it is told, so they must be stored. */

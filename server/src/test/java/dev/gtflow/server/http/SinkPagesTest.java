@@ -79,6 +79,23 @@ class SinkPagesTest {
         .isBetween(1L, (long) RANDOM_BYTES_PER_RECORD);
   }
 
+  @Test
+  void shortWaitCoversTheFirstResponseOfEachPartition() throws IOException {
+    cluster.awaitResult(cluster.deployJob(Map.of(), Optional.of(2)));
+    Optional<Cursor> cursor =
+        Optional.of(Cursor.decode(readPage(Optional.empty(), 0).get("cursor").asText()));
+    cluster.simulator.getNetwork().setLatency(Duration.ofMillis(10), Duration.ofMillis(11));
+    long startNanos = cluster.simulator.nowNanos();
+    assertThat(readPage(cursor, 1).get("records")).isEmpty();
+    assertThat(Duration.ofNanos(cluster.simulator.nowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(200));
+
+    cluster.awaitResult(cluster.sendLines("stored,1"));
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(readPage(cursor, 1).findValuesAsText("key")).containsExactly("stored");
+  }
+
   /** Random keys do not compress, so the oldest block leaves the sink's cache. */
   private String createLine() {
     byte[] key = new byte[RANDOM_BYTES_PER_RECORD];
@@ -87,7 +104,11 @@ class SinkPagesTest {
   }
 
   private JsonNode readPage(Optional<Cursor> cursor) throws IOException {
-    SinkPages.Query query = new SinkPages.Query(AdminCluster.JOB, "sums", cursor, 30_000);
+    return readPage(cursor, 30_000);
+  }
+
+  private JsonNode readPage(Optional<Cursor> cursor, long waitMillis) throws IOException {
+    SinkPages.Query query = new SinkPages.Query(AdminCluster.JOB, "sums", cursor, waitMillis);
     HttpCall call =
         new HttpCall(
             Map.of(),
