@@ -10,14 +10,20 @@ import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.client.ReaderOptions;
 import dev.gtflow.client.route.ClusterConnection;
+import dev.gtflow.control.ControlPlane;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
+import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.net.Permission;
+import dev.gtflow.protocol.wire.Bytes;
+import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.protocol.wire.WireWriter;
+import dev.gtflow.runtime.spec.JobDefinitions;
 import dev.gtflow.server.relay.NumberedRecords;
 import dev.gtflow.server.relay.RelayClient;
 import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.testsupport.KnownIssue;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,10 +50,9 @@ class ReaddedSourceTest {
       job.flushChannels();
 
       assertThat(job.readSink("in-out", Codecs.STRING)).containsExactlyInAnyOrder("a", "b");
+      assertThat(job.getSummary().warnings()).isEmpty();
 
-      waitFor(job.startChange(ChangeJob.Action.STOP));
-      waitFor(job.startUpgradeWithDataLoss(Map.of("source", "other")));
-      waitFor(job.startUpgradeWithDataLoss(Map.of("source", "in")));
+      stopJobAndReaddSource();
       waitFor(job.startChange(ChangeJob.Action.RESUME));
     }
   }
@@ -69,6 +74,61 @@ class ReaddedSourceTest {
 
     assertThatThrownBy(() -> waitFor(reader.readNext())).hasMessageContaining("added again");
     assertThatThrownBy(() -> waitFor(producer.whenClosed())).hasMessageContaining("added again");
+  }
+
+  @Test
+  @KnownIssue(
+      title = "A source that the previous release added again can skip HTTP input",
+      failurePattern = "reloaded records")
+  void sourceReaddedByThePreviousReleaseForgetsItsHttpPositions() {
+    readdSourceAtLevel2();
+
+    waitFor(postLines("gateway", 0, "a\nb"));
+    job.flushChannels();
+
+    assertThat(job.readSink("in-out", Codecs.STRING))
+        .as("reloaded records")
+        .containsExactlyInAnyOrder("a", "b");
+  }
+
+  @Test
+  void statusNamesTheRemedyForASourceReaddedByThePreviousRelease() {
+    readdSourceAtLevel2();
+    assertThat(job.getSummary().warnings())
+        .singleElement()
+        .asString()
+        .contains("source \"in\"", "new producer id");
+
+    waitFor(postLines("gateway-2", 0, "a\nb"));
+    job.flushChannels();
+    assertThat(job.readSink("in-out", Codecs.STRING)).containsExactlyInAnyOrder("a", "b");
+
+    stopJobAndReaddSource();
+    assertThat(job.getSummary().warnings()).isEmpty();
+  }
+
+  private void stopJobAndReaddSource() {
+    waitFor(job.startChange(ChangeJob.Action.STOP));
+    waitFor(job.startUpgradeWithDataLoss(Map.of("source", "other")));
+    waitFor(job.startUpgradeWithDataLoss(Map.of("source", "in")));
+  }
+
+  /** Leaves the definition as the previous release stored it. */
+  private void readdSourceAtLevel2() {
+    waitFor(postLines("gateway", 0, "a\nb"));
+    stopJobAndReaddSource();
+    var node = job.getCluster().findController().orElseThrow().getNode();
+    ControlPlane control = node.getControl();
+    JobInfo stopped = control.getClusterView().findJob("job").orElseThrow();
+    Bytes definition =
+        JobDefinitions.encodeDefinition(JobDefinitions.decodeDefinition(stopped), FormatLevel.V2);
+    JobInfo replacement = stopped.withContent(stopped.state(), stopped.groups(), definition);
+    waitFor(
+        CompletableFuture.supplyAsync(
+                () -> control.getJobCatalog().updateJob(replacement, /* restartTasks= */ true),
+                node.getConnection().getLoop())
+            .thenCompose(update -> update));
+    waitFor(job.startChange(ChangeJob.Action.RESUME));
   }
 
   private void waitFor(CompletableFuture<?> operation) {

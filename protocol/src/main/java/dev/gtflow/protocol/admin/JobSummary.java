@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The status of one job.
  *
  * @param stallCause the root cause among its tasks' stall causes
- * @param warnings the type rules that the job breaks, if an earlier release deployed it
+ * @param warnings the defects that an earlier release left: broken type rules, stale HTTP positions
  * @param recordCounts the dropped, held and late records that its running tasks report
  * @param tasks the tasks that run stages, upstream first
  * @param systemTasks the tasks that relay HTTP input and store the jar

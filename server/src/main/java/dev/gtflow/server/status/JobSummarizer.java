@@ -9,6 +9,7 @@ import dev.gtflow.api.internal.graph.TypeChecker;
 import dev.gtflow.api.internal.plan.ChainPlan;
 import dev.gtflow.api.internal.plan.ChannelPlan;
 import dev.gtflow.api.internal.plan.ExecutionPlan;
+import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.PlanReport;
 import dev.gtflow.protocol.admin.EventTimeProgress;
 import dev.gtflow.protocol.admin.JobSummary;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Combines a job's plan, assignments and task statuses, and finds the root cause of a stall. */
 final class JobSummarizer {
@@ -44,13 +46,15 @@ final class JobSummarizer {
 
   private final ClusterView cluster;
   private final JobInfo job;
+  private final JobDefinition definition;
   private final ExecutionPlan plan;
   private final Map<TaskId, TaskStatus> statuses;
 
   JobSummarizer(ClusterView cluster, JobInfo job, Map<TaskId, TaskStatus> statuses) {
     this.cluster = cluster;
     this.job = job;
-    this.plan = JobDefinitions.decodeDefinition(job).plan();
+    this.definition = JobDefinitions.decodeDefinition(job);
+    this.plan = definition.plan();
     this.statuses = statuses;
   }
 
@@ -71,9 +75,7 @@ final class JobSummarizer {
         job.name(),
         StatusService.formatConstant(job.state()),
         findRootCause(tasks).or(() -> findRootCause(systemTasks)).orElse(null),
-        TypeChecker.findViolations(plan.graph()).stream()
-            .map("this release would reject the job, because its results may be wrong: "::concat)
-            .toList(),
+        listDefinitionWarnings(),
         RecordCount.sumCounts(
             job.listTasks().stream()
                 .filter(task -> plan.findChain(task.groupId()).isPresent())
@@ -154,6 +156,24 @@ final class JobSummarizer {
                         + "; receiver: "
                         + PlanReport.describeReceiverCost(outbound))
             .orElse("a method call"));
+  }
+
+  private List<String> listDefinitionWarnings() {
+    return Stream.concat(
+            TypeChecker.findViolations(plan.graph()).stream()
+                .map(
+                    "this release would reject the job, because its results may be wrong: "
+                        ::concat),
+            definition.listSourcesWithReusedSections().stream()
+                .map(JobSummarizer::describeStalePositions))
+        .toList();
+  }
+
+  private static String describeStalePositions(String sourceName) {
+    return ("source \"%s\" was removed and added again before \"cluster finalize\", so HTTP may"
+            + " acknowledge and skip records that were also sent before the removal; if they are"
+            + " missing, send them under a new producer id")
+        .formatted(sourceName);
   }
 
   private String describeMissingOwner(TaskId task) {

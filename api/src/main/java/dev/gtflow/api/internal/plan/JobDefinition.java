@@ -107,6 +107,24 @@ public record JobDefinition(
         .orElse(sourceName);
   }
 
+  /**
+   * Returns the sources that were last added again below format level 3, and so kept their sections
+   * in the relays' checkpoints.
+   */
+  public List<String> listSourcesWithReusedSections() {
+    return plan.graph().stages().stream()
+        .filter(stage -> stage.kind() == StageKind.SOURCE)
+        .map(Stage::name)
+        .filter(
+            name ->
+                migrations.stream()
+                    .filter(migration -> migration.removedEndpoints().contains(name))
+                    .reduce((earlier, later) -> later)
+                    .filter(removal -> !removal.readdedSources().contains(name))
+                    .isPresent())
+        .toList();
+  }
+
   /** Returns whether the unfinished change moves the state to new tasks. */
   public boolean isReplacingTasks() {
     return reconfiguration.orElseThrow().plan().findChain(plan.chains().get(0).groupId()).isEmpty();
