@@ -106,7 +106,9 @@ public final class HeapWatchdog {
       current.put(thread, baseline);
       long growthBytes =
           usedBytes - baseline.usedBytes() - Math.max(0, stateBytes - baseline.stateBytes());
-      long retainedBytes = Math.min(growthBytes, allocatedBytes - baseline.allocatedBytes());
+      long retainedBytes =
+          Math.min(
+              growthBytes, allocatedBytes - baseline.allocatedBytes() - thread.resizedTableBytes);
       // Old garbage counts as used, so the free part alone can be arbitrarily small.
       long freeBytes = Math.max(maxHeapBytes - baseline.usedBytes(), maxHeapBytes / 2);
       double maxFraction = thread.isDefiningJob ? MAX_DEFINITION_FRACTION : MAX_RETAINED_FRACTION;

@@ -35,6 +35,9 @@ public final class JobThread {
   /** Whether a call was aborted since that collection. */
   volatile boolean wasAborted;
 
+  /** The size of the largest key table that the present call has reallocated. */
+  volatile long resizedTableBytes;
+
   /** Counts entries into and exits from job code, so it is odd inside. */
   private long transitionCount;
 
@@ -75,6 +78,16 @@ public final class JobThread {
     if (HeapReserve.isReleased()) {
       findCurrent().filter(current -> current.task != null).ifPresent(JobThread::awaitRecovery);
     }
+  }
+
+  /**
+   * Precedes the allocation of a larger key table, so that {@link HeapWatchdog} does not attribute
+   * its {@code byteCount} to job code.
+   */
+  public static void recordTableResize(long byteCount) {
+    findCurrent()
+        .ifPresent(
+            current -> current.resizedTableBytes = Math.max(current.resizedTableBytes, byteCount));
   }
 
   static boolean isProcessEnding() {
@@ -159,6 +172,9 @@ public final class JobThread {
 
   private synchronized void setInside(boolean isInside) {
     transitionCount += (getCallId() != 0) == isInside ? 2 : 1;
+    if (resizedTableBytes != 0) {
+      resizedTableBytes = 0;
+    }
     if (abortReason != null) {
       abortReason = null;
       addAbortCount(-1);

@@ -2,6 +2,7 @@ package dev.gtflow.runtime.state;
 
 import dev.gtflow.api.codec.Text;
 import dev.gtflow.api.codec.Words;
+import dev.gtflow.runtime.guard.JobThread;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -228,8 +229,10 @@ final class KeyTable {
   }
 
   private void grow(int capacity) {
-    rows = Arrays.copyOf(rows, Math.multiplyExact(capacity, rowLength));
+    int wordCount = Math.multiplyExact(capacity, rowLength);
     int indexLength = Math.multiplyExact(Integer.highestOneBit(capacity - 1), 4);
+    JobThread.recordTableResize((long) wordCount * Long.BYTES + (long) indexLength * Integer.BYTES);
+    rows = Arrays.copyOf(rows, wordCount);
     if (indexLength == index.length) {
       return;
     }

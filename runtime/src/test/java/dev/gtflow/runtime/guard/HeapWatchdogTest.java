@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gtflow.runtime.state.KeyedStore;
+import dev.gtflow.runtime.state.SpillFile;
+import dev.gtflow.runtime.state.StateMemory;
+import dev.gtflow.simulator.Simulator;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -48,6 +53,36 @@ class HeapWatchdogTest {
     assertThatCode(JobGuard::pollAbort).doesNotThrowAnyException();
     watchdog.checkThreads(600 << 20, 380 << 20, /* isFullCollection= */ true);
     assertThatCode(JobGuard::pollAbort).doesNotThrowAnyException();
+  }
+
+  /** The last resize allocates between 2 and 3 MiB, of a heap of 8 MiB. */
+  @ParameterizedTest
+  @CsvSource({"2, false, false", "5, false, true", "2, true, true"})
+  void aResizedKeyTableDoesNotCountAgainstItsCall(
+      long addedMebibytes, boolean isNewCall, boolean isAbortExpected) {
+    KeyedStore store =
+        new KeyedStore(
+            new StateMemory(Long.MAX_VALUE),
+            new SpillFile(new Simulator(0).createDisk(), "spill"),
+            1);
+    store.open();
+    ByteBuffer key = ByteBuffer.allocate(Integer.BYTES);
+    for (int index = 0; index < 70_000; index++) {
+      store.selectKey(key.putInt(0, index).array(), 0, Integer.BYTES);
+    }
+    if (isNewCall) {
+      JobThread.enterJobCode();
+    }
+    HeapWatchdog smallHeapWatchdog =
+        new HeapWatchdog(8 << 20, thread -> thread == Thread.currentThread() ? allocatedBytes : 0);
+    smallHeapWatchdog.checkThreads(3 << 20, 3 << 20, /* isFullCollection= */ false);
+
+    allocatedBytes = addedMebibytes << 20;
+    smallHeapWatchdog.checkThreads(
+        (3 << 20) + allocatedBytes, 3 << 20, /* isFullCollection= */ true);
+
+    assertThat(JobThread.findCurrent().orElseThrow().findAbortReason().isPresent())
+        .isEqualTo(isAbortExpected);
   }
 
   /** The cases are garbage, another thread's growth, and growth over several calls. */
