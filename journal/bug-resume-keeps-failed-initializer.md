@@ -1,4 +1,4 @@
-# `job resume` did not repeat a failed class initializer
+# `job resume` does not repeat a failed class initializer (open)
 
 **Found by** an independent model reviewer of the heap recovery, by reading. It needs no recovery.
 
@@ -6,6 +6,11 @@
 
 **Cause.** The JVM runs an initializer once, and `JobCodeCache` gave the restarted task the same classes.
 
-**Fix.** When a task stops after such a failure, the node's next load uses a new class loader. A reload at the failure itself could add a copy of the job's tables for each suspended task.
+**Failed fix.** In f203f202, the node's next load used a new class loader once such a task had stopped. An independent model reviewer showed that this copies the job's static tables, because other tasks
+and the job's own threads retain the earlier loaders. With a table of 70 MB, a `java.util.Timer` and heaps of 384 MiB, two of three nodes exited after three or four resumes.
+That is worse than one suspended job, so it was reverted. The same case then kept one copy on each node through ten resumes.
 
-**Test.** `NodeFaultTest.resumeRepeatsAFailedClassInitializer`.
+A fix must stop all of the job's local tasks, and load the classes only after the earlier loader has been collected.
+Until then, `job upgrade` with the same jar loads them again, which passed on three real nodes.
+
+**Test.** `NodeFaultTest.resumeRepeatsAFailedClassInitializer` is expected to fail. `resumeLoadsNoFurtherCopyOfTheJob` shows the regression.

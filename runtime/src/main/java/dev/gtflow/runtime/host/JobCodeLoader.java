@@ -19,11 +19,6 @@ public interface JobCodeLoader {
     return () -> 0;
   }
 
-  /** Follows {@link #loadJob}. Once the result has run, no load reuses that call's code. */
-  default Runnable createInvalidator(long jobId) {
-    return () -> {};
-  }
-
   /**
    * Forgets the job's classes, so that their static fields are freed once its tasks stop. Its next
    * load waits for {@code collected}, and reuses the code if that is still in memory.

@@ -7,7 +7,6 @@ import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.LogId;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.cluster.TaskLoad;
-import dev.gtflow.protocol.net.Futures;
 import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.route.JobRoutes.Owner;
@@ -56,7 +55,6 @@ final class TaskHandle {
   private State state = State.UNASSIGNED;
   private CompletableFuture<Void> closed = new CompletableFuture<>();
   private LongSupplier buildNanos = () -> 0;
-  private Runnable codeInvalidator = () -> {};
   private boolean hasCode;
   private boolean isSuspended;
   private long nextCallId;
@@ -149,7 +147,6 @@ final class TaskHandle {
         hasCode ? Optional.of(codeLoader.loadJob(spec.getJobWithCode())) : Optional.empty();
     if (hasCode) {
       buildNanos = codeLoader.watchBuildNanos(spec.id().jobId());
-      codeInvalidator = codeLoader.createInvalidator(spec.id().jobId());
     }
     task.getLoop()
         .execute(
@@ -179,8 +176,6 @@ final class TaskHandle {
     stopReason = reason;
     closed = task.stop();
     resources.close();
-    // A suspended task retains its classes, so an earlier reload would add a copy for each task.
-    Futures.reportFailure(resources.whenInitializerFailed().thenRun(codeInvalidator));
     RequestException failure = TaskErrors.createUnavailableError(spec.id(), "stopped: " + reason);
     pendingCalls.values().forEach(call -> call.completeExceptionally(failure));
     pendingCalls.clear();

@@ -35,7 +35,6 @@ final class TaskResources implements HostPort {
   private final TaskGauges gauges;
   private final AbortedCallReporter abortedCalls;
   private final Consumer<String> onOwnershipLost;
-  private final CompletableFuture<Void> initializerFailed = new CompletableFuture<>();
   private final List<LogId> logIds = new ArrayList<>();
   private final List<Log> openLogs = new ArrayList<>();
 
@@ -89,10 +88,6 @@ final class TaskResources implements HostPort {
 
   void recordSuspension() {
     abortedCalls.recordSuspension();
-  }
-
-  CompletableFuture<Void> whenInitializerFailed() {
-    return initializerFailed;
   }
 
   @Nullable Log findCheckpointLog() {
@@ -238,12 +233,6 @@ final class TaskResources implements HostPort {
   public void reportAbortedCall(String cause, long abortNanos) {
     mainLoop.checkCurrentThread();
     abortedCalls.reportCall(spec.epoch(), cause, abortNanos);
-  }
-
-  @Override
-  public void reportFailedInitializer() {
-    mainLoop.checkCurrentThread();
-    initializerFailed.complete(null);
   }
 
   /** Completes when the task may open logs. */

@@ -63,7 +63,4 @@ public interface HostPort {
 
   /** Suspends the task also if the collections that its call caused have already moved it. */
   void reportAbortedCall(String cause, long abortNanos);
-
-  /** Has the job's classes loaded again after this epoch, since the JVM repeats no initializer. */
-  void reportFailedInitializer();
 }

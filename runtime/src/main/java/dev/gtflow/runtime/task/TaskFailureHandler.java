@@ -9,7 +9,6 @@ import dev.gtflow.runtime.guard.LeakDetector;
 import dev.gtflow.runtime.node.TaskErrors;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,9 +42,6 @@ final class TaskFailureHandler {
             + (failure instanceof StageFailure ? failure : RequestException.from(failure))
                 .getMessage();
     List<Throwable> causes = FailureOrigin.listCauses(failure);
-    if (causes.stream().anyMatch(TaskFailureHandler::isInitializerFailure)) {
-      loop.forceOnMainLoop(host::reportFailedInitializer);
-    }
     if (causes.stream()
         .anyMatch(each -> each instanceof JobLimitError error && error.isAbortedCall())) {
       long abortNanos = loop.nowNanos();
@@ -77,13 +73,6 @@ final class TaskFailureHandler {
       handleFailure("the access to a key's state failed", e);
       throw TaskErrors.createUnavailableError(task, "failed to access its state: " + e);
     }
-  }
-
-  /** The JVM does not wrap an {@link Error} that a class initializer throws. */
-  private static boolean isInitializerFailure(Throwable failure) {
-    return failure instanceof ExceptionInInitializerError
-        || Stream.of(failure.getStackTrace())
-            .anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
   }
 
   private void suspendTask(String cause, Throwable failure) {

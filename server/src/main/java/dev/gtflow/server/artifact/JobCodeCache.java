@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /** Fetches and loads each job's jar once per node, and forgets it when the job is deleted. */
@@ -24,17 +23,11 @@ public final class JobCodeCache implements JobCodeLoader {
   private static final int MAX_FETCH_COUNT = 3;
 
   private record Entry(
-      long deploymentId,
-      CompletableFuture<LoadedJob> code,
-      JobBuilder.Stopwatch stopwatch,
-      AtomicBoolean isValid) {}
+      long deploymentId, CompletableFuture<LoadedJob> code, JobBuilder.Stopwatch stopwatch) {}
 
   /** Code that a thread of the job may keep in memory, with its static fields. */
   private record UnloadedEntry(
-      long deploymentId,
-      WeakReference<LoadedJob> code,
-      CompletableFuture<Void> collected,
-      AtomicBoolean isValid) {}
+      long deploymentId, WeakReference<LoadedJob> code, CompletableFuture<Void> collected) {}
 
   private final ArtifactClient artifacts;
   private final JobBuilder builder;
@@ -55,17 +48,14 @@ public final class JobCodeCache implements JobCodeLoader {
   public CompletableFuture<LoadedJob> loadJob(JobInfo job) {
     JobDefinition definition = JobDefinitions.decodeDefinition(job);
     Optional<Entry> cached =
-        findEntry(job, definition)
-            .filter(entry -> entry.isValid().get() && !entry.code().isCompletedExceptionally());
+        findEntry(job, definition).filter(entry -> !entry.code().isCompletedExceptionally());
     if (cached.isPresent()) {
       return cached.get().code();
     }
     JobBuilder.Stopwatch stopwatch = builder.createStopwatch();
     UnloadedEntry unloaded = unloadedByJobId.remove(job.id());
     CompletableFuture<LoadedJob> code =
-        unloaded == null
-                || unloaded.deploymentId() != definition.deploymentId()
-                || !unloaded.isValid().get()
+        unloaded == null || unloaded.deploymentId() != definition.deploymentId()
             ? fetchCode(job, definition, stopwatch, MAX_FETCH_COUNT)
             : unloaded
                 .collected()
@@ -75,20 +65,13 @@ public final class JobCodeCache implements JobCodeLoader {
                             .map(CompletableFuture::completedFuture)
                             .orElseGet(
                                 () -> fetchCode(job, definition, stopwatch, MAX_FETCH_COUNT)));
-    entriesByJobId.put(
-        job.id(), new Entry(definition.deploymentId(), code, stopwatch, new AtomicBoolean(true)));
+    entriesByJobId.put(job.id(), new Entry(definition.deploymentId(), code, stopwatch));
     return code;
   }
 
   @Override
   public LongSupplier watchBuildNanos(long jobId) {
     return Objects.requireNonNull(entriesByJobId.get(jobId)).stopwatch()::getElapsedNanos;
-  }
-
-  @Override
-  public Runnable createInvalidator(long jobId) {
-    AtomicBoolean isValid = Objects.requireNonNull(entriesByJobId.get(jobId)).isValid();
-    return () -> isValid.set(false);
   }
 
   @Override
@@ -102,10 +85,7 @@ public final class JobCodeCache implements JobCodeLoader {
       unloadedByJobId.put(
           jobId,
           new UnloadedEntry(
-              entry.deploymentId(),
-              new WeakReference<>(entry.code().join()),
-              collected,
-              entry.isValid()));
+              entry.deploymentId(), new WeakReference<>(entry.code().join()), collected));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.gtflow.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.Job;
@@ -19,9 +20,12 @@ import dev.gtflow.protocol.wire.FormatLevel;
 import dev.gtflow.runtime.spec.TaskSettings;
 import dev.gtflow.simulator.SimulatedDisk;
 import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -103,8 +107,45 @@ class NodeFaultTest {
     assertThat(failing.flushAndReadTotals()).hasSize(1);
   }
 
+  @Test
+  void resumeLoadsNoFurtherCopyOfTheJob() {
+    Set<Object> loadedCopies = new HashSet<>();
+    Job job =
+        (pipeline, parameters) -> {
+          Object copy = new Object();
+          pipeline
+              .readLines("lines")
+              .map(
+                  "parse",
+                  Codecs.ofRecord(SumJob.Sum.class),
+                  line -> {
+                    loadedCopies.add(copy);
+                    throw new ExceptionInInitializerError("Tariffs lacks its file");
+                  })
+              .writeTo("sums", Guarantee.unordered().exactlyOnce());
+        };
+    AdminCluster failing = new AdminCluster(1, false, TaskSettings.DEFAULT, simulator -> job);
+    failing.awaitResult(failing.deployJob(Map.of()));
+    CompletableFuture<Void> sent = failing.sendLines("key");
+
+    for (int resumeCount = 0; resumeCount < 6; resumeCount++) {
+      failing.simulator.runFor(Duration.ofSeconds(20));
+      assertThatThrownBy(
+              () ->
+                  failing.awaitResult(
+                      failing.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.RESUME)))
+          .hasMessageContaining("Tariffs");
+    }
+
+    assertThat(sent).isNotDone();
+    assertThat(loadedCopies).as("at most one copy for each node").hasSizeBetween(1, 3);
+  }
+
   /** As in the JVM, a failed initializer is not repeated until the code is loaded again. */
   @Test
+  @KnownIssue(
+      title = "job resume does not repeat a failed class initializer",
+      failurePattern = "Could not initialize class Tariffs")
   void resumeRepeatsAFailedClassInitializer() {
     AtomicBoolean isFileMissing = new AtomicBoolean(true);
     Job job =
