@@ -8,4 +8,7 @@
 
 **Fix.** `--verify` fails without a complete backup. `--keep` deletes the temporary files of every directory.
 
+The first version also deleted those of running backups. An independent model reviewer showed that a backup with slow syncs then lost its file twice, and failed with "no such file".
+`--keep` now deletes only the temporary files with a lower sequence number than the oldest kept backup, and those of announced deletions after a week.
+
 **Test.** `BackupsCommandTest`.

@@ -31,7 +31,7 @@ class BackupsCommandTest {
   void namesEveryMissingUnreadableAndDamagedFile() throws IOException {
     List<String> names = Stream.of("a", "b", "c", "d").map(digit -> digit.repeat(64)).toList();
     DirectoryStore store = new DirectoryStore(directory);
-    store.putObject("backups", BACKUP_ID, encodeManifest(names));
+    store.putObject("backups", BACKUP_ID, encodeManifest(BACKUP_ID, names));
     Files.createDirectories(directory.resolve("chunks").resolve(names.get(1)));
     store.putObject("chunks", names.get(2), Bytes.wrap(new byte[1]));
     store.putObject("chunks", names.get(3), Bytes.wrap(new byte[1]));
@@ -60,9 +60,13 @@ class BackupsCommandTest {
   }
 
   @Test
-  void aDeletionRemovesTheTemporaryFilesOfKilledCommands() throws IOException {
+  void aDeletionRemovesOnlyTheTemporaryFilesOfOlderBackups() throws IOException {
+    String keptId = "000002-20260102T000000.000Z";
+    String runningName = "000002-20260101T235959.000Z-" + "b".repeat(16) + "-123.tmp";
     DirectoryStore store = new DirectoryStore(directory);
-    store.putObject("backups", BACKUP_ID, encodeManifest(List.of()));
+    store.putObject("backups", keptId, encodeManifest(keptId, List.of()));
+    store.putObject("pending", runningName, Bytes.EMPTY);
+    store.putObject("chunks", "a".repeat(64), Bytes.EMPTY);
     store.putObject("backups", "notes-1.tmp", Bytes.EMPTY);
     store.putObject("backups", BACKUP_ID + "-123.tmp", Bytes.EMPTY);
     store.putObject("confirmed", BACKUP_ID + "-123.tmp", Bytes.EMPTY);
@@ -73,14 +77,14 @@ class BackupsCommandTest {
 
     try (Stream<Path> paths = Files.walk(directory)) {
       assertThat(paths.filter(Files::isRegularFile).map(path -> path.toFile().getName()))
-          .containsExactlyInAnyOrder(BACKUP_ID, "notes-1.tmp");
+          .containsExactlyInAnyOrder(keptId, runningName, "notes-1.tmp");
     }
   }
 
-  private static Bytes encodeManifest(List<String> chunkNames) {
+  private static Bytes encodeManifest(String id, List<String> chunkNames) {
     JobInfo job = new JobInfo(1, "job", 1, JobState.RUNNING, List.of(), Bytes.EMPTY);
     return new BackupManifest(
-            BACKUP_ID,
+            id,
             new JobCut(1, 1, job, 0, 1, List.of()),
             Map.of(
                 new LogId(new TaskId(1, 0, 0), LogId.Kind.CHECKPOINT),

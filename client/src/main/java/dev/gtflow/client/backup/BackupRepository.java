@@ -50,9 +50,7 @@ public final class BackupRepository {
   private static final Pattern PENDING_NAME_PATTERN = Pattern.compile(ID_PATTERN + "-[0-9a-f]{16}");
   private static final Pattern CHUNK_NAME_PATTERN = Pattern.compile("[0-9a-f]{64}.*");
   private static final Pattern TEMPORARY_NAME_PATTERN =
-      Pattern.compile(
-          "(%s|%s|%s)-\\d+\\.tmp"
-              .formatted(ID_PATTERN, PENDING_NAME_PATTERN, ChunkDeletions.NAME_PATTERN));
+      Pattern.compile("(%s|%s)-\\d+\\.tmp".formatted(ID_PATTERN, PENDING_NAME_PATTERN));
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -151,23 +149,6 @@ public final class BackupRepository {
    * Deletes all but the latest {@code keptCount} backups, and every chunk that those do not use.
    */
   public void deleteOldBackups(int keptCount) throws IOException {
-    deleteManifestsAndChunks(keptCount);
-    // Killed writes to a directory leave these files, and a running write is repeated.
-    for (String directory :
-        List.of(
-            MANIFEST_DIRECTORY,
-            PENDING_DIRECTORY,
-            CONFIRMATION_DIRECTORY,
-            ChunkDeletions.DIRECTORY)) {
-      for (String name : store.listObjects(directory).keySet()) {
-        if (TEMPORARY_NAME_PATTERN.matcher(name).matches()) {
-          store.deleteObject(directory, name);
-        }
-      }
-    }
-  }
-
-  private void deleteManifestsAndChunks(int keptCount) throws IOException {
     Set<String> unusedNames = new TreeSet<>(listChunkSizes().keySet());
     unusedNames.removeIf(CHUNK_NAME_PATTERN.asMatchPredicate().negate());
     for (String id : selectCancelledIds(listIds(MANIFEST_DIRECTORY))) {
@@ -199,6 +180,7 @@ public final class BackupRepository {
         store.deleteObject(CONFIRMATION_DIRECTORY, id);
       }
     }
+    deleteTemporaryFiles(parseSequence(ids.get(deletedCount)));
     if (unusedNames.isEmpty()) {
       return;
     }
@@ -211,6 +193,19 @@ public final class BackupRepository {
       store.deleteObject(CHUNK_DIRECTORY, name);
     }
     deletions.endDeletion(deletionName);
+  }
+
+  /** Killed writes leave these files. Those from {@code firstKeptSequence} on may be in use. */
+  private void deleteTemporaryFiles(long firstKeptSequence) throws IOException {
+    for (String directory :
+        List.of(MANIFEST_DIRECTORY, PENDING_DIRECTORY, CONFIRMATION_DIRECTORY)) {
+      for (String name : store.listObjects(directory).keySet()) {
+        if (TEMPORARY_NAME_PATTERN.matcher(name).matches()
+            && parseSequence(name) < firstKeptSequence) {
+          store.deleteObject(directory, name);
+        }
+      }
+    }
   }
 
   /** Returns the sequence number for a cut that is taken now. */

@@ -15,9 +15,9 @@ import java.util.regex.Pattern;
  * told from a paused one, so its announcement stays for a week. Thread-safe; it blocks.
  */
 final class ChunkDeletions {
-  static final String DIRECTORY = "deletions";
+  private static final String DIRECTORY = "deletions";
   private static final Duration MAX_AGE = Duration.ofDays(7);
-  static final Pattern NAME_PATTERN = Pattern.compile("\\d{1,18}_[0-9a-f-]{36}");
+  private static final Pattern NAME_PATTERN = Pattern.compile("\\d{1,18}_[0-9a-f-]{36}");
 
   private final ObjectStore store;
   private volatile Set<String> lastListedNames = Set.of();
@@ -28,9 +28,11 @@ final class ChunkDeletions {
 
   /** Returns the argument for {@link #endDeletion}. */
   String announceDeletion(Set<String> chunkNames, Instant latestCutTime) throws IOException {
-    for (String name : listDeletionNames()) {
-      if (Long.parseLong(name.substring(0, name.indexOf('_')))
-          < latestCutTime.minus(MAX_AGE).toEpochMilli()) {
+    // A prefix also matches the temporary file of a killed announcement.
+    for (String name : store.listObjects(DIRECTORY).keySet()) {
+      if (NAME_PATTERN.matcher(name).lookingAt()
+          && Long.parseLong(name.substring(0, name.indexOf('_')))
+              < latestCutTime.minus(MAX_AGE).toEpochMilli()) {
         endDeletion(name);
       }
     }
