@@ -23,4 +23,9 @@ A further model review found that skipping a period still omitted its records if
 A period is now skipped only if T lies between the start of a later period and the present (plus 5 s for the client's clock). Then the stored readings are the same whether that period's clocks were fast or the present ones are slow,
 and T is taken to be the later period's time. Otherwise the period's records are included. The cost: after fast clocks were corrected, a T in the future returns the records since that error, until the wrong time has passed.
 
-**Test.** `TimeCursorTest`.
+**Open.** An independent model reviewer showed two more omissions on real processes, both also in 72fef351. No fix has been tried; the causes are from reading.
+
+- **A full restart undoes a backward step.** The correction counts as an outage, and T maps into that outage, after the records that were committed while the clocks were slow. The backward step could be deducted, as for retention, but `SinkClock` holds no outages.
+- **A full restart with slow clocks.** The steady time continues from the last recorded reading, which is up to 10 minutes old. The records of that interval lie beyond their period's end, and are omitted until the clocks are corrected.
+
+**Test.** `TimeCursorTest`. Its tests of the two open cases are expected to fail.

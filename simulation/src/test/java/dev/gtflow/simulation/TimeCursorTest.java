@@ -6,6 +6,7 @@ import dev.gtflow.client.Cursor;
 import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -218,6 +219,39 @@ class TimeCursorTest {
     assertThat(job.readLines()).containsExactly("new");
     simulator.runFor(Duration.ofSeconds(10));
     assertThat(job.readLines()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      title = "read --since can omit records after wrong clocks and a full restart",
+      failurePattern = "records since the time")
+  void includesLaterRecordsAfterARestartUndoesABackwardStep() {
+    stepClocks(Duration.ofMinutes(-5));
+    long timeMillis = sendNewRecord();
+    simulator.runFor(Duration.ofSeconds(3));
+    servers.forEach(server -> server.setClockOffset(Duration.ZERO));
+    job.restartServers();
+    assertThat(job.readLines()).contains("new");
+
+    assertThat(job.readLinesAfter(job.findCursor(timeMillis)))
+        .as("records since the time")
+        .contains("new");
+  }
+
+  @Test
+  @KnownIssue(
+      title = "read --since can omit records after wrong clocks and a full restart",
+      failurePattern = "records since the time")
+  void includesLaterRecordsAfterARestartWithSlowClocks() {
+    long timeMillis = sendNewRecord();
+    simulator.runFor(Duration.ofSeconds(3));
+    servers.forEach(server -> server.setClockOffset(Duration.ofDays(-1)));
+    job.restartServers();
+    assertThat(job.readLines()).contains("new");
+
+    assertThat(job.readLinesAfter(job.findCursor(timeMillis)))
+        .as("records since the time")
+        .contains("new");
   }
 
   private void restartWithFastClocks() {
