@@ -115,7 +115,8 @@ public final class Prober {
                                 List.of(observer),
                                 request.address(),
                                 request.startId(),
-                                request.durationNanos()))
+                                request.durationNanos(),
+                                /* extraTimeoutNanos= */ 0))
                     .orElseGet(() -> startProbe(request))
                     .thenAccept(
                         result ->
@@ -138,10 +139,10 @@ public final class Prober {
 
   /**
    * Has the last of the one or two nodes of {@code route} probe. Requests of one moment share a
-   * message.
+   * message. {@code extraTimeoutNanos} extends the wait for the result, but not the probe.
    */
   public CompletableFuture<Result> probeThrough(
-      List<Peer> route, Peer address, long startId, long durationNanos) {
+      List<Peer> route, Peer address, long startId, long durationNanos, long extraTimeoutNanos) {
     long requestId = nextProbeId++;
     CompletableFuture<Result> future = new CompletableFuture<>();
     remoteProbes.put(requestId, new RemoteProbe(route, future));
@@ -152,6 +153,7 @@ public final class Prober {
     // An observer that has to connect probes for longer.
     loop.schedule(
         durationNanos
+            + extraTimeoutNanos
             + timeouts.getHeartbeatNanos()
             + timeouts.getConnectNanos(view.getServers().size()) / 2,
         () -> finishRemoteProbe(new ProbeResult(requestId, Result.UNKNOWN)));

@@ -132,7 +132,8 @@ final class FailureDetector {
                   findOpenRoute(observer).orElse(List.of(observer.address())),
                   node.address(),
                   node.startId(),
-                  durationNanos)
+                  durationNanos,
+                  getExtraTimeoutNanos(observer))
               .thenAccept(
                   result -> {
                     suspicion.pendingObserverCount--;
@@ -143,6 +144,13 @@ final class FailureDetector {
                     handleResult(suspicion, result);
                   }));
     }
+  }
+
+  /** Late timers prolong a probe. If its result always timed out, no failure would be confirmed. */
+  private long getExtraTimeoutNanos(NodeInfo observer) {
+    return loads.isStarved(observer.id()) || loads.isStarved(context.replica().getLocalNodeId())
+        ? Tuning.STARVED_TIMEOUT_FACTOR * context.timeouts().getFailureNanos()
+        : 0;
   }
 
   private void handleResult(Suspicion suspicion, Prober.Result result) {
