@@ -5,21 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gtflow.api.Guarantee;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.control.metadata.Failover;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
+import dev.gtflow.protocol.net.Permission;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.monitor.TaskStatus;
+import dev.gtflow.simulator.SimulatedProcess;
 import dev.gtflow.simulator.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -116,6 +121,64 @@ class UnreachableOwnerTest {
 
     job.sendLines(List.of("line"));
     assertThat(job.readLines()).containsExactly("line");
+  }
+
+  /** A {@code restartCount} of 0 partitions the client from all servers instead. */
+  @ParameterizedTest
+  @CsvSource({"3, 1", "3, 3", "2, 1", "2, 3", "0, 1"})
+  void commonOutageIsNoEvidenceAgainstAnOwner(int restartCount, int partitionCount) {
+    for (long seed = 1; seed <= 10; seed++) {
+      assertThat(listFailoversAfterOutage(seed, restartCount, partitionCount))
+          .as("failovers with seed %d", seed)
+          .noneMatch(failover -> failover.cause().contains("client"));
+    }
+  }
+
+  private static List<Failover> listFailoversAfterOutage(
+      long seed, int restartCount, int partitionCount) {
+    Simulator simulator = new Simulator(seed);
+    Random random = new Random(simulator.createRandom().nextLong());
+    SimulatedCluster cluster =
+        new DeployedJob(
+                simulator,
+                (pipeline, parameters) ->
+                    pipeline.readLines("in").writeTo("out", Guarantee.unordered().exactlyOnce()),
+                new DeployOptions(Map.of(), Optional.of(partitionCount), Map.of(), true, Map.of()))
+            .getCluster();
+    SimulatedProcess client = cluster.startClient(Permission.PRODUCE);
+    AsyncProducer producer =
+        new AsyncProducer(cluster.connect(client), "job", "in", ProducerOptions.DEFAULT);
+    simulator.await(producer.whenOpen(), DeployedJob.TIMEOUT);
+    sendLines(simulator, producer, 20);
+    List<SimulatedNode> servers = new ArrayList<>(cluster.getServers());
+    Collections.shuffle(servers, random);
+
+    if (restartCount == 0) {
+      simulator
+          .getNetwork()
+          .partition(
+              List.of(client.getAddress()),
+              servers.stream().map(SimulatedNode::getAddress).toList());
+    }
+    servers.subList(0, restartCount).forEach(server -> server.getProcess().kill());
+    sendLines(simulator, producer, random.nextInt(35, 120));
+    simulator.getNetwork().heal();
+    for (SimulatedNode server : servers.subList(0, restartCount)) {
+      server.ensureRunning();
+      sendLines(simulator, producer, random.nextInt(20));
+    }
+    sendLines(simulator, producer, 200);
+
+    simulator.await(producer.flush(), DeployedJob.TIMEOUT);
+    return servers.get(0).getNode().getControl().getRecentFailovers();
+  }
+
+  /** Sends ten lines a second. */
+  private static void sendLines(Simulator simulator, AsyncProducer producer, int lineCount) {
+    for (int index = 0; index < lineCount; index++) {
+      producer.append(List.of(Bytes.encodeUtf8("line")));
+      simulator.runFor(Duration.ofMillis(100));
+    }
   }
 
   private static List<String> fetchWarnings(Workload workload) {

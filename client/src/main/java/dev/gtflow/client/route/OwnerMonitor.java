@@ -28,6 +28,11 @@ final class OwnerMonitor {
     boolean hadInput;
     boolean hasAnswered;
 
+    /**
+     * Whether other nodes were unreachable too, so that the wait is no evidence against this one.
+     */
+    boolean hadCommonOutage;
+
     Suspicion(Peer owner) {
       this.owner = owner;
     }
@@ -73,6 +78,7 @@ final class OwnerMonitor {
     suspicion.probeCount++;
     // A client that reaches few nodes has a problem of its own.
     boolean isCredible = suspects.size() <= Math.max(1, routes.getNodeCount() / 2);
+    suspicion.hadCommonOutage |= !isCredible;
     Peer localPeer = messenger.getLocalPeer();
     if (!localPeer.isClient()) {
       // The faulty end may be this node, so it reports the link and not the owner.
@@ -83,13 +89,19 @@ final class OwnerMonitor {
               directory.getServers(),
               Comparator.comparing((Peer peer) -> !suspects.contains(peer))
                   .thenComparingLong(messenger::getLastReceiveNanos));
-      UnreachableOwnerReport report =
-          new UnreachableOwnerReport(
-              owner,
-              Math.min(suspicion.probeCount, 2 * PROBES_BEFORE_REPORT) * PROBE_INTERVAL_MILLIS);
+      int silenceMillis =
+          Math.min(suspicion.probeCount, 2 * PROBES_BEFORE_REPORT) * PROBE_INTERVAL_MILLIS;
       // The request tells that server which job's tasks must move.
       Futures.onCompletion(
-          routes.requestRoutes(server, 0), (response, failure) -> messenger.send(server, report));
+          routes.requestRoutes(server, 0),
+          (response, failure) -> {
+            suspicion.hadCommonOutage |= failure != null;
+            if (!suspicion.hasAnswered) {
+              messenger.send(
+                  server,
+                  new UnreachableOwnerReport(owner, suspicion.hadCommonOutage ? 0 : silenceMillis));
+            }
+          });
     }
     routes.requestRoutes(owner, 0).thenRun(() -> suspicion.hasAnswered = true);
     loop.schedule(getIntervalNanos(), () -> probeOwner(suspicion));

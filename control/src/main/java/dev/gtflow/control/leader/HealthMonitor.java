@@ -83,16 +83,17 @@ final class HealthMonitor {
             : Symptom.UNREACHABLE_FROM_JOB_CLIENT;
     if (replica
         .findNode(report.nodeId())
-        .filter(node -> node.isRunning() && !detector.isSilent(node))
+        .filter(node -> !model.isSettling(node) && !detector.isSilent(node))
         .isEmpty()) {
       return;
     }
     long now = context.getLoop().nowNanos();
-    model.recordSymptom(
-        report.nodeId(),
-        symptom,
-        now - MILLISECONDS.toNanos(Math.max(0, report.silenceMillis())),
-        now);
+    // The silence may be from an outage that has just ended, so a later report must confirm it.
+    long silenceNanos =
+        Math.min(
+            MILLISECONDS.toNanos(Math.max(0, report.silenceMillis())),
+            model.getConfirmationNanos(symptom) - context.timeouts().getHeartbeatNanos());
+    model.recordSymptom(report.nodeId(), symptom, now - silenceNanos, now);
     if (model.tryConfirm(report.nodeId(), symptom, 0)) {
       proposer.accept(
           new Command.RecordFailover(
