@@ -2,6 +2,7 @@ package dev.gtflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.admin.AdminClient;
 import dev.gtflow.control.ControlSettings;
 import dev.gtflow.protocol.admin.ChangeNode;
 import dev.gtflow.protocol.admin.ClusterStatus;
@@ -119,6 +120,31 @@ class SharedMachineTest {
 
     assertThat(countVoters(cluster)).isEqualTo(3);
     assertThat(cluster.getServers()).allMatch(SimulatedNode::isConnected);
+  }
+
+  @Test
+  void statusAsksToWaitOnlyWhileAServerIsDownBeforeFinalize() {
+    SimulatedCluster cluster = new SimulatedCluster(simulator, ClusterShape.createSmallest(4));
+    for (int formatLevel : List.of(FormatLevel.V2, FormatLevel.CURRENT)) {
+      restartServers(cluster, "abcc", formatLevel);
+      simulator.runFor(TIMEOUT);
+    }
+    AdminClient admin = cluster.startAdminClient();
+
+    ClusterStatus status = simulator.await(admin.getStatus(), TIMEOUT);
+    assertThat(status.tolerance().present()).isZero();
+    assertThat(status.warnings()).singleElement().asString().contains("runs several servers");
+
+    cluster.getServers().get(0).getProcess().kill();
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(simulator.await(admin.getStatus(), TIMEOUT).warnings())
+        .anyMatch(warning -> warning.startsWith("fault tolerance is 0 instead of 1 until"));
+
+    cluster.getServers().get(0).ensureRunning();
+    simulator.runFor(TIMEOUT);
+    simulator.await(admin.finalizeUpgrade(), TIMEOUT);
+    simulator.runFor(TIMEOUT);
+    assertThat(simulator.await(admin.getStatus(), TIMEOUT).warnings()).isEmpty();
   }
 
   /** Stores output with one server on each machine, so that its segments must be migrated. */
