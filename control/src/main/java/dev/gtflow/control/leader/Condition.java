@@ -7,7 +7,9 @@ enum Condition {
   SETTLING(0),
   /** It has had incidents in quick succession. */
   QUARANTINED(1),
-  /** It is silent, or has a symptom that is not confirmed. */
+  /** Its only symptom is unconfirmed slowness, which a single long collection causes. */
+  DELAYED(2),
+  /** It is silent, or has another symptom that is not confirmed. */
   SUSPECTED(2),
   /** It fails its self-check, is slow, or has a confirmed symptom. Its tasks leave. */
   UNFIT(3),
@@ -21,6 +23,6 @@ enum Condition {
   }
 
   Condition selectWorse(Condition other) {
-    return other.rank > rank ? other : this;
+    return other.compareTo(this) > 0 ? other : this;
   }
 }

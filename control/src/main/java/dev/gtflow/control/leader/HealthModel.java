@@ -190,7 +190,10 @@ final class HealthModel {
     } else if (isSlow || (isKnownRun && observations.stream().anyMatch(each -> each.isConfirmed))) {
       return Condition.UNFIT;
     } else if (isKnownRun && (isSilent || !observations.isEmpty())) {
-      return Condition.SUSPECTED;
+      boolean isOnlySlow = observations.size() == 1 && hasSymptom(node.id(), Symptom.SLOW);
+      return isOnlySlow && !isSilent && !isQuarantined(health)
+          ? Condition.DELAYED
+          : Condition.SUSPECTED;
     } else if (isQuarantined(health) && !isQuarantineCommon) {
       return Condition.QUARANTINED;
     }

@@ -195,14 +195,11 @@ final class Placement {
             .getJobTable()
             .findAssignment(task)
             .flatMap(assignment -> metadata.getNodeTable().findNode(assignment.nodeId()));
+    boolean isLargeState = StandbyPlacement.isLargeState(metadata.getResidentStateBytes(task));
     NodeLoad standby =
         previous
             .filter(
-                node ->
-                    (hasHotStandbys
-                            || StandbyPlacement.isLargeState(metadata.getResidentStateBytes(task)))
-                        && group.kind() == TaskGroup.Kind.CHAIN
-                        && owner == null)
+                node -> (hasHotStandbys || isLargeState) && group.kind() == TaskGroup.Kind.CHAIN)
             .flatMap(
                 node ->
                     StandbyPlacement.chooseNode(
@@ -228,7 +225,12 @@ final class Placement {
             .map(node -> Set.copyOf(metadata.getStripeGroups().findGroup(node.id())))
             .orElse(Set.of());
     return Comparator.<NodeLoad, Boolean>comparing(load -> load == owner)
-        .thenComparingInt(load -> load.condition.rank)
+        // Restoring large state elsewhere costs more than the pauses that its copy causes.
+        .thenComparingInt(
+            load ->
+                load == standby && isLargeState && load.condition == Condition.DELAYED
+                    ? Condition.HEALTHY.rank
+                    : load.condition.rank)
         .thenComparing(load -> !load.hasRoomFor(getStateBytes(task)))
         .thenComparing(load -> load == standby ? Affinity.HOT_STANDBY : hostAffinity.apply(load))
         .thenComparing(

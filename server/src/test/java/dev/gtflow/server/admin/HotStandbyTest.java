@@ -32,6 +32,52 @@ class HotStandbyTest {
   @CsvSource({"a, 16, true", "b, 16, true", "c, 16, true", "a, 5, false"})
   void largeStateHasAStandbyByDefaultIfThereIsRoom(
       String victimId, long limitGibibytes, boolean isStandbyExpected) {
+    AdminCluster cluster = deployLargeState(limitGibibytes);
+
+    assertThat(countEntriesReadByFailover(cluster, victimId) == 0).isEqualTo(isStandbyExpected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, b", "a, c", "b, a", "b, c", "c, a", "c, b"})
+  void failoverUsesAStandbyThatHasJustPaused(String victimId, String pausedId) {
+    AdminCluster cluster = deployLargeState(16);
+    Runnable fault =
+        () -> {
+          cluster.getProcess(pausedId).pause();
+          cluster.simulator.runFor(Duration.ofMillis(1000));
+          cluster.getProcess(pausedId).resume();
+          cluster.simulator.runFor(Duration.ofMillis(100));
+          cluster.getProcess(victimId).kill();
+        };
+
+    assertThat(countEntriesReadAfterFault(cluster, victimId, fault)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void tasksOfARunningNodeWithStalledCommitsMoveToTheirStandbys(String victimId) {
+    AdminCluster cluster = deployLargeState(16);
+    ControlPlane control = cluster.getNode(victimId).getControl();
+    Runnable fault =
+        () -> {
+          for (int second = 0; second < 8; second++) {
+            control
+                .getClusterView()
+                .getLocalAssignments()
+                .forEach(
+                    owner ->
+                        control
+                            .getFailureReporter()
+                            .reportCommitStall(owner.task(), owner.epoch()));
+            cluster.simulator.runFor(Duration.ofSeconds(1));
+          }
+          assertThat(control.getClusterView().getLocalAssignments()).isEmpty();
+        };
+
+    assertThat(countEntriesReadAfterFault(cluster, victimId, fault)).isZero();
+  }
+
+  private static AdminCluster deployLargeState(long limitGibibytes) {
     AdminCluster cluster = new AdminCluster(1);
     for (String nodeId : List.of("a", "b", "c")) {
       cluster.restartNode(nodeId, new NodeProfile("", 1, limitGibibytes << 30));
@@ -48,8 +94,7 @@ class HotStandbyTest {
                   .toList());
     }
     cluster.awaitResult(cluster.deployJob(Map.of()));
-
-    assertThat(countEntriesReadByFailover(cluster, victimId) == 0).isEqualTo(isStandbyExpected);
+    return cluster;
   }
 
   @Test
@@ -101,6 +146,11 @@ class HotStandbyTest {
   }
 
   private static long countEntriesReadByFailover(AdminCluster cluster, String victimId) {
+    return countEntriesReadAfterFault(cluster, victimId, cluster.getProcess(victimId)::kill);
+  }
+
+  private static long countEntriesReadAfterFault(
+      AdminCluster cluster, String victimId, Runnable fault) {
     // The pauses outlast a planned move's standby, and its polls of an idle owner.
     for (int round = 0; round < 10; round++) {
       incrementKeys(cluster);
@@ -108,7 +158,7 @@ class HotStandbyTest {
     }
     assertThat(cluster.getJob().tasks()).extracting(TaskSummary::node).contains(victimId);
 
-    cluster.getProcess(victimId).kill();
+    fault.run();
     incrementKeys(cluster);
 
     assertThat(cluster.flushAndReadTotals().values()).hasSize(KEY_COUNT).containsOnly(11L);
