@@ -10,6 +10,7 @@ confirmed it if the client reconnected to another server first. Reports whose pr
 
 **Fix.** The leader ignores reports while the node is settling, as it does for links between nodes, and no single report confirms the symptom. That alone fixed the simulated restarts, so it covers older clients.
 A client sends no report once the owner has answered, and claims no wait during which it missed other servers too.
+Eight real restarts then recorded no failover.
 The cost: a really broken link is confirmed up to 3 s later after a start or an election, and up to 3 s later after a client's own outage. An older client can still evacuate its only owner after such an outage.
 
 **Test.** `UnreachableOwnerTest.commonOutageIsNoEvidenceAgainstAnOwner`.

@@ -8,6 +8,7 @@
 discarded the late result, and started again.
 
 **Fix.** While the observer or the leader reports pauses, the leader waits four more failure timeouts for the result. Nothing changes without such reports.
+The real case then took 3.8 to 8.0 s in three runs.
 The table has the mean seconds until every key has new output, over eight simulated seeds with slices of 20 ms. A run before the fix ended at 200 s.
 
 | Starved servers | Mean pause | Before | After |
