@@ -9,5 +9,6 @@
 **Fix.** The upgrade stores the option, and each importing task then records the regrouping.
 
 **Limit.** The option needs `cluster finalize`. A task that fails between the upgrade's commit and its first checkpoint again depends on its samples.
+So does a stopped job (`anAllowedRegroupingOfAStoppedJobNeedsNoChangedSample`, expected to fail). The fix left to try keeps the option in the committed definition.
 
 **Test.** `EventTimeUpgradeTest.anAllowedRegroupingNeedsNoChangedSample`.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gtflow.api.codec.Codecs;
 import dev.gtflow.api.codec.Partitioner;
 import dev.gtflow.protocol.admin.AdminErrors;
+import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.protocol.admin.DeployOptions;
 import dev.gtflow.protocol.admin.UpgradeOptions;
 import dev.gtflow.protocol.cluster.NodeProfile;
@@ -295,6 +296,24 @@ class EventTimeUpgradeTest {
     assertThat(closeAndReadInvoices())
         .hasSize(3 * CUSTOMER_COUNT)
         .hasSameElementsAs(listInvoices("c%d ", 100));
+  }
+
+  @Test
+  @KnownIssue(
+      title = "An allowed regrouping can suspend a later stage",
+      failurePattern = "a stage changed the key from")
+  void anAllowedRegroupingOfAStoppedJobNeedsNoChangedSample() {
+    deployWithInvoiceSort("hasAudit", /* isFused= */ true);
+    sendLines(IntStream.range(0, 3000).mapToObj(index -> formatCharge("c" + index, 0, 1)));
+    cluster.awaitResult(cluster.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.STOP));
+
+    upgradeJob(createOptions(Map.of("renamedCustomer", "c2999")).withRegrouping());
+    cluster.awaitResult(cluster.admin.changeJob(AdminCluster.JOB, ChangeJob.Action.RESUME));
+    sendMark("2027-02-01T00:00:00Z");
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getJob().toString()).doesNotContain("changed the key");
+    assertThat(closeAndReadInvoices()).hasSize(3000).contains(new Invoice("c2999", 1));
   }
 
   @Test
