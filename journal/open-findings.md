@@ -10,6 +10,10 @@ Independent model testers and the authors of the fixes reported these. Each need
 | With more owners than `StatusCollector` asks directly, an operation that only polls statuses may not notice a broken link | By reading |
 | An upgrade that adds an event-time producer for a final time exits with 1, although other incompatible upgrades exit with 3 | Reproduced; the job continues unchanged |
 | `ClusterLayout.withFreePorts` checks ports about 1 s before a node binds them, so parallel tests may choose the same | By reading |
-| A failover bypassed a default hot standby, and took 19.7 s | One run |
+| A leak in a static field ends a node, because stopping its job frees nothing. The retaining reference is unknown | 5 of 16 runs on busy cores |
+| An isolated server gives a new client stale routes, with the endpoints and schemas from before an upgrade (`RouteService`) | By reading |
+| A follower that waits at a superseded owner may get one checkpoint's trimmed records, if its acknowledgments were delayed beyond the takeover and the trim (`SinkReadService`) | By reading |
+| Restarting a majority while the minority was unreachable took 29.3 s, of which 13 s were the wait for witnesses | The slowest of nine histories |
+| An HTTP producer waited 43 s, once with paused nodes and once with syncs of 1.5 s | One run each, on busy cores |
 | An event-time job with 300,000 spilled keys did not finish a `send` in 280 s | One run on busy cores. Later runs with up to 1.2 million keys took 9 to 71 s |
 | The JNI library of a job with its own thread may not load again after a heap recovery | By reading. Without a thread, it loaded in two runs |
