@@ -6,9 +6,9 @@
 
 **Cause.** A task recorded the regrouping only if the key of a sample had changed.
 
-**Fix.** The upgrade stores the option, and each importing task then records the regrouping.
+**Fix.** The job's definition keeps the id of the last upgrade with that option, and each task records that regrouping once.
+A first attempt recorded it only during the import, after which a stopped job writes no checkpoint.
 
-**Limit.** The option needs `cluster finalize`. A task that fails between the upgrade's commit and its first checkpoint again depends on its samples.
-So does a stopped job (`anAllowedRegroupingOfAStoppedJobNeedsNoChangedSample`, expected to fail). The fix left to try keeps the option in the committed definition.
+**Limit.** The option needs `cluster finalize`.
 
-**Test.** `EventTimeUpgradeTest.anAllowedRegroupingNeedsNoChangedSample`.
+**Test.** `EventTimeUpgradeTest.anAllowedRegroupingNeedsNoChangedSample` and `anAllowedRegroupingOfAStoppedJobNeedsNoChangedSample`.

@@ -28,6 +28,11 @@ public interface ChainEnvironment {
     return 0;
   }
 
+  /** Identifies the last upgrade that allowed a regrouping, or is 0. */
+  default long getRegroupingId() {
+    return 0;
+  }
+
   /** Returns when an idle timer with this deadline is due, since interruptions do not count. */
   default long postponeIdleDeadline(long deadlineMillis, long timeoutMillis) {
     return deadlineMillis;

@@ -262,13 +262,6 @@ public final class OperatorChain {
   }
 
   /**
-   * States that keys may have changed even if no sample shows it. Precedes {@link #finishRestore}.
-   */
-  public void recordRegrouping() {
-    windowDefinitions.recordRegrouping();
-  }
-
-  /**
    * Must follow the replay of the store. With {@code checksGrouping}, it throws a {@link
    * StageFailure} if this code gives records other keys or windows than those of their state.
    */
@@ -285,7 +278,8 @@ public final class OperatorChain {
                     "Undo that change, or pass --allow-regrouping: the state then stays where it is, and the new keys or windows start empty");
               });
     }
-    if (changedKey.isPresent()) {
+    if (windowDefinitions.tryAddRegroupingId(environment.getRegroupingId())
+        || changedKey.isPresent()) {
       windowDefinitions.recordRegrouping();
     }
     windowDefinitions.markObsoleteResults(invocation);

@@ -69,6 +69,20 @@ final class WindowDefinitions {
     }
   }
 
+  /** Returns whether the state precedes the allowed regrouping {@code id}, which is 0 for none. */
+  boolean tryAddRegroupingId(long id) {
+    Text name = Text.of("upgrade-" + id);
+    boolean isNew =
+        id != 0
+            && !windowResults.isEmpty()
+            && store.getInternalColumns().isWritable()
+            && !regroupings.copyEntries().containsKey(name);
+    if (isNew) {
+      regroupings.setEntry(name, Long.MIN_VALUE);
+    }
+    return isNew;
+  }
+
   /** Records that the keys of the open windows may no longer be those of their records. */
   void recordRegrouping() {
     if (windowResults.isEmpty()) {

@@ -5,7 +5,6 @@ import dev.gtflow.api.internal.plan.JobDefinition;
 import dev.gtflow.api.internal.plan.Reconfiguration;
 import dev.gtflow.protocol.cluster.JobInfo;
 import dev.gtflow.protocol.cluster.JobState;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -14,15 +13,13 @@ import java.util.Set;
  * @param carriedChannelNames the channels whose input goes to the {@link InputBacklog}
  * @param processesCarriedInput false if the old code may fail on that input
  * @param checksGrouping whether the task refuses code that gives records other keys or windows
- * @param allowsRegrouping whether the keys of the imported state may be obsolete
  */
 public record TaskPhase(
     long jobVersion,
     JobState state,
     Set<String> carriedChannelNames,
     boolean processesCarriedInput,
-    boolean checksGrouping,
-    boolean allowsRegrouping) {
+    boolean checksGrouping) {
   public static TaskPhase of(JobInfo job) {
     if (job.state() == JobState.QUIESCING) {
       JobDefinition definition = JobDefinitions.decodeDefinition(job);
@@ -33,23 +30,17 @@ public record TaskPhase(
             job.state(),
             CarriedChannels.listNames(definition.plan(), change),
             change.upgrade().isEmpty(),
-            false,
             false);
       }
     }
-    Optional<Reconfiguration.Upgrade> upgrade =
+    boolean checksGrouping =
         job.state() == JobState.IMPORTING
-            ? JobDefinitions.decodeDefinition(job)
+            && JobDefinitions.decodeDefinition(job)
                 .reconfiguration()
                 .flatMap(Reconfiguration::upgrade)
-            : Optional.empty();
-    return new TaskPhase(
-        job.version(),
-        job.state(),
-        Set.of(),
-        true,
-        upgrade.filter(Reconfiguration.Upgrade::checksGrouping).isPresent(),
-        upgrade.filter(Reconfiguration.Upgrade::allowsRegrouping).isPresent());
+                .filter(Reconfiguration.Upgrade::checksGrouping)
+                .isPresent();
+    return new TaskPhase(job.version(), job.state(), Set.of(), true, checksGrouping);
   }
 
   /** Returns whether sources and timers run. */

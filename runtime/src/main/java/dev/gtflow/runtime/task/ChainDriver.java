@@ -207,9 +207,6 @@ final class ChainDriver implements TaskComponent {
   @Override
   public CompletableFuture<Void> finishRestore() {
     store.finishReplay();
-    if (selector.getPhase().allowsRegrouping()) {
-      chain.recordRegrouping();
-    }
     selector.finishRestore();
     if (interruptions != null) {
       interruptions.finishRestore();

@@ -107,6 +107,11 @@ final class ChainPorts implements ChainEnvironment {
   }
 
   @Override
+  public long getRegroupingId() {
+    return JobDefinitions.decodeDefinition(spec.getJobWithCode()).regroupingId();
+  }
+
+  @Override
   public long postponeIdleDeadline(long deadlineMillis, long timeoutMillis) {
     return watermark.postponeIdleDeadline(deadlineMillis, timeoutMillis);
   }

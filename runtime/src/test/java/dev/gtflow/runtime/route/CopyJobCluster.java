@@ -281,7 +281,8 @@ public final class CopyJobCluster {
             Optional.empty(),
             List.of(),
             List.of(),
-            base.sinkClock());
+            base.sinkClock(),
+            /* regroupingId= */ 0);
     List<TaskGroup> groups =
         plans.stream()
             .flatMap(plan -> plan.chains().stream())

@@ -142,7 +142,8 @@ final class Deployment {
                 Optional.empty(),
                 List.of(),
                 List.of(),
-                SinkClock.DEFAULT));
+                SinkClock.DEFAULT,
+                /* regroupingId= */ 0));
     return job == null
         ? context
             .getJobCatalog()

@@ -430,7 +430,8 @@ class EarlierReleaseJobTest {
             Optional.empty(),
             List.of(),
             List.of(),
-            deployed.sinkClock());
+            deployed.sinkClock(),
+            /* regroupingId= */ 0);
     List<TaskGroup> groups = new ArrayList<>(JobDefinitions.listChainGroups(definition.plan()));
     groups.addAll(ReconfigurationSteps.listUsedGroups(job, definition));
     JobInfo replacement =

@@ -299,9 +299,6 @@ class EventTimeUpgradeTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "An allowed regrouping can suspend a later stage",
-      failurePattern = "a stage changed the key from")
   void anAllowedRegroupingOfAStoppedJobNeedsNoChangedSample() {
     deployWithInvoiceSort("hasAudit", /* isFused= */ true);
     sendLines(IntStream.range(0, 3000).mapToObj(index -> formatCharge("c" + index, 0, 1)));

@@ -92,7 +92,8 @@ class UpgradeLimitTest {
                     Optional.empty(),
                     List.of(),
                     List.of(),
-                    deployed.sinkClock()),
+                    deployed.sinkClock(),
+                    /* regroupingId= */ 0),
                 newPlan);
 
     TaskLimit.checkPlanChange(view, oldPlan, newPlan);

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  *     their positions and records
  * @param origins one for each restore that led to this job, oldest first
  * @param migrations oldest first
+ * @param regroupingId identifies the last upgrade that allowed a regrouping, or is 0
  */
 public record JobDefinition(
     int formatVersion,
@@ -33,7 +34,8 @@ public record JobDefinition(
     Optional<Reconfiguration> reconfiguration,
     @Since(2) List<JobOrigin> origins,
     @Since(2) List<Migration> migrations,
-    @Since(3) SinkClock sinkClock) {
+    @Since(3) SinkClock sinkClock,
+    @Since(3) long regroupingId) {
 
   public static final int FORMAT_VERSION = 2;
 
@@ -64,7 +66,8 @@ public record JobDefinition(
         Optional.empty(),
         List.of(),
         List.of(),
-        SinkClock.DEFAULT);
+        SinkClock.DEFAULT,
+        0);
   }
 
   /** Returns an id above that of every chain that the job has ever had. */
@@ -142,7 +145,8 @@ public record JobDefinition(
         reconfiguration,
         origins,
         migrations,
-        sinkClock);
+        sinkClock,
+        regroupingId);
   }
 
   /** Returns the definition of a job that is restored from a backup of this one. */
@@ -160,7 +164,8 @@ public record JobDefinition(
         reconfiguration,
         extended,
         migrations,
-        sinkClock);
+        sinkClock,
+        regroupingId);
   }
 
   public JobDefinition withSinkClock(SinkClock clock) {
@@ -175,7 +180,8 @@ public record JobDefinition(
         reconfiguration,
         origins,
         migrations,
-        clock);
+        clock,
+        regroupingId);
   }
 
   public JobDefinition withReconfiguration(Reconfiguration change) {
@@ -193,7 +199,8 @@ public record JobDefinition(
         migrations.stream()
             .map(migration -> migration.recordAddedSources(listReaddedSources(change.plan())))
             .toList(),
-        sinkClock);
+        sinkClock,
+        regroupingId);
   }
 
   /** Returns the definition after the unfinished change has succeeded. */
@@ -227,7 +234,8 @@ public record JobDefinition(
             reconfiguration,
             origins,
             Stream.concat(migrations.stream(), change.findMigration().stream()).toList(),
-            sinkClock)
+            sinkClock,
+            code.allowsRegrouping() ? change.operationId() : regroupingId)
         .finishReconfiguration(change.operationId(), "", Optional.empty());
   }
 
