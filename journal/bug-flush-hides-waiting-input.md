@@ -10,4 +10,4 @@ limit of pending records.
 **Fix.** A flush that is pending for 0.5 s counts too. At its limit, `kafka-source` starts one without waiting for it, which costs a checkpoint at
 each partition.
 
-**Test.** `IdleTimeoutTest.aWindowStaysOpenWhileItsProducerWaitsForAFlush` and `KafkaLivenessTest.sourceFlushesAtItsRecordLimit`.
+**Test.** `IdleTimeoutTest.aWindowStaysOpenWhileItsProducerWaitsForAFlush` and `KafkaLivenessTest.keysDoNotExpireWhileTheSourceIsAtItsRecordLimit`.

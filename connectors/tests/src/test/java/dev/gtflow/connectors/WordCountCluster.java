@@ -13,7 +13,6 @@ import dev.gtflow.connectors.audit.RetryingHttpClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -32,19 +31,12 @@ public final class WordCountCluster implements AutoCloseable {
   }
 
   public WordCountCluster(Path directory, int nodeCount) throws IOException {
-    this(directory, nodeCount, Map.of());
-  }
-
-  public WordCountCluster(Path directory, int nodeCount, Map<String, String> nodeSettings)
-      throws IOException {
     this.directory = directory;
-    Map<String, String> settings = new HashMap<>(nodeSettings);
-    settings.put(LocalCluster.JVM_OPTIONS, "-XX:TieredStopAtLevel=1");
     cluster =
         LocalCluster.create(
             directory.resolve("cluster"),
             ClusterLayout.withFreePorts(nodeCount, nodeCount),
-            settings);
+            Map.of(LocalCluster.JVM_OPTIONS, "-XX:TieredStopAtLevel=1"));
   }
 
   /** Returns the lines of one round: every word once. */

@@ -83,6 +83,14 @@ final class KafkaOptions {
     return new SizeLimitedConsumer(createConsumerProperties(isolation));
   }
 
+  /** A response exceeds {@code maxFetchBytes} only if its first batch does. */
+  KafkaConsumer<String, byte[]> createConsumer(IsolationLevel isolation, int maxFetchBytes)
+      throws IOException {
+    Properties properties = createConsumerProperties(isolation);
+    properties.put("fetch.max.bytes", Integer.toString(maxFetchBytes));
+    return new SizeLimitedConsumer(properties);
+  }
+
   PartitionScanner createScanner(TopicPartition partition, IsolationLevel isolation)
       throws IOException {
     return new PartitionScanner(createConsumer(isolation), partition, getRequestTimeout());

@@ -188,7 +188,7 @@ final class KafkaSourceCommand extends ConnectorCommand {
         ? new ConnectorException(cause, mismatch, ConnectorException.Kind.TRANSIENT)
         : new ConnectorException(
             cause
-                + "; --skip-unverified omits those that the job may have, and may so lose some;"
+                + "; adding --skip-unverified omits those that the job may have, and may so lose some;"
                 + " a new --name sends all that Kafka has, and the job gets twice those already sent");
   }
 

@@ -471,7 +471,12 @@ final class PartitionForwarder {
     for (; acknowledgedCount < token.recordCount(); acknowledgedCount++) {
       lastEntry = unacknowledgedEntries.remove();
     }
-    if (unacknowledgedEntries.isEmpty()) {
+    // If the replay fails, a later CutFinder must know the offsets that were skipped.
+    boolean isSkipUnverified =
+        acknowledgedCount < replayEndCount
+            && refusedPosition != null
+            && nextOffset.offset() > acknowledgedOffset.offset();
+    if (unacknowledgedEntries.isEmpty() && !isSkipUnverified) {
       acknowledgedOffset = nextOffset;
     } else if (lastEntry != null) {
       acknowledgedOffset = lastEntry.getNextOffset();

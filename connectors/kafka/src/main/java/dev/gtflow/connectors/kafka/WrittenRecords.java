@@ -7,9 +7,11 @@ import dev.gtflow.connectors.common.ConnectorException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 record WrittenRecords(KafkaOptions kafka, KafkaSession session) {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final int MAX_FETCH_BYTES = 256 << 10;
 
   private record RecordId(long offset, long timestamp) {}
 
@@ -81,7 +84,8 @@ record WrittenRecords(KafkaOptions kafka, KafkaSession session) {
     if (uncheckedIds.isEmpty()) {
       return lostIds;
     }
-    try (KafkaConsumer<String, byte[]> consumer = kafka.createConsumer(READ_UNCOMMITTED)) {
+    try (KafkaConsumer<String, byte[]> consumer =
+        kafka.createConsumer(READ_UNCOMMITTED, MAX_FETCH_BYTES)) {
       List<TopicPartition> partitions = List.copyOf(uncheckedIds.keySet());
       // Only a suspected loss needs the replicas, to rule out a former leader's end offset.
       if (!selectIdsFrom(uncheckedIds, consumer.endOffsets(partitions)).isEmpty()) {
@@ -114,11 +118,12 @@ record WrittenRecords(KafkaOptions kafka, KafkaSession session) {
       KafkaConsumer<String, byte[]> consumer, Map<TopicPartition, RecordId> ids)
       throws IOException {
     Map<TopicPartition, RecordId> replacedIds = new HashMap<>();
-    consumer.assign(ids.keySet());
+    Set<TopicPartition> uncheckedPartitions = new HashSet<>(ids.keySet());
+    consumer.assign(uncheckedPartitions);
     ids.forEach((partition, id) -> consumer.seek(partition, id.offset()));
     long timeoutNanos = kafka.getRequestTimeout().toNanos();
     long progressNanos = System.nanoTime();
-    while (consumer.paused().size() < ids.size()) {
+    while (!uncheckedPartitions.isEmpty()) {
       ConsumerRecords<String, byte[]> records = consumer.poll(POLL_TIMEOUT);
       for (TopicPartition partition : records.nextOffsets().keySet()) {
         RecordId id = requireNonNull(ids.get(partition));
@@ -132,7 +137,9 @@ record WrittenRecords(KafkaOptions kafka, KafkaSession session) {
           if (isReplaced) {
             replacedIds.put(partition, id);
           }
-          consumer.pause(List.of(partition));
+          // A paused partition would retain its fetched responses.
+          uncheckedPartitions.remove(partition);
+          consumer.assign(uncheckedPartitions);
           progressNanos = System.nanoTime();
         }
       }

@@ -261,9 +261,9 @@ class KafkaInstanceTest {
   @Test
   void endOffsetNeedsOnlyAMajorityOfReplicas() throws IOException {
     List<TopicPartition> partitions = List.of(new TopicPartition("data", 0));
-    List<Node> replicas = new ArrayList<>(listReplicas());
     // A label of 64 characters is rejected without a DNS query.
-    replicas.add(0, new Node(3, "x".repeat(64) + ".invalid", 9092));
+    Node unresolvableNode = new Node(3, "x".repeat(64) + ".invalid", 9092);
+    List<Node> replicas = List.of(unresolvableNode, findFirstReplica(), findFirstReplica());
 
     assertThat(
             options.fetchEndOffsetsFromReplicas(
@@ -279,7 +279,7 @@ class KafkaInstanceTest {
     try (ServerSocket silentBroker = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       Node silentNode =
           new Node(3, silentBroker.getInetAddress().getHostAddress(), silentBroker.getLocalPort());
-      List<Node> replicas = List.of(listReplicas().get(0), silentNode);
+      List<Node> replicas = List.of(findFirstReplica(), silentNode);
 
       assertThatThrownBy(
               () ->
@@ -357,8 +357,12 @@ class KafkaInstanceTest {
         .count();
   }
 
-  private static List<Node> listReplicas() throws IOException {
-    return List.of(describePartition("data").replicas());
+  /** Another test may have left the second broker fenced, and so without an address. */
+  private static Node findFirstReplica() throws IOException {
+    return Stream.of(describePartition("data").replicas())
+        .filter(replica -> replica.id() == 1)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static PartitionInfo describePartition(String topic) throws IOException {

@@ -9,7 +9,6 @@ import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.connectors.WordCountCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -99,7 +99,7 @@ class KafkaLivenessTest extends KafkaTestBase {
     deployJob("stopped");
     createTopic("backlog", 1);
     sendValues("backlog", 0, "first");
-    try (ChildProcess connector = startSourceWithSmallHeap(cluster, "stopped", "backlog");
+    try (ChildProcess connector = startSourceWithSmallHeap("stopped", "backlog");
         KafkaProducer<String, String> producer =
             new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
       connector.waitUntil(() -> !readSink("stopped", "counts").isEmpty());
@@ -123,7 +123,7 @@ class KafkaLivenessTest extends KafkaTestBase {
         "compressed", 0, Collections.nCopies(120, " ".repeat(1_000_000)).toArray(String[]::new));
     sendValues("compressed", 0, "last");
 
-    try (ChildProcess connector = startSourceWithSmallHeap(cluster, "compressed", "compressed");
+    try (ChildProcess connector = startSourceWithSmallHeap("compressed", "compressed");
         GtflowClient client = cluster.connectClient()) {
       connector.waitUntil(
           () ->
@@ -133,32 +133,47 @@ class KafkaLivenessTest extends KafkaTestBase {
     assertEachWordOnce("compressed", "last");
   }
 
-  /** A pending flush is what delays idle timers; see IdleTimeoutTest. */
   @Test
-  void sourceFlushesAtItsRecordLimit() throws Exception {
+  void keysDoNotExpireWhileTheSourceIsAtItsRecordLimit() throws Exception {
+    deployLineJob("limit", /* hasKey= */ true);
     createTopic("limit", 1);
+    sendValues("limit", 0, "poison");
     try (KafkaProducer<String, String> producer =
         new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
-      Collections.nCopies(200_000, new ProducerRecord<String, String>("limit", ""))
+      IntStream.range(0, 400_000)
+          .mapToObj(index -> new ProducerRecord<String, String>("limit", "k" + index % 10))
           .forEach(producer::send);
     }
 
-    // With this interval, only a flush causes a checkpoint in the first 75 s.
-    try (WordCountCluster flushOnlyCluster =
-        new WordCountCluster(
-            Files.createDirectory(directory.resolve("limit")),
-            1,
-            Map.of("checkpoint.interval.ms", "600000"))) {
-      flushOnlyCluster.deployJob();
-      try (ChildProcess connector = startSourceWithSmallHeap(flushOnlyCluster, "words", "limit");
-          GtflowClient client = flushOnlyCluster.connectClient()) {
-        // The limit of this heap is below 200,000 records.
-        connector.waitUntil(
-            () ->
-                client.listProducers("words", "lines", "").stream()
-                    .anyMatch(producer -> producer.recordCount() > 0));
+    try (ChildProcess connector = startSourceWithSmallHeap("limit", "limit")) {
+      // This is printed after 10 s, which exceeds the job's idle timeout.
+      connector.waitForOutput("waiting for the job to acknowledge records");
+      assertThat(readSink("limit", "expired")).isEmpty();
+    }
+    assertThat(readSink("limit", "copies")).isNotEmpty();
+  }
+
+  @Test
+  void sinkBoundsTheMemoryOfItsCheckForLostRecords() throws Exception {
+    int partitionCount = 16;
+    deployJob("shared");
+    createTopic("shared", partitionCount);
+    try (GtflowClient client = cluster.connectClient();
+        Producer producer = client.openProducer("shared", "lines", ProducerOptions.DEFAULT)) {
+      WordCountCluster.listWords().forEach(producer::sendLine);
+    }
+    cluster.executeCommand("flush", "shared");
+    String options = "shared counts --name=shared --topic=shared --key-field=word";
+    runConnector(new KafkaSinkCommand(), options, 0);
+    String value = "x".repeat(1_000_000);
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      for (int index = 0; index < 8 * partitionCount; index++) {
+        producer.send(new ProducerRecord<>("shared", index % partitionCount, null, value)).get();
       }
     }
+
+    startConnectorWithSmallHeap("kafka-sink " + options + " --until-end").awaitExit(0);
   }
 
   @Test
@@ -254,23 +269,25 @@ class KafkaLivenessTest extends KafkaTestBase {
                 }));
   }
 
-  private static ChildProcess startSourceWithSmallHeap(
-      WordCountCluster targetCluster, String jobName, String topic) throws IOException {
-    return ChildProcess.startCommand(
-        directory,
-        List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx96m",
-            "-XX:+UseSerialGC",
-            "-XX:+ExitOnOutOfMemoryError",
-            "--class-path=" + System.getProperty("java.class.path"),
-            KafkaMain.class.getName(),
-            "kafka-source",
-            jobName,
-            "lines",
-            "--name=" + topic,
-            "--topic=" + topic,
-            "--bootstrap-servers=" + broker.getAddress(),
-            targetCluster.getConfigOption()));
+  private static ChildProcess startSourceWithSmallHeap(String jobName, String topic)
+      throws IOException {
+    return startConnectorWithSmallHeap(
+        "kafka-source %s lines --name=%s --topic=%s".formatted(jobName, topic, topic));
+  }
+
+  private static ChildProcess startConnectorWithSmallHeap(String arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx96m",
+                "-XX:+UseSerialGC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "--class-path=" + System.getProperty("java.class.path"),
+                KafkaMain.class.getName()));
+    Collections.addAll(command, arguments.split(" "));
+    command.add("--bootstrap-servers=" + broker.getAddress());
+    command.add(cluster.getConfigOption());
+    return ChildProcess.startCommand(directory, command);
   }
 }

@@ -263,6 +263,12 @@ class KafkaRestoreTest extends KafkaTestBase {
     assertThat(runSource(name + "-clone", name, "--skip-deleted", 1)).contains("--skip-unverified");
 
     assertCopiedOffsets(name + "-clone", offset -> offset < 20);
+    if (truncatedCount == 0) {
+      // The failed run must not prevent the count once the gap has been deleted.
+      deleteRecords(name, 0, 36);
+      runSource(name + "-clone", name, "--skip-deleted", 0);
+      assertCopiedOffsets(name + "-clone", offset -> offset < 20 || offset >= 36);
+    }
   }
 
   @Test
