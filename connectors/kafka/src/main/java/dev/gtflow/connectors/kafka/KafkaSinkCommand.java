@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -34,6 +35,7 @@ final class KafkaSinkCommand extends SinkCommand {
   static final String CURSOR_KEY = "cursor";
 
   private final KafkaInstance instance = new KafkaInstance();
+  private final Map<String, String> lossEntries = new ConcurrentHashMap<>();
 
   @CommandLine.Mixin private KafkaOptions kafka;
 
@@ -75,7 +77,7 @@ final class KafkaSinkCommand extends SinkCommand {
 
   private void writeTopic(GtflowClient client, KafkaSession session) throws IOException {
     String target = formatTarget(session.getTopic());
-    WrittenRecords written = new WrittenRecords(kafka, session);
+    WrittenRecords written = new WrittenRecords(kafka, session, lossEntries);
     written.requireNoLoss(target, previousTarget);
     copyTransactions(
         client,

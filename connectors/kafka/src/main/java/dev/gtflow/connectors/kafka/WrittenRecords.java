@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Saves a sink connector's last record in each partition with its cursor, to detect that Kafka has
  * truncated committed records. A producer learns no leader epoch, so the timestamp identifies it.
+ *
+ * @param lossEntries state for the next session to commit, since a transaction that finds a loss
+ *     fails
  */
-record WrittenRecords(KafkaOptions kafka, KafkaSession session) {
+record WrittenRecords(KafkaOptions kafka, KafkaSession session, Map<String, String> lossEntries) {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final int MAX_FETCH_BYTES = 256 << 10;
 
@@ -39,7 +42,13 @@ record WrittenRecords(KafkaOptions kafka, KafkaSession session) {
           && findSavedId(record.partition())
               .filter(id -> id.offset() + 1 >= record.offset() && record.hasOffset())
               .isPresent()) {
-        // The next session reports the loss.
+        // The next session reports the loss, because no log reaches this offset.
+        findSavedId(record.partition())
+            .filter(id -> id.offset() >= record.offset())
+            .ifPresent(
+                id ->
+                    lossEntries.put(
+                        formatKey(record.partition()), Long.MAX_VALUE + " " + id.timestamp()));
         throw new ConnectorException(
             "Kafka has assigned the offset of " + record + " again",
             null,
@@ -57,6 +66,8 @@ record WrittenRecords(KafkaOptions kafka, KafkaSession session) {
 
   /** Throws if Kafka has truncated a saved record, unless {@code confirmation} names that loss. */
   void requireNoLoss(String target, @Nullable String confirmation) throws IOException {
+    session.commitState(lossEntries);
+    lossEntries.clear();
     Map<TopicPartition, RecordId> lostIds = findLostRecords();
     if (lostIds.isEmpty()) {
       return;

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,12 +65,36 @@ class KafkaTopicChangeTest extends KafkaTestBase {
         session ->
             session.commitRecords(
                 Collections.nCopies(1000, new ProducerRecord<>("lossy", new byte[1])),
-                new WrittenRecords(options, session)::createEntries);
+                new WrittenRecords(options, session, new HashMap<>())::createEntries);
     assertThatThrownBy(() -> new KafkaInstance().runSession(options, "lossy", body))
         .hasMessageContaining("assigned the offset");
     String error = runSink("lossy", "", 1).strip();
     runSink("lossy", error.substring(error.indexOf("--continue-from")).replace("'", ""), 0);
     runSink("lossy", "", 0);
+  }
+
+  @Test
+  void sinkDoesNotAttributeAReusedOffsetToCompaction() throws Exception {
+    Uuid topicId = createTopic("compacted", 1);
+    configureTopic("compacted", Map.of("cleanup.policy", "compact"));
+    // The abort marker of the next transaction gets this offset.
+    commitState("compacted", "written:" + topicId + ":0", "1 1000");
+    KafkaOptions options = createOptions("compacted");
+    Map<String, String> lossEntries = new HashMap<>();
+    KafkaInstance.SessionBody writeBody =
+        session ->
+            session.commitRecords(
+                List.of(new ProducerRecord<>("compacted", "key", new byte[1])),
+                new WrittenRecords(options, session, lossEntries)::createEntries);
+    KafkaInstance.SessionBody checkBody =
+        session -> new WrittenRecords(options, session, lossEntries).requireNoLoss("", null);
+
+    assertThatThrownBy(() -> new KafkaInstance().runSession(options, "compacted", writeBody))
+        .hasMessageContaining("assigned the offset");
+
+    assertThatThrownBy(() -> new KafkaInstance().runSession(options, "compacted", checkBody))
+        .hasMessageContaining("lost committed records");
+    assertThat(runSink("compacted", "--key-field=word", 1)).contains("lost committed records");
   }
 
   @Test
