@@ -23,9 +23,18 @@ A further model review found that skipping a period still omitted its records if
 A period is now skipped only if T lies between the start of a later period and the present (plus 5 s for the client's clock). Then the stored readings are the same whether that period's clocks were fast or the present ones are slow,
 and T is taken to be the later period's time. Otherwise the period's records are included. The cost: after fast clocks were corrected, a T in the future returns the records since that error, until the wrong time has passed.
 
-**Open.** An independent model reviewer showed two more omissions on real processes, both also in 72fef351. No fix has been tried; the causes are from reading.
+An independent model reviewer showed two more omissions on real processes, both also in 72fef351:
 
-- **A full restart undoes a backward step.** The correction counts as an outage, and T maps into that outage, after the records that were committed while the clocks were slow. The backward step could be deducted, as for retention, but `SinkClock` holds no outages.
-- **A full restart with slow clocks.** The steady time continues from the last recorded reading, which is up to 10 minutes old. The records of that interval lie beyond their period's end, and are omitted until the clocks are corrected.
+- **A full restart undoes a backward step.** The correction counted as an outage, and T mapped into that outage, after the records that were committed while the clocks were slow.
+  A T before the end of an outage now moves back by the earlier backward steps, at most by the outage's duration. A restart with clocks behind the last recorded reading is a step of unknown size, so every later outage is deducted in full.
+  The job's `SinkClock` now carries the outages through backups (format level 3).
+- **A full restart with slow clocks.** The steady time continues from the last recorded reading, which is up to 10 minutes old, so the records of that interval lay beyond their period's end.
+  A period now extends to 20 minutes after the last reading before a restart; the second 10 minutes allow for a late commit of the next reading.
 
-**Test.** `TimeCursorTest`. Its tests of the two open cases are expected to fail.
+The cost: after any backward step, even one that corrected fast clocks, a T before a later outage can return older records, by at most the counted outages after T (an hour each).
+A T up to 20 minutes after a restart can do so by the size of a backward step that follows the restart. Retention is unchanged.
+
+**Remaining cases**, from reading. Records committed while all clocks were slow can be omitted until the clocks are corrected, and also afterwards if one restart began the error without a visible step and another ended it:
+the stored readings are then those of two restarts with correct clocks. Before `cluster finalize`, no steps or outages are stored.
+
+**Test.** `TimeCursorTest`.

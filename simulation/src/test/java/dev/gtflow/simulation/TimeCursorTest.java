@@ -6,13 +6,13 @@ import dev.gtflow.client.Cursor;
 import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.simulator.Simulator;
-import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retention and the cursor of a time of day, after the cluster has started with wrong clocks. */
@@ -222,9 +222,6 @@ class TimeCursorTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "read --since can omit records after wrong clocks and a full restart",
-      failurePattern = "records since the time")
   void includesLaterRecordsAfterARestartUndoesABackwardStep() {
     stepClocks(Duration.ofMinutes(-5));
     long timeMillis = sendNewRecord();
@@ -239,9 +236,6 @@ class TimeCursorTest {
   }
 
   @Test
-  @KnownIssue(
-      title = "read --since can omit records after wrong clocks and a full restart",
-      failurePattern = "records since the time")
   void includesLaterRecordsAfterARestartWithSlowClocks() {
     long timeMillis = sendNewRecord();
     simulator.runFor(Duration.ofSeconds(3));
@@ -254,16 +248,57 @@ class TimeCursorTest {
         .contains("new");
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, false", "5, true", "1440, false", "1440, true"})
+  void includesRecordsOfSlowClocksAfterACorrectingRestartAndARestore(
+      int lagMinutes, boolean isSlowRestart) {
+    job.changeJob(ChangeJob.Action.DELETE);
+    job.deployJob(Map.of());
+    if (isSlowRestart) {
+      restartWithClockOffset(Duration.ofMinutes(-lagMinutes));
+    } else {
+      stepClocks(Duration.ofMinutes(-lagMinutes));
+    }
+    long timeMillis = sendNewRecord();
+    restartWithClockOffset(Duration.ZERO);
+    assertThat(job.readLinesAfter(job.findCursor(timeMillis))).containsExactly("new");
+
+    simulator.runFor(Duration.ofSeconds(20));
+    CopyJobDriver restored = restoreIntoOtherCluster();
+    assertThat(restored.readLinesAfter(restored.findCursor(timeMillis))).containsExactly("new");
+  }
+
+  @Test
+  void restartsWithCorrectClocksAddNoRecords() {
+    long timeMillis = sendNewRecord();
+    restartWithClockOffset(Duration.ZERO);
+    restartWithClockOffset(Duration.ZERO);
+
+    assertThat(job.readLinesAfter(job.findCursor(timeMillis))).containsExactly("new");
+  }
+
+  private CopyJobDriver restoreIntoOtherCluster() {
+    BackupRepository repository = new BackupRepository(new MemoryStore());
+    job.backUpJob(repository);
+    CopyJobDriver restored = new CopyJobDriver(simulator, "second-");
+    restored.restoreJob(repository, /* isStopped= */ false);
+    return restored;
+  }
+
+  private void restartWithClockOffset(Duration offset) {
+    // A commit whose time is not stored yet would get that of the restart.
+    simulator.runFor(Duration.ofSeconds(3));
+    servers.forEach(server -> server.setClockOffset(offset));
+    job.restartServers();
+  }
+
   private void restartWithFastClocks() {
     restartWithFastClocks(RETENTION.dividedBy(2));
   }
 
   /** The clocks are corrected afterwards. */
   private void restartWithFastClocks(Duration offset) {
-    // A commit whose time is not stored yet would get that of the restart.
-    simulator.runFor(Duration.ofSeconds(3));
-    servers.forEach(server -> server.setClockOffset(offset));
-    job.restartServers();
+    restartWithClockOffset(offset);
     simulator.runFor(Duration.ofSeconds(5));
     stepClocks(Duration.ZERO);
   }

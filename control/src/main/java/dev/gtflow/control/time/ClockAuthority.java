@@ -1,9 +1,9 @@
 package dev.gtflow.control.time;
 
 import static java.util.concurrent.TimeUnit.HOURS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 
 import dev.gtflow.protocol.cluster.ClockReading;
+import dev.gtflow.protocol.cluster.ClockSteps;
 import dev.gtflow.protocol.cluster.JobCatalog;
 import dev.gtflow.protocol.env.EventLoop;
 import java.util.Collection;
@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
 final class ClockAuthority {
   private static final Logger LOG = LoggerFactory.getLogger(ClockAuthority.class);
   private static final long MIN_STEP_MILLIS = 250;
-  private static final long RECORD_INTERVAL_MILLIS = MINUTES.toMillis(10);
 
   /** Only wall clocks measure a full outage, so this is all that they can add to a record's age. */
   private static final long MAX_COUNTED_OUTAGE_MILLIS = HOURS.toMillis(1);
@@ -143,7 +142,7 @@ final class ClockAuthority {
 
   private static boolean isCurrent(ClockReading last, ClockReading now) {
     long elapsedMillis = now.steadyMillis() - last.steadyMillis();
-    return elapsedMillis < RECORD_INTERVAL_MILLIS
+    return elapsedMillis < ClockSteps.RECORD_INTERVAL_MILLIS
         && now.timeMillis() - last.timeMillis() == elapsedMillis;
   }
 

@@ -13,6 +13,12 @@ import java.util.List;
 public record ClockSteps(List<ClockReading> readings, List<Outage> outages) {
   public static final ClockSteps EMPTY = new ClockSteps(List.of(), List.of());
 
+  /** How often the leader records the time while its offset is constant. */
+  public static final long RECORD_INTERVAL_MILLIS = 600_000;
+
+  /** The steady time between the last recorded reading and a crash, allowing for a late commit. */
+  private static final long MAX_UNRECORDED_MILLIS = 2 * RECORD_INTERVAL_MILLIS;
+
   /** How far the clock of a client may be ahead without being evidence of a wrong cluster time. */
   private static final long MAX_CLIENT_LEAD_MILLIS = 5_000;
 
@@ -68,8 +74,45 @@ public record ClockSteps(List<ClockReading> readings, List<Outage> outages) {
         // Records from before format level 3 precede the first reading.
         steadyMillis = index == 0 ? steadyMillis : start.steadyMillis();
       }
-      if (steadyMillis <= next.steadyMillis()) {
+      if (steadyMillis <= computePeriodEndMillis(start, next)) {
         earliestMillis = Math.min(earliestMillis, steadyMillis);
+      }
+    }
+    return deductUndoneSteps(earliestMillis, timeMillis);
+  }
+
+  /**
+   * Returns the greatest steady time of a record between {@code start} and {@code next}. A restart
+   * continues from the last recorded reading, so slow clocks can set the steady time back.
+   */
+  private long computePeriodEndMillis(ClockReading start, ClockReading next) {
+    long endMillis = next.steadyMillis();
+    for (Outage outage : outages) {
+      long recordedMillis = outage.end().steadyMillis() - outage.durationMillis();
+      if (start.steadyMillis() <= recordedMillis && recordedMillis <= next.steadyMillis()) {
+        endMillis = Math.max(endMillis, recordedMillis + MAX_UNRECORDED_MILLIS);
+      }
+    }
+    return endMillis;
+  }
+
+  /**
+   * Lowers {@code steadyMillis}, the conversion of {@code timeMillis}, by the part of each later
+   * outage that may have been a correction of slow clocks.
+   */
+  private long deductUndoneSteps(long steadyMillis, long timeMillis) {
+    long earliestMillis = steadyMillis;
+    for (int index = outages.size() - 1; index >= 0; index--) {
+      Outage outage = outages.get(index);
+      if (earliestMillis < outage.end().steadyMillis()) {
+        // A duration of 0 means that the clocks were set back by an unknown amount.
+        boolean isStepUnknown =
+            outages.subList(0, index).stream().anyMatch(earlier -> earlier.durationMillis() == 0);
+        long stepMillis =
+            isStepUnknown
+                ? Long.MAX_VALUE
+                : computeMaxOffsetMillis(outage.end()) - (timeMillis - earliestMillis);
+        earliestMillis -= Math.max(0, Math.min(stepMillis, outage.durationMillis()));
       }
     }
     return earliestMillis;
@@ -96,16 +139,24 @@ public record ClockSteps(List<ClockReading> readings, List<Outage> outages) {
 
   /** Returns the greatest offset up to {@code instant} minus the least one from then on. */
   private long computeBackwardStepMillis(ClockReading instant, ClockReading now) {
-    long maxOffsetMillis = getOffsetMillis(instant);
-    long minOffsetMillis = Math.min(maxOffsetMillis, getOffsetMillis(now));
+    long minOffsetMillis = Math.min(getOffsetMillis(instant), getOffsetMillis(now));
     for (ClockReading start : readings) {
-      if (start.steadyMillis() <= instant.steadyMillis()) {
-        maxOffsetMillis = Math.max(maxOffsetMillis, getOffsetMillis(start));
-      } else {
+      if (start.steadyMillis() > instant.steadyMillis()) {
         minOffsetMillis = Math.min(minOffsetMillis, getOffsetMillis(start));
       }
     }
-    return maxOffsetMillis - minOffsetMillis;
+    return computeMaxOffsetMillis(instant) - minOffsetMillis;
+  }
+
+  /** Returns the greatest offset up to {@code instant}. */
+  private long computeMaxOffsetMillis(ClockReading instant) {
+    long maxOffsetMillis = getOffsetMillis(instant);
+    for (ClockReading start : readings) {
+      if (start.steadyMillis() <= instant.steadyMillis()) {
+        maxOffsetMillis = Math.max(maxOffsetMillis, getOffsetMillis(start));
+      }
+    }
+    return maxOffsetMillis;
   }
 
   /**
