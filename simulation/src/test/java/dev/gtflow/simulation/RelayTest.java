@@ -21,6 +21,7 @@ import dev.gtflow.protocol.wire.WireWriter;
 import dev.gtflow.server.relay.NumberedRecords;
 import dev.gtflow.server.relay.RelayClient;
 import dev.gtflow.simulator.Simulator;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -157,13 +160,8 @@ class RelayTest {
     // The repeats start at sequence 1, since sequence 0 also probes every source partition.
     simulator.await(postLines("gateway", 0, "healthy,0\nhealthy,1"), TIMEOUT);
     List<SimulatedNode> nodes = job.getCluster().getNodes();
-    RouteWatcher routes =
-        simulator.await(
-            nodes.get(0).getNode().getConnection().watchRoutes("job").whenResolved(), TIMEOUT);
-    TaskId relay = new ProducerIds(routes, routes.getSource("in")).selectRelay("gateway");
-    Peer owner = nodes.get(0).getView().findOwnerAddress(relay).orElseThrow();
-    SimulatedNode superseded =
-        nodes.stream().filter(node -> node.getAddress().equals(owner)).findAny().orElseThrow();
+    SimulatedNode superseded = findRelayOwner();
+    Peer owner = superseded.getAddress();
     List<SimulatedNode> majority = nodes.stream().filter(node -> !node.equals(superseded)).toList();
     assertThat(simulator.await(postLines(superseded, "gateway", 1, "healthy,1"), TIMEOUT))
         .isEqualTo(2);
@@ -180,6 +178,54 @@ class RelayTest {
     simulator.getNetwork().heal();
 
     assertThat(simulator.await(repeat, DeployedJob.TIMEOUT)).isEqualTo(3);
+  }
+
+  @Test
+  void relayWithoutAQuorumRetainsNoTimedOutBody() throws JMException {
+    simulator.await(postLines("gateway", 0, "healthy,0\nhealthy,1"), TIMEOUT);
+    SimulatedNode owner = findRelayOwner();
+    simulator
+        .getNetwork()
+        .partition(
+            List.of(owner.getAddress()),
+            job.getCluster().getNodes().stream()
+                .filter(node -> !node.equals(owner))
+                .map(SimulatedNode::getAddress)
+                .toList());
+    long initialCount = countLiveCalls();
+
+    CompletableFuture<Long> repeat = postLines(owner, "gateway", 1, "healthy,1");
+    simulator.runFor(Duration.ofSeconds(9));
+
+    assertThat(repeat).isNotDone();
+    assertThat(countLiveCalls()).isBetween(1L, initialCount + 2);
+  }
+
+  /** The histogram is taken after a full collection. */
+  private static long countLiveCalls() throws JMException {
+    Object histogram =
+        ManagementFactory.getPlatformMBeanServer()
+            .invoke(
+                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                "gcClassHistogram",
+                new Object[] {new String[0]},
+                new String[] {String[].class.getName()});
+    return histogram
+        .toString()
+        .lines()
+        .filter(line -> line.endsWith("RelayBuffer$Call"))
+        .mapToLong(line -> Long.parseLong(line.strip().split(" +", -1)[1]))
+        .sum();
+  }
+
+  private SimulatedNode findRelayOwner() {
+    List<SimulatedNode> nodes = job.getCluster().getNodes();
+    RouteWatcher routes =
+        simulator.await(
+            nodes.get(0).getNode().getConnection().watchRoutes("job").whenResolved(), TIMEOUT);
+    TaskId relay = new ProducerIds(routes, routes.getSource("in")).selectRelay("gateway");
+    Peer owner = nodes.get(0).getView().findOwnerAddress(relay).orElseThrow();
+    return nodes.stream().filter(node -> node.getAddress().equals(owner)).findAny().orElseThrow();
   }
 
   private long abandonRecords(long sequence) {

@@ -20,7 +20,9 @@ import dev.gtflow.runtime.task.TaskContext;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * One source's part of a relay task. It checks the numbers of HTTP requests, passes their new
@@ -243,7 +245,17 @@ final class RelayBuffer {
       context.requestCheckpoint();
       throw Retries.createUnavailable("the producer's position is not durable yet");
     }
-    Futures.reportFailure(context.confirmOwnership().thenRun(action));
+    confirmOwnership(call, action);
+  }
+
+  /** Without a quorum, the confirmation outlives the call, and must not retain its body. */
+  private void confirmOwnership(Call call, Runnable action) {
+    AtomicReference<Runnable> pendingAction = new AtomicReference<>(action);
+    Futures.onCompletion(call.response(), (unused, cause) -> pendingAction.set(() -> {}));
+    Futures.reportFailure(
+        context
+            .confirmOwnership()
+            .thenRun(() -> Objects.requireNonNull(pendingAction.get()).run()));
   }
 
   private void admitRecords(Call call, RecordBuffer records, StreamPosition stored) {
@@ -280,8 +292,7 @@ final class RelayBuffer {
             respond(call, storedCount);
           } else {
             // A repeat writes no checkpoint, which would show that this relay is not superseded.
-            Futures.reportFailure(
-                context.confirmOwnership().thenRun(() -> respond(call, storedCount)));
+            confirmOwnership(call, () -> respond(call, storedCount));
           }
         });
   }
