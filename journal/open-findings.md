@@ -12,6 +12,8 @@ Independent model testers and the authors of the fixes reported these. Each need
 | `ClusterLayout.withFreePorts` checks ports about 1 s before a node binds them, so parallel tests may choose the same | By reading |
 | A leak in a static field ends a node, because stopping its job frees nothing. The retaining reference is unknown | 5 of 16 runs on busy cores |
 | An isolated server gives a new client stale routes, with the endpoints and schemas from before an upgrade (`RouteService`) | By reading |
+| `producers` waits while every write fails on all disks, since its confirmation of ownership writes marks | Reproduced twice |
+| Without a quorum, each abandoned read or repeated body retains a few futures (`OwnershipConfirmer`) | Seen in a heap histogram |
 | A follower that waits at a superseded owner may get one checkpoint's trimmed records, if its acknowledgments were delayed beyond the takeover and the trim (`SinkReadService`) | By reading |
 | Restarting a majority while the minority was unreachable took 29.3 s, of which 13 s were the wait for witnesses | The slowest of nine histories |
 | An HTTP producer waited 43 s, once with paused nodes and once with syncs of 1.5 s | One run each, on busy cores |

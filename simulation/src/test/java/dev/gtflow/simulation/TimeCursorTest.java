@@ -6,6 +6,7 @@ import dev.gtflow.client.Cursor;
 import dev.gtflow.client.backup.BackupRepository;
 import dev.gtflow.protocol.admin.ChangeJob;
 import dev.gtflow.simulator.Simulator;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -266,6 +267,19 @@ class TimeCursorTest {
     simulator.runFor(Duration.ofSeconds(20));
     CopyJobDriver restored = restoreIntoOtherCluster();
     assertThat(restored.readLinesAfter(restored.findCursor(timeMillis))).containsExactly("new");
+  }
+
+  @Test
+  @KnownIssue(
+      title = "read --since can omit records committed while all clocks were slow",
+      failurePattern = "records since the time")
+  void includesRecordsWhileAllClocksAreSlow() {
+    stepClocks(Duration.ofMinutes(-5));
+    long timeMillis = sendNewRecord();
+
+    assertThat(job.readLinesAfter(job.findCursor(timeMillis)))
+        .as("records since the time")
+        .contains("new");
   }
 
   @Test
