@@ -1,4 +1,4 @@
-# An upgrade that moved a key's field needed `--allow-regrouping`
+# An upgrade that moves a key's field needs `--allow-regrouping`
 
 **Found by** a model reviewer of the [conversion of key samples](bug-selector-check-skipped-with-new-field.md), which caused it.
 
@@ -6,10 +6,13 @@
 
 **Cause.** Samples matched fields only within one record, so the moved field got a placeholder.
 
-**Fix.** If a field has moved, samples are converted between the flattened schemas (`FlatSchemas`). Fields match by path, then as the content of a new or removed wrapper, then by name.
-The selector is thus still checked. Skipping every sample with a placeholder would accept a key that a new field really changes.
+**Failed attempts.** Both are reverted, because each accepted a changed key, whose state then started empty.
 
-**Still open.** A key from a retyped field, from one that is both moved and renamed, or from a record that becomes text, cannot be told from a changed one. It needs
-`--allow-regrouping`, which keeps the state of unchanged keys.
+1. Samples were converted between flattened schemas, with fields matched by path, wrapper and name. That [took a renamed field for a moved one](bug-renamed-field-taken-for-moved.md).
+2. A rename at the same index took precedence over a move. A model reviewer then changed `Charge(id, cents)` to `Charge(region, cents, Header(id))`, and a selector of `region` passed.
 
-**Test.** `EventTimeUpgradeTest.aMovedKeyFieldNeedsNoRegrouping` and `anUnderivableKeyFieldKeepsItsStateWithAnAllowedRegrouping`.
+**Still open.** A moved key field needs `--allow-regrouping`, which keeps the state of unchanged keys.
+The selector of `region` also passes without either attempt, since `region` counts as the renamed `id`. The schemas cannot distinguish that from a valid rename.
+
+**Tests.** In `EventTimeUpgradeTest`: `refusesAChangedKeyFromAMovedField`, `anUnderivableKeyFieldKeepsItsStateWithAnAllowedRegrouping`, and the known issues
+`aMovedKeyFieldNeedsNoRegrouping` and `refusesAKeyFromAFieldAddedAtTheIndexOfAMovedKeyField`.

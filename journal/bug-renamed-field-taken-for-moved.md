@@ -6,8 +6,8 @@
 
 **Cause.** A match by name overrode the rename at the field's index.
 
-**Fix.** If both readings fit, the schemas are not flattened, so the rename holds as before. A wrapped field also prefers its own name.
+**Fix.** The matching of moved fields is reverted, so the rename holds as before. Preferring the rename only if both readings fit was a failed attempt.
 
-**Cost.** Moving a key field, and adding another at its index, needs `--allow-regrouping`.
+**Cost.** Moving a key field needs `--allow-regrouping`.
 
 **Test.** `SampleConversionTest`.

@@ -26,9 +26,9 @@ class SampleConversionTest {
   }
 
   @Test
-  void aWrappedFieldPrefersItsName() {
+  void aWrappedFieldGetsAPlaceholder() {
     assertThat(convertSample(Codecs.ofRecord(WrappedCharge.class)))
-        .isEqualTo(new WrappedCharge(new Customer("1", "c"), 5));
+        .isEqualTo(new WrappedCharge(new Customer("1", "1"), 5));
   }
 
   private static <T> T convertSample(Codec<T> to) {

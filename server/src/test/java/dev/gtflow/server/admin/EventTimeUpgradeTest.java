@@ -223,13 +223,35 @@ class EventTimeUpgradeTest {
 
   @ParameterizedTest
   @CsvSource({"flat,nested", "nested,flat", "flat,wrapped", "wrapped,flat"})
-  void aMovedKeyFieldNeedsNoRegrouping(String oldLayout, String newLayout) {
+  void refusesAChangedKeyFromAMovedField(String oldLayout, String newLayout) {
     cluster.awaitResult(cluster.deployJob(Map.of("layout", oldLayout)));
     sendCharges("c%d ", 100);
 
     assertRefusal(
-        createOptions(Map.of("layout", newLayout, "stripsKeys", "true")),
-        "whose records now get the key \"c");
+        createOptions(Map.of("layout", newLayout, "stripsKeys", "true")), "--allow-regrouping");
+  }
+
+  @Test
+  @KnownIssue(
+      title = "A key selector that changes only a few keys can pass unnoticed",
+      failurePattern = "Expecting code to raise a throwable")
+  void refusesAKeyFromAFieldAddedAtTheIndexOfAMovedKeyField() {
+    cluster.awaitResult(cluster.deployJob(Map.of("layout", "minimal")));
+    sendCharges("c%d", 100);
+
+    assertRefusal(
+        createOptions(Map.of("layout", "header", "keysByGateway", "true")), "--allow-regrouping");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"flat,nested", "nested,flat", "flat,wrapped", "wrapped,flat"})
+  @KnownIssue(
+      title = "Moving a key field needs --allow-regrouping",
+      failurePattern = "with a placeholder")
+  void aMovedKeyFieldNeedsNoRegrouping(String oldLayout, String newLayout) {
+    cluster.awaitResult(cluster.deployJob(Map.of("layout", oldLayout)));
+    sendCharges("c%d ", 100);
+
     upgradeJob(createOptions(Map.of("layout", newLayout)));
 
     sendCharges("c%d ", 400);
@@ -237,13 +259,14 @@ class EventTimeUpgradeTest {
         .containsExactlyInAnyOrderElementsOf(listInvoices("c%d ", 500));
   }
 
-  @Test
-  void anUnderivableKeyFieldKeepsItsStateWithAnAllowedRegrouping() {
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "nested", "wrapped"})
+  void anUnderivableKeyFieldKeepsItsStateWithAnAllowedRegrouping(String layout) {
     cluster.awaitResult(cluster.deployJob(Map.of()));
     sendCharges("c%d", 100);
 
-    assertRefusal(createOptions(Map.of("layout", "text")), "with a placeholder");
-    upgradeJob(createOptions(Map.of("layout", "text")).withRegrouping());
+    assertRefusal(createOptions(Map.of("layout", layout)), "with a placeholder");
+    upgradeJob(createOptions(Map.of("layout", layout)).withRegrouping());
 
     sendCharges("c%d", 400);
     assertThat(closeAndReadInvoices())

@@ -43,6 +43,12 @@ final class InvoiceJob implements Job {
 
   record NestedCharge(Parties parties, Instant time, long cents, String note) {}
 
+  record MinimalCharge(String customer, Instant time, long cents) {}
+
+  record Header(String customer) {}
+
+  record HeaderCharge(String gateway, Instant time, long cents, Header header) {}
+
   record Identifier(String value) {}
 
   record WrappedCharge(Identifier customer, Identifier gateway, Instant time, long cents) {}
@@ -119,6 +125,19 @@ final class InvoiceJob implements Job {
                           new Identifier(charge.gateway),
                           charge.time,
                           charge.cents)),
+          "minimal",
+              Codecs.ofConverted(
+                  Codecs.ofRecord(MinimalCharge.class),
+                  stored -> new Charge("north", stored.customer, stored.time, stored.cents),
+                  charge -> new MinimalCharge(charge.customer, charge.time, charge.cents)),
+          "header",
+              Codecs.ofConverted(
+                  Codecs.ofRecord(HeaderCharge.class),
+                  stored ->
+                      new Charge(stored.gateway, stored.header.customer, stored.time, stored.cents),
+                  charge ->
+                      new HeaderCharge(
+                          charge.gateway, charge.time, charge.cents, new Header(charge.customer))),
           "text",
               Codecs.ofConverted(
                   Codecs.STRING,
@@ -154,7 +173,10 @@ final class InvoiceJob implements Job {
     UnaryOperator<String> selectKey =
         customer ->
             customer.equals(renamedCustomer) ? "renamed" : stripsKeys ? customer.strip() : customer;
-    Function<Charge, String> selector = selectKey.compose(Charge::customer);
+    Function<Charge, String> selector =
+        parameters.getBoolean("keysByGateway", false)
+            ? Charge::gateway
+            : selectKey.compose(Charge::customer);
     if (parameters.getBoolean("usesClock", false)) {
       defineClockReminders(pipeline, selectKey);
       return;

@@ -144,8 +144,7 @@ public final class SchemaResolver {
 
   /**
    * Returns a converter for samples of a channel, whose type may change without any rule. A field
-   * that cannot be derived gets a placeholder, and one may be renamed at its index, or moved into
-   * or out of a nested record.
+   * that cannot be derived gets a placeholder, and one may be renamed at its index.
    */
   public ValueConverter resolveSamples(String newSubject, Schema from, Schema to) {
     usesPlaceholders = true;
@@ -155,12 +154,7 @@ public final class SchemaResolver {
         writePlaceholder(to, target);
       };
     }
-    if (to.isByteSequence()) {
-      return resolveSinkRecords(newSubject, from, from.isByteSequence() ? from : to);
-    }
-    return FlatSchemas.matchMovedFields(from, to, rules)
-        .map(flat -> resolveSinkRecords(newSubject, flat.from(), flat.to()))
-        .orElseGet(() -> resolveSinkRecords(newSubject, from, to));
+    return resolveSinkRecords(newSubject, from, from.isByteSequence() ? from : to);
   }
 
   private ValueConverter resolveRoot(String newSubject, Schema from, Schema to) {
