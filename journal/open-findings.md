@@ -13,6 +13,9 @@ Independent model testers and the authors of the fixes reported these. Each need
 | A leak in a static field ends a node, because stopping its job frees nothing. The retaining reference is unknown | 5 of 16 runs on busy cores |
 | An isolated server gives a new client stale routes, with the endpoints and schemas from before an upgrade (`RouteService`) | By reading |
 | `producers` waits while every write fails on all disks, since its confirmation of ownership writes marks | Reproduced twice |
+| `kafka-sink` reports a false loss after a topic's `cleanup.policy` changes from compact to delete | Reproduced |
+| `state set` refuses a map key above 50,000 characters. A paused bootstrap broker delays `--until-end` by 64 to 138 s | Reproduced |
+| An upgrade that an earlier client sends to an earlier server in a mixed cluster has that release's migration bugs | By reading |
 | Without a quorum, each abandoned read or repeated body retains a few futures (`OwnershipConfirmer`) | Seen in a heap histogram |
 | A follower that waits at a superseded owner may get one checkpoint's trimmed records, if its acknowledgments were delayed beyond the takeover and the trim (`SinkReadService`) | By reading |
 | Restarting a majority while the minority was unreachable took 29.3 s, of which 13 s were the wait for witnesses | The slowest of nine histories |
