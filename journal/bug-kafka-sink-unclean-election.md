@@ -9,14 +9,10 @@
 **Fix.** Each transaction also saves the offset and timestamp of its last record in each partition, under state keys that earlier releases ignore. A transaction whose
 offsets do not exceed the saved ones ends its session. Each session first reads the saved records back, and stops if one is missing or replaced, unless retention or
 compaction explains that. Comparing end offsets is not enough, since aborted records refill the log. The heartbeat writes the cursor again.
-A tester of this fix found that an abort marker at the saved offset passed for compaction. A reused offset is therefore saved as a loss by the next session of the same process.
+That first fix left gaps, which have their own files: [reused offsets and compaction](bug-kafka-sink-leader-epoch.md), and
+[a lost cursor](bug-kafka-sink-lost-cursor.md).
 
-**Cost.** A transaction takes one more round trip, since its state follows its records. A session starts only while each partition with a saved record has a leader.
-If compaction removed a saved record and was then disabled, the connector reports a loss.
+**Cost.** A transaction takes one more round trip, since its state follows its records.
 
-**Still open.** A session that starts after Kafka has lost the cursor repeats records: without a header, its own later records look like another producer's. A running
-connector misses a truncation whose offsets other producers have reused; noticing that would take a read in each transaction.
-In a compacted topic, a marker at the saved offset still hides a loss that no running process has saved.
-
-**Test.** `KafkaTopicChangeTest.sinkStopsAtTruncatedRecordsUntilTheirLossIsAccepted`, `sinkDoesNotAttributeAReusedOffsetToCompaction` and `heartbeatWritesTheCursorAgain`;
-`sinkRepeatsNoRecordAfterKafkaHasLostItsCursor` is marked as a known issue.
+**Test.** `KafkaTopicChangeTest.sinkStopsAtTruncatedRecordsUntilTheirLossIsAccepted` and `heartbeatWritesTheCursorAgain`. The latter first passed the cursor's key
+itself, and so could not fail; it now runs the connector.

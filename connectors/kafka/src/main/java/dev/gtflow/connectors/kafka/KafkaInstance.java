@@ -51,7 +51,17 @@ final class KafkaInstance {
           UnsupportedVersionException.class);
 
   private final String instanceId = UUID.randomUUID().toString();
+  private final Map<String, String> stateConfig;
   private boolean hasClaimedOwnership;
+
+  KafkaInstance() {
+    this(Map.of());
+  }
+
+  /** {@code stateConfig} overrides the settings that a new state topic inherits. */
+  KafkaInstance(Map<String, String> stateConfig) {
+    this.stateConfig = stateConfig;
+  }
 
   /** The work of one session. */
   interface SessionBody {
@@ -77,7 +87,9 @@ final class KafkaInstance {
     try (Admin admin = createAdmin(options)) {
       KafkaTopics topics = new KafkaTopics(admin);
       TopicDescription topic =
-          topics.prepareTopics(options.getTopic(), statePartition.topic(), hasClaimedOwnership);
+          topics.prepareTopics(
+              options.getTopic(), statePartition.topic(), stateConfig, hasClaimedOwnership);
+      options.setLiveAddresses(topics.fetchLiveAddresses());
       if (hasClaimedOwnership) {
         requireOwnership(readState(options, statePartition, READ_UNCOMMITTED), connectorName);
       } else {

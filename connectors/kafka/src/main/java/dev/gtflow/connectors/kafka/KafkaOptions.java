@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -50,6 +51,16 @@ final class KafkaOptions {
       description = "Kafka client properties, such as credentials.")
   private @Nullable Path propertiesFile;
 
+  private volatile Set<String> liveAddresses = Set.of();
+
+  /**
+   * Restricts the bootstrap servers of later producers and consumers to {@code addresses}, if any
+   * is among them. Each selects a random one, and waits for a silent broker until its timeout.
+   */
+  void setLiveAddresses(Set<String> addresses) {
+    liveAddresses = addresses;
+  }
+
   String getTopic() {
     return topic;
   }
@@ -65,9 +76,17 @@ final class KafkaOptions {
   }
 
   Admin createAdmin() throws IOException {
-    // The client tries no other broker while it is connecting to one.
+    // The client tries no other broker while it waits for a connection or for its first metadata.
     return Admin.create(
-        mergeProperties(Map.of("socket.connection.setup.timeout.ms", "2000"), Map.of()));
+        mergeProperties(
+            Map.of(
+                "socket.connection.setup.timeout.ms",
+                "2000",
+                "request.timeout.ms",
+                "5000",
+                "default.api.timeout.ms",
+                Long.toString(getRequestTimeout().toMillis())),
+            Map.of("bootstrap.servers", bootstrapServers)));
   }
 
   KafkaProducer<String, byte[]> createProducer(String transactionalId) throws IOException {
@@ -189,8 +208,15 @@ final class KafkaOptions {
     defaults.forEach(properties::putIfAbsent);
     properties.putIfAbsent("request.timeout.ms", TIMEOUT_MILLIS);
     properties.putIfAbsent("default.api.timeout.ms", properties.get("request.timeout.ms"));
+    List<String> liveServers =
+        Stream.of(bootstrapServers.split(",", -1))
+            .map(String::strip)
+            .filter(liveAddresses::contains)
+            .toList();
+    properties.put(
+        "bootstrap.servers",
+        liveServers.isEmpty() ? bootstrapServers : String.join(",", liveServers));
     properties.putAll(required);
-    properties.put("bootstrap.servers", bootstrapServers);
     return properties;
   }
 }

@@ -7,16 +7,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
 
 /**
  * A connector's connection to Kafka. Its position is kept in a compacted topic of its own, which
@@ -66,8 +67,15 @@ final class KafkaSession {
     return topic;
   }
 
-  boolean isTopicCompacted() {
-    return topics.fetchCleanupPolicy(topic.name()).contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+  List<TopicPartition> fetchPartitionsWithLeader() {
+    return topics.describeTopic(topic.name()).partitions().stream()
+        .filter(info -> info.leader() != null && !info.leader().isEmpty())
+        .map(info -> new TopicPartition(topic.name(), info.partition()))
+        .toList();
+  }
+
+  Map<TopicPartition, ListOffsetsResultInfo> fetchLogEnds(Set<TopicPartition> partitions) {
+    return topics.fetchLogEnds(partitions);
   }
 
   /** Includes the new {@code consumer} in {@link #requireSameTopic}. */

@@ -16,11 +16,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -34,8 +35,20 @@ import picocli.CommandLine.Option;
 final class KafkaSinkCommand extends SinkCommand {
   static final String CURSOR_KEY = "cursor";
 
-  private final KafkaInstance instance = new KafkaInstance();
-  private final Map<String, String> lossEntries = new ConcurrentHashMap<>();
+  // A new process cannot detect a truncated state topic, and would repeat records.
+  private final KafkaInstance instance =
+      new KafkaInstance(Map.of(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false"));
+
+  /** The last position that this process knows to be committed. Kafka may lose it. */
+  private @Nullable String committedPosition;
+
+  private @Nullable UnconfirmedCommit unconfirmedCommit;
+
+  /**
+   * A transaction whose outcome is unknown, with the last record that it wrote to {@code target}.
+   */
+  private record UnconfirmedCommit(
+      String position, String target, Optional<RecordMetadata> record) {}
 
   @CommandLine.Mixin private KafkaOptions kafka;
 
@@ -77,7 +90,8 @@ final class KafkaSinkCommand extends SinkCommand {
 
   private void writeTopic(GtflowClient client, KafkaSession session) throws IOException {
     String target = formatTarget(session.getTopic());
-    WrittenRecords written = new WrittenRecords(kafka, session, lossEntries);
+    WrittenRecords written = new WrittenRecords(kafka, session);
+    restoreLostPosition(session, written);
     written.requireNoLoss(target, previousTarget);
     copyTransactions(
         client,
@@ -87,15 +101,43 @@ final class KafkaSinkCommand extends SinkCommand {
           List<ProducerRecord<String, byte[]>> records =
               batches.stream().flatMap(batch -> convertBatch(batch, session.getTopic())).toList();
           String position = new SinkPosition(cursor, target).encode();
-          return () ->
-              session.commitRecords(
-                  records,
-                  metadata -> {
-                    Map<String, String> entries = written.createEntries(metadata);
-                    entries.put(CURSOR_KEY, position);
-                    return entries;
-                  });
+          return () -> {
+            session.commitRecords(
+                records,
+                metadata -> {
+                  Map<String, String> entries = written.createEntries(metadata);
+                  entries.put(CURSOR_KEY, position);
+                  Optional<RecordMetadata> lastRecord =
+                      metadata.stream()
+                          .filter(RecordMetadata::hasOffset)
+                          .reduce((earlier, later) -> later);
+                  unconfirmedCommit = new UnconfirmedCommit(position, target, lastRecord);
+                  return entries;
+                });
+            committedPosition = position;
+            unconfirmedCommit = null;
+          };
         });
+  }
+
+  /** No other instance has written since the previous session, so its position is the latest. */
+  private void restoreLostPosition(KafkaSession session, WrittenRecords written)
+      throws IOException {
+    String savedPosition = session.findState(CURSOR_KEY).orElse(null);
+    UnconfirmedCommit commit = unconfirmedCommit;
+    if (commit != null
+        && (commit.position().equals(savedPosition)
+            || (commit.target().equals(formatTarget(session.getTopic()))
+                && commit.record().isPresent()
+                && written.isCommitted(commit.record().get())))) {
+      committedPosition = commit.position();
+    }
+    unconfirmedCommit = null;
+    if (committedPosition == null) {
+      committedPosition = savedPosition;
+    } else {
+      session.commitState(Map.of(CURSOR_KEY, committedPosition));
+    }
   }
 
   private Stream<ProducerRecord<String, byte[]>> convertBatch(

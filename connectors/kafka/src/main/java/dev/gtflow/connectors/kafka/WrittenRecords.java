@@ -1,19 +1,24 @@
 package dev.gtflow.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
+import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
 import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
 
 import dev.gtflow.connectors.common.ConnectorException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -22,53 +27,121 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Saves a sink connector's last record in each partition with its cursor, to detect that Kafka has
- * truncated committed records. A producer learns no leader epoch, so the timestamp identifies it.
- *
- * @param lossEntries state for the next session to commit, since a transaction that finds a loss
- *     fails
+ * truncated committed records.
  */
-record WrittenRecords(KafkaOptions kafka, KafkaSession session, Map<String, String> lossEntries) {
+final class WrittenRecords {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final int MAX_FETCH_BYTES = 256 << 10;
 
-  private record RecordId(long offset, long timestamp) {}
+  private final KafkaOptions kafka;
+  private final KafkaSession session;
+  private boolean isTopicReadable = true;
 
-  /** Returns the state entries for a transaction's records. Throws if an offset was used before. */
+  /**
+   * Identifies a record.
+   *
+   * @param leaderEpoch the epoch of a leader that had the record. Unlike {@code timestamp}, it can
+   *     be verified after compaction has removed the record
+   */
+  private record RecordId(long offset, long timestamp, int leaderEpoch) {
+    static RecordId decode(String text) {
+      String[] parts = text.split(" ", -1);
+      return new RecordId(
+          Long.parseLong(parts[0]),
+          Long.parseLong(parts[1]),
+          parts.length > 2 ? Integer.parseInt(parts[2]) : SourcePosition.NO_EPOCH);
+    }
+
+    String encode() {
+      return offset + " " + timestamp + " " + leaderEpoch;
+    }
+  }
+
+  WrittenRecords(KafkaOptions kafka, KafkaSession session) {
+    this.kafka = kafka;
+    this.session = session;
+  }
+
+  /**
+   * Returns the state entries for an open transaction's records. Throws if Kafka has truncated
+   * them, or a saved record whose entry they replace; the next session reports the latter.
+   */
   Map<String, String> createEntries(List<RecordMetadata> records) {
-    Map<Integer, RecordMetadata> lastRecords = new HashMap<>();
+    Map<TopicPartition, RecordMetadata> lastRecords = new HashMap<>();
+    Set<TopicPartition> rewoundPartitions = new HashSet<>();
     for (RecordMetadata record : records) {
-      // The offset after the saved record belongs to its commit marker, or to an earlier write.
-      if (lastRecords.put(record.partition(), record) == null
-          && findSavedId(record.partition())
-              .filter(id -> id.offset() + 1 >= record.offset() && record.hasOffset())
-              .isPresent()) {
-        // The next session reports the loss, because no log reaches this offset.
-        findSavedId(record.partition())
-            .filter(id -> id.offset() >= record.offset())
-            .ifPresent(
-                id ->
-                    lossEntries.put(
-                        formatKey(record.partition()), Long.MAX_VALUE + " " + id.timestamp()));
-        throw new ConnectorException(
-            "Kafka has assigned the offset of " + record + " again",
-            null,
-            ConnectorException.Kind.TRANSIENT);
+      TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+      if (record.hasOffset()
+          && lastRecords.put(partition, record) == null
+          // The offset after the saved record belongs to its commit marker, or to an earlier write.
+          && findSavedId(partition).filter(id -> id.offset() + 1 >= record.offset()).isPresent()) {
+        rewoundPartitions.add(partition);
       }
     }
     Map<String, String> entries = new HashMap<>();
-    lastRecords.values().stream()
-        .filter(RecordMetadata::hasOffset)
-        .forEach(
-            last ->
-                entries.put(formatKey(last.partition()), last.offset() + " " + last.timestamp()));
+    if (lastRecords.isEmpty()) {
+      return entries;
+    }
+    // A producer learns no leader epoch.
+    Map<TopicPartition, ListOffsetsResultInfo> logEnds = session.fetchLogEnds(lastRecords.keySet());
+    Map<TopicPartition, RecordId> uncheckedIds = new HashMap<>();
+    lastRecords.forEach(
+        (partition, record) -> {
+          ListOffsetsResultInfo logEnd = requireNonNull(logEnds.get(partition));
+          if (logEnd.offset() <= record.offset()) {
+            throw createTruncationError(Set.of(partition));
+          }
+          int leaderEpoch = logEnd.leaderEpoch().orElse(SourcePosition.NO_EPOCH);
+          RecordId id = new RecordId(record.offset(), record.timestamp(), leaderEpoch);
+          entries.put(formatKey(partition), id.encode());
+          if (rewoundPartitions.contains(partition)
+              || findSavedId(partition)
+                  .filter(saved -> saved.leaderEpoch() == leaderEpoch)
+                  .isEmpty()) {
+            uncheckedIds.put(partition, id);
+          }
+        });
+    if (!uncheckedIds.isEmpty()) {
+      requireNoTruncation(uncheckedIds);
+    }
     return entries;
   }
 
-  /** Throws if Kafka has truncated a saved record, unless {@code confirmation} names that loss. */
+  /** Returns whether the completed transaction that wrote {@code record} has committed. */
+  boolean isCommitted(RecordMetadata record) throws IOException {
+    AtomicBoolean isFound = new AtomicBoolean();
+    try (PartitionScanner scanner =
+        kafka.createScanner(
+            new TopicPartition(record.topic(), record.partition()), READ_COMMITTED)) {
+      scanner.scanRecords(
+          record.offset(),
+          record.offset() + 1,
+          records -> {
+            isFound.set(
+                !records.isEmpty()
+                    && records.get(0).offset() == record.offset()
+                    && records.get(0).timestamp() == record.timestamp());
+            return records.isEmpty();
+          });
+    }
+    return isFound.get();
+  }
+
+  /**
+   * Throws if Kafka has truncated a saved record, unless {@code confirmation} names that loss. A
+   * partition without a leader is left to the first transaction that writes to it.
+   */
   void requireNoLoss(String target, @Nullable String confirmation) throws IOException {
-    session.commitState(lossEntries);
-    lossEntries.clear();
-    Map<TopicPartition, RecordId> lostIds = findLostRecords();
+    Map<TopicPartition, RecordId> savedIds = findSavedIds(session.fetchPartitionsWithLeader());
+    if (savedIds.isEmpty()) {
+      return;
+    }
+    Map<TopicPartition, RecordId> lostIds;
+    try (KafkaConsumer<String, byte[]> consumer =
+        kafka.createConsumer(READ_UNCOMMITTED, MAX_FETCH_BYTES)) {
+      lostIds = findLostRecords(consumer, savedIds);
+    }
+    session.requireSameTopic();
     if (lostIds.isEmpty()) {
       return;
     }
@@ -81,39 +154,73 @@ record WrittenRecords(KafkaOptions kafka, KafkaSession session, Map<String, Stri
               .formatted(lostIds.keySet(), expectedConfirmation));
     }
     Map<String, String> entries = new HashMap<>();
-    lostIds.keySet().forEach(partition -> entries.put(formatKey(partition.partition()), ""));
+    lostIds.keySet().forEach(partition -> entries.put(formatKey(partition), ""));
     session.commitState(entries);
   }
 
-  private Map<TopicPartition, RecordId> findLostRecords() throws IOException {
-    Map<TopicPartition, RecordId> uncheckedIds = new HashMap<>();
-    for (int index = 0; index < session.getTopic().partitions().size(); index++) {
-      TopicPartition partition = new TopicPartition(session.getTopic().name(), index);
-      findSavedId(index).ifPresent(id -> uncheckedIds.put(partition, id));
-    }
-    Map<TopicPartition, RecordId> lostIds = new HashMap<>();
-    if (uncheckedIds.isEmpty()) {
-      return lostIds;
-    }
+  /** Checks the uncommitted {@code newIds}, and the saved records of their partitions. */
+  private void requireNoTruncation(Map<TopicPartition, RecordId> newIds) {
+    Map<TopicPartition, RecordId> savedIds = findSavedIds(newIds.keySet());
     try (KafkaConsumer<String, byte[]> consumer =
         kafka.createConsumer(READ_UNCOMMITTED, MAX_FETCH_BYTES)) {
-      List<TopicPartition> partitions = List.copyOf(uncheckedIds.keySet());
-      // Only a suspected loss needs the replicas, to rule out a former leader's end offset.
-      if (!selectIdsFrom(uncheckedIds, consumer.endOffsets(partitions)).isEmpty()) {
-        lostIds.putAll(
-            selectIdsFrom(uncheckedIds, kafka.fetchLatestEndOffsets(partitions, READ_UNCOMMITTED)));
-        uncheckedIds.keySet().removeAll(lostIds.keySet());
+      // A former leader would confirm the saved records, but lacks the new ones.
+      Map<TopicPartition, RecordId> lostIds =
+          findReplacedRecords(consumer, newIds, /* mayBeCompacted= */ false);
+      if (lostIds.isEmpty() && !savedIds.isEmpty()) {
+        lostIds = findLostRecords(consumer, savedIds);
       }
-      lostIds.putAll(
-          findReplacedRecords(
-              consumer, selectIdsFrom(uncheckedIds, consumer.beginningOffsets(partitions))));
-    } catch (TopicAuthorizationException e) {
-      // Earlier releases needed no such permission.
-      System.err.println(
-          "gtflow: without permission to read the topic, a loss of its records may go unnoticed");
+      if (!lostIds.isEmpty()) {
+        throw createTruncationError(lostIds.keySet());
+      }
+    } catch (IOException e) {
+      throw new ConnectorException("cannot read a configuration file: " + e);
     }
-    session.requireSameTopic();
+  }
+
+  private static ConnectorException createTruncationError(Set<TopicPartition> partitions) {
+    return new ConnectorException(
+        "the leaders of " + partitions + " lack records that Kafka has acknowledged",
+        null,
+        ConnectorException.Kind.TRANSIENT);
+  }
+
+  private Map<TopicPartition, RecordId> findLostRecords(
+      KafkaConsumer<String, byte[]> consumer, Map<TopicPartition, RecordId> ids)
+      throws IOException {
+    Map<TopicPartition, RecordId> lostIds = new HashMap<>();
+    List<TopicPartition> partitions = List.copyOf(ids.keySet());
+    consumer.assign(partitions);
+    // Only a suspected loss needs the replicas, to rule out a former leader's end offset.
+    if (!selectIdsFrom(ids, consumer.endOffsets(partitions)).isEmpty()) {
+      lostIds.putAll(selectIdsFrom(ids, kafka.fetchLatestEndOffsets(partitions, READ_UNCOMMITTED)));
+    }
+    lostIds.putAll(findRecordsBeyondTheirEpoch(consumer, ids));
+    Map<TopicPartition, RecordId> uncheckedIds = new HashMap<>(ids);
+    uncheckedIds.keySet().removeAll(lostIds.keySet());
+    lostIds.putAll(findReplacedRecords(consumer, uncheckedIds, /* mayBeCompacted= */ true));
     return lostIds;
+  }
+
+  /** {@code consumer} validates a position's epoch only if it already knows the leader. */
+  private static Map<TopicPartition, RecordId> findRecordsBeyondTheirEpoch(
+      KafkaConsumer<String, byte[]> consumer, Map<TopicPartition, RecordId> ids) {
+    Map<TopicPartition, RecordId> truncatedIds = new HashMap<>();
+    ids.forEach(
+        (partition, id) ->
+            consumer.seek(
+                partition, SourcePosition.createOffset(id.offset() + 1, id.leaderEpoch())));
+    while (true) {
+      try {
+        ids.keySet().forEach(consumer::position);
+        return truncatedIds;
+      } catch (LogTruncationException e) {
+        for (TopicPartition partition : e.partitions()) {
+          truncatedIds.put(partition, requireNonNull(ids.get(partition)));
+          // A position without an epoch is not validated.
+          consumer.seek(partition, 0);
+        }
+      }
+    }
   }
 
   private static Map<TopicPartition, RecordId> selectIdsFrom(
@@ -125,8 +232,30 @@ record WrittenRecords(KafkaOptions kafka, KafkaSession session, Map<String, Stri
     return selectedIds;
   }
 
+  /** Reads the records of {@code ids} that retention has not deleted. */
   private Map<TopicPartition, RecordId> findReplacedRecords(
-      KafkaConsumer<String, byte[]> consumer, Map<TopicPartition, RecordId> ids)
+      KafkaConsumer<String, byte[]> consumer,
+      Map<TopicPartition, RecordId> ids,
+      boolean mayBeCompacted)
+      throws IOException {
+    if (isTopicReadable) {
+      try {
+        return compareRecords(
+            consumer, selectIdsFrom(ids, consumer.beginningOffsets(ids.keySet())), mayBeCompacted);
+      } catch (TopicAuthorizationException e) {
+        // Earlier releases needed no such permission.
+        isTopicReadable = false;
+        System.err.println(
+            "gtflow: without permission to read the topic, a loss of its records may go unnoticed");
+      }
+    }
+    return Map.of();
+  }
+
+  private Map<TopicPartition, RecordId> compareRecords(
+      KafkaConsumer<String, byte[]> consumer,
+      Map<TopicPartition, RecordId> ids,
+      boolean mayBeCompacted)
       throws IOException {
     Map<TopicPartition, RecordId> replacedIds = new HashMap<>();
     Set<TopicPartition> uncheckedPartitions = new HashSet<>(ids.keySet());
@@ -144,7 +273,7 @@ record WrittenRecords(KafkaOptions kafka, KafkaSession session, Map<String, Stri
                   .findFirst()
                   .filter(record -> record.offset() == id.offset())
                   .map(record -> record.timestamp() != id.timestamp())
-                  .orElseGet(() -> !session.isTopicCompacted());
+                  .orElse(!mayBeCompacted);
           if (isReplaced) {
             replacedIds.put(partition, id);
           }
@@ -162,15 +291,20 @@ record WrittenRecords(KafkaOptions kafka, KafkaSession session, Map<String, Stri
     return replacedIds;
   }
 
-  private Optional<RecordId> findSavedId(int partition) {
+  private Map<TopicPartition, RecordId> findSavedIds(Collection<TopicPartition> partitions) {
+    Map<TopicPartition, RecordId> ids = new HashMap<>();
+    partitions.forEach(partition -> findSavedId(partition).ifPresent(id -> ids.put(partition, id)));
+    return ids;
+  }
+
+  private Optional<RecordId> findSavedId(TopicPartition partition) {
     return session
         .findState(formatKey(partition))
         .filter(text -> !text.isEmpty())
-        .map(text -> text.split(" ", -1))
-        .map(parts -> new RecordId(Long.parseLong(parts[0]), Long.parseLong(parts[1])));
+        .map(RecordId::decode);
   }
 
-  private String formatKey(int partition) {
-    return "written:" + session.getTopic().topicId() + ":" + partition;
+  private String formatKey(TopicPartition partition) {
+    return "written:" + session.getTopic().topicId() + ":" + partition.partition();
   }
 }

@@ -65,7 +65,10 @@ class KafkaInstanceTest {
           "1000",
           "unclean.leader.election.enable",
           "true");
+  // A label of 64 characters is rejected without a DNS query.
+  private static final String UNRESOLVABLE_HOST = "x".repeat(64) + ".invalid";
   private static final AtomicReference<Runnable> PRODUCER_HOOK = new AtomicReference<>(() -> {});
+  private static final AtomicReference<String> PRODUCER_SERVERS = new AtomicReference<>("");
 
   @TempDir private static Path directory;
   private static KafkaBroker firstBroker;
@@ -77,6 +80,7 @@ class KafkaInstanceTest {
   public static final class HookPartitioner extends RoundRobinPartitioner {
     @Override
     public void configure(Map<String, ?> config) {
+      PRODUCER_SERVERS.set(String.valueOf(config.get("bootstrap.servers")));
       PRODUCER_HOOK.getAndSet(() -> {}).run();
     }
   }
@@ -154,6 +158,23 @@ class KafkaInstanceTest {
 
     assertThatThrownBy(() -> runSession(older, "shared")).hasMessageContaining("has taken over");
     runSession(newer, "shared");
+  }
+
+  @Test
+  void sessionBootstrapsItsClientsOnlyFromLiveBrokers() throws Exception {
+    KafkaOptions mixedOptions =
+        CommandLine.populateCommand(
+            new KafkaOptions(),
+            "--bootstrap-servers=" + UNRESOLVABLE_HOST + ":9092," + firstBroker.getAddress(),
+            "--topic=data",
+            "--kafka-config=" + directory.resolve("client.properties"));
+
+    // A broker that misses its heartbeats is fenced temporarily.
+    firstBroker.waitUntil(
+        () -> {
+          runSession(new KafkaInstance(), mixedOptions, "bootstrap");
+          return firstBroker.getAddress().equals(PRODUCER_SERVERS.get());
+        });
   }
 
   @Test
@@ -261,8 +282,7 @@ class KafkaInstanceTest {
   @Test
   void endOffsetNeedsOnlyAMajorityOfReplicas() throws IOException {
     List<TopicPartition> partitions = List.of(new TopicPartition("data", 0));
-    // A label of 64 characters is rejected without a DNS query.
-    Node unresolvableNode = new Node(3, "x".repeat(64) + ".invalid", 9092);
+    Node unresolvableNode = new Node(3, UNRESOLVABLE_HOST, 9092);
     List<Node> replicas = List.of(unresolvableNode, findFirstReplica(), findFirstReplica());
 
     assertThat(
@@ -430,12 +450,17 @@ class KafkaInstanceTest {
     }
   }
 
-  /** Retries as a connector does, since brokers refuse requests while metadata propagates. */
   private static void runSession(KafkaInstance instance, String connectorName) {
+    runSession(instance, options, connectorName);
+  }
+
+  /** Retries as a connector does, since brokers refuse requests while metadata propagates. */
+  private static void runSession(
+      KafkaInstance instance, KafkaOptions sessionOptions, String connectorName) {
     long deadlineNanos = System.nanoTime() + ChildProcess.TIMEOUT.toNanos();
     while (true) {
       try {
-        instance.runSession(options, connectorName, session -> {});
+        instance.runSession(sessionOptions, connectorName, session -> {});
         return;
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -13,20 +13,18 @@ import dev.gtflow.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -273,13 +271,41 @@ class KafkaRestoreTest extends KafkaTestBase {
 
   @Test
   void rewindDoesNotTakeATruncatedRecordForAnExpiredOne() throws Exception {
-    deployLineJob("hidden", /* hasKey= */ false);
-    Uuid topicId = createTopic("hidden", 1);
-    sendValues("hidden", 0, "w0");
+    cloneJobBeforeTruncation("hidden", UnaryOperator.identity());
+
+    assertThat(runSource("hidden-clone", "hidden", "--skip-deleted", 1))
+        .contains("--skip-unverified");
+
+    assertCopiedOffsets("hidden-clone", offset -> offset == 0 || offset == 2);
+  }
+
+  @Test
+  @KnownIssue(
+      title = "kafka-source cannot find a backup's cut among deleted records",
+      failurePattern = "Found duplicate")
+  void rewindRepeatsNoRecordAfterATruncationThatThePreviousReleaseAccepted() throws Exception {
+    // That release does not write the last field, the count of truncated offsets.
+    cloneJobBeforeTruncation(
+        "uncounted", position -> position.substring(0, position.lastIndexOf(' ')));
+
+    runSource("uncounted-clone", "uncounted", "--skip-deleted", 0);
+
+    cluster.executeCommand("flush", "uncounted-clone");
+    assertThat(readSink("uncounted-clone", "copies")).doesNotHaveDuplicates();
+  }
+
+  /**
+   * Gives the clone offsets 0 and 2, accepts a truncation at 3, and deletes the offsets below 2.
+   */
+  private static void cloneJobBeforeTruncation(String name, UnaryOperator<String> positionEditor)
+      throws Exception {
+    deployLineJob(name, /* hasKey= */ false);
+    Uuid topicId = createTopic(name, 1);
+    sendValues(name, 0, "w0");
     Map<String, String> state = new HashMap<>();
     prepareFirstRecords(
-        "hidden",
-        "hidden",
+        name,
+        name,
         topicId,
         0,
         1,
@@ -287,22 +313,17 @@ class KafkaRestoreTest extends KafkaTestBase {
           forwarder.saveBookmark().join();
           // Like a transaction marker, offset 1 is not sent.
           forwardValue(forwarder, 2, "w2");
-          cloneJob("hidden", "hidden-clone");
+          cloneJob(name, name + "-clone");
           forwardValue(forwarder, 3, "truncated");
           forwarder.collectState(state);
           assertThat(forwarder.tryMoveToOffset(new OffsetAndMetadata(3))).isTrue();
           forwardValue(forwarder, 3, "w3");
           forwarder.collectState(state);
         });
-    String stateKey = "hidden/" + topicId + "/0";
-    commitState("hidden", stateKey, requireNonNull(state.get(stateKey)));
-    sendValues("hidden", 0, "w1", "w2", "w3");
-    deleteRecords("hidden", 0, 2);
-
-    assertThat(runSource("hidden-clone", "hidden", "--skip-deleted", 1))
-        .contains("--skip-unverified");
-
-    assertCopiedOffsets("hidden-clone", offset -> offset == 0 || offset == 2);
+    String stateKey = name + "/" + topicId + "/0";
+    commitState(name, stateKey, positionEditor.apply(requireNonNull(state.get(stateKey))));
+    sendValues(name, 0, "w1", "w2", "w3");
+    deleteRecords(name, 0, 2);
   }
 
   @ParameterizedTest
@@ -534,46 +555,6 @@ class KafkaRestoreTest extends KafkaTestBase {
         producer.send(new ProducerRecord<>(topic, value, value)).get();
       }
     }
-  }
-
-  /** Makes Kafka's cleaner remove {@code values}, and then restores the cleanup policy. */
-  private static void compactValues(String topic, String... values) throws Exception {
-    try (KafkaProducer<String, String> producer =
-            new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
-        PartitionScanner scanner =
-            createOptions(topic)
-                .createScanner(new TopicPartition(topic, 0), IsolationLevel.READ_COMMITTED)) {
-      for (String value : values) {
-        producer.send(new ProducerRecord<>(topic, value, null)).get();
-      }
-      configureTopic(
-          topic,
-          Map.of(
-              "cleanup.policy",
-              "compact,delete",
-              "segment.ms",
-              "1",
-              "min.cleanable.dirty.ratio",
-              "0"));
-      broker.waitUntil(
-          () -> {
-            // The tombstone starts a new segment, so that the previous one can be compacted.
-            long endOffset =
-                producer.send(new ProducerRecord<>(topic, "other", null)).get().offset();
-            List<String> remainingValues = new ArrayList<>();
-            scanner.scanRecords(
-                0,
-                endOffset,
-                records -> {
-                  records.stream()
-                      .filter(record -> record.value() != null)
-                      .forEach(record -> remainingValues.add(record.key()));
-                  return true;
-                });
-            return Collections.disjoint(remainingValues, List.of(values));
-          });
-    }
-    configureTopic(topic, Map.of("cleanup.policy", "delete"));
   }
 
   private static String[] listWords(int firstIndex) {

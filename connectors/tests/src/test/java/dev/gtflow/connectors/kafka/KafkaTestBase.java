@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -220,6 +221,46 @@ abstract class KafkaTestBase {
           .all()
           .get();
     }
+  }
+
+  /** Makes Kafka's cleaner remove {@code values}, and then restores the cleanup policy. */
+  static void compactValues(String topic, String... values) throws Exception {
+    try (KafkaProducer<String, String> producer =
+            new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+        PartitionScanner scanner =
+            createOptions(topic)
+                .createScanner(new TopicPartition(topic, 0), IsolationLevel.READ_COMMITTED)) {
+      for (String value : values) {
+        producer.send(new ProducerRecord<>(topic, value, null)).get();
+      }
+      configureTopic(
+          topic,
+          Map.of(
+              "cleanup.policy",
+              "compact,delete",
+              "segment.ms",
+              "1",
+              "min.cleanable.dirty.ratio",
+              "0"));
+      broker.waitUntil(
+          () -> {
+            // The tombstone starts a new segment, so that the previous one can be compacted.
+            long endOffset =
+                producer.send(new ProducerRecord<>(topic, "other", null)).get().offset();
+            List<String> remainingValues = new ArrayList<>();
+            scanner.scanRecords(
+                0,
+                endOffset,
+                records -> {
+                  records.stream()
+                      .filter(record -> record.value() != null)
+                      .forEach(record -> remainingValues.add(record.key()));
+                  return true;
+                });
+            return Collections.disjoint(remainingValues, List.of(values));
+          });
+    }
+    configureTopic(topic, Map.of("cleanup.policy", "delete"));
   }
 
   static void recreateTopic(String topic) throws Exception {

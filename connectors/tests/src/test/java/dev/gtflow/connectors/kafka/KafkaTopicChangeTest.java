@@ -2,13 +2,14 @@ package dev.gtflow.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.gtflow.client.GtflowClient;
 import dev.gtflow.client.Producer;
 import dev.gtflow.client.ProducerOptions;
 import dev.gtflow.connectors.ChildProcess;
 import dev.gtflow.testsupport.KnownIssue;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,15 +19,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 
@@ -52,22 +58,16 @@ class KafkaTopicChangeTest extends KafkaTestBase {
   @Test
   void sinkStopsAtTruncatedRecordsUntilTheirLossIsAccepted() throws Exception {
     createTopic("lossy", 1);
-    // The restarted broker may write the commit marker again, which must not refill the log.
-    cluster.sendLine("lost ".repeat(50));
+    cluster.sendLine("lost");
     runSink("lossy", "", 0);
 
-    broker.truncateLog("lossy-0", 0);
+    truncateTopic("lossy");
 
     assertThat(runSink("lossy", "", 1)).contains("lost committed records of [lossy-0]");
     // A running connector finds out only after its aborted records have replaced the lost ones.
-    KafkaOptions options = createOptions("lossy");
-    KafkaInstance.SessionBody body =
-        session ->
-            session.commitRecords(
-                Collections.nCopies(1000, new ProducerRecord<>("lossy", new byte[1])),
-                new WrittenRecords(options, session, new HashMap<>())::createEntries);
-    assertThatThrownBy(() -> new KafkaInstance().runSession(options, "lossy", body))
-        .hasMessageContaining("assigned the offset");
+    assertThatThrownBy(() -> writeRecords("lossy", 1000)).hasMessageContaining("lack records");
+    assertThatThrownBy(() -> writeRecords("lossy", 1), "a write after the offsets were reused")
+        .hasMessageContaining("lack records");
     String error = runSink("lossy", "", 1).strip();
     runSink("lossy", error.substring(error.indexOf("--continue-from")).replace("'", ""), 0);
     runSink("lossy", "", 0);
@@ -75,47 +75,122 @@ class KafkaTopicChangeTest extends KafkaTestBase {
 
   @Test
   void sinkDoesNotAttributeAReusedOffsetToCompaction() throws Exception {
-    Uuid topicId = createTopic("compacted", 1);
+    createTopic("compacted", 1);
     configureTopic("compacted", Map.of("cleanup.policy", "compact"));
-    // The abort marker of the next transaction gets this offset.
-    commitState("compacted", "written:" + topicId + ":0", "1 1000");
-    KafkaOptions options = createOptions("compacted");
-    Map<String, String> lossEntries = new HashMap<>();
-    KafkaInstance.SessionBody writeBody =
-        session ->
-            session.commitRecords(
-                List.of(new ProducerRecord<>("compacted", "key", new byte[1])),
-                new WrittenRecords(options, session, lossEntries)::createEntries);
-    KafkaInstance.SessionBody checkBody =
-        session -> new WrittenRecords(options, session, lossEntries).requireNoLoss("", null);
+    writeRecords("compacted", 2);
+    truncateTopic("compacted");
+    try (KafkaProducer<String, byte[]> producer =
+        createOptions("compacted").createProducer("other")) {
+      producer.initTransactions();
+      // The first transaction's marker gets the saved offset before the second one can begin.
+      KafkaSession.commitHeartbeat(producer, new TopicPartition("compacted", 0));
+      assertThat(KafkaSession.commitHeartbeat(producer, new TopicPartition("compacted", 0)))
+          .isEqualTo(2);
+    }
 
-    assertThatThrownBy(() -> new KafkaInstance().runSession(options, "compacted", writeBody))
-        .hasMessageContaining("assigned the offset");
-
-    assertThatThrownBy(() -> new KafkaInstance().runSession(options, "compacted", checkBody))
-        .hasMessageContaining("lost committed records");
     assertThat(runSink("compacted", "--key-field=word", 1)).contains("lost committed records");
+    assertThatThrownBy(() -> writeRecords("compacted", 1)).hasMessageContaining("lack records");
+  }
+
+  @Test
+  void sinkReportsNoLossAfterCompactionWasDisabled() throws Exception {
+    createTopic("cleaned", 1);
+    writeRecords("cleaned", 1);
+    compactValues("cleaned", "key");
+
+    runSink("cleaned", "--key-field=word", 0);
   }
 
   @Test
   void heartbeatWritesTheCursorAgain() throws Exception {
     createTopic("repeated", 1);
-    commitState("repeated", "cursor", "current");
-    try (KafkaConsumer<String, String> consumer =
-        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
-      consumer.assign(List.of(new TopicPartition("gtflow-connector-repeated", 0)));
-      List<String> values = new ArrayList<>();
-      KafkaInstance.SessionBody body =
-          session -> {
-            while (Collections.frequency(values, "current") < 2) {
-              session.commitHeartbeatIfDue("cursor");
-              consumer.poll(Duration.ofMillis(50)).forEach(record -> values.add(record.value()));
-            }
-          };
-      assertTimeoutPreemptively(
-          ChildProcess.TIMEOUT,
-          () -> new KafkaInstance().runSession(createOptions("repeated"), "repeated", body));
+    try (ChildProcess connector =
+        startConnector("kafka-sink words counts --name=repeated --topic=repeated")) {
+      // Any other transaction changes the cursor.
+      readCursorsUntil(
+          connector, "repeated", cursors -> Set.copyOf(cursors).size() < cursors.size());
     }
+  }
+
+  @Test
+  void reconnectingSinkRestoresItsLostCursor() throws Exception {
+    createTopic("restored", 1);
+    cluster.sendLine("rs0");
+    try (ChildProcess connector =
+            startConnector("kafka-sink words counts --name=restored --topic=restored");
+        KafkaProducer<String, byte[]> producer =
+            createOptions("restored").createProducer("gtflow-connector-restored")) {
+      String oldCursor =
+          readCursorsUntil(connector, "restored", cursors -> !cursors.isEmpty()).get(0);
+      cluster.sendLine("rs1");
+      readTopicUntil(connector, "restored", "rs0", "rs1");
+
+      // Ends the session, and leaves the state that a truncation would.
+      connector.sendSignal("STOP");
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer
+          .send(
+              new ProducerRecord<>(
+                  "gtflow-connector-restored",
+                  "cursor",
+                  oldCursor.getBytes(StandardCharsets.UTF_8)))
+          .get();
+      producer.commitTransaction();
+      connector.sendSignal("CONT");
+      cluster.sendLine("rs2");
+
+      readTopicUntil(connector, "restored", "rs2");
+      // The sink's partitions are not ordered, so a repeated record may follow rs2.
+      runSink("restored", "", 0);
+    }
+    cluster.sendLine("rs3");
+    try (ChildProcess connector =
+        startConnector("kafka-sink words counts --name=restored --topic=restored")) {
+      assertThat(readTopicUntil(connector, "restored", "rs3")).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void sinkFindsTheOutcomeOfATransactionWithoutItsCursor() throws Exception {
+    createTopic("outcome", 1);
+    KafkaOptions options = createOptions("outcome");
+    List<RecordMetadata> records = new ArrayList<>();
+    try (KafkaProducer<String, byte[]> producer =
+        options.createProducer("gtflow-connector-outcome")) {
+      producer.initTransactions();
+      for (Runnable completion :
+          List.<Runnable>of(producer::abortTransaction, producer::commitTransaction, () -> {})) {
+        producer.beginTransaction();
+        records.add(producer.send(new ProducerRecord<>("outcome", new byte[1])).get());
+        completion.run();
+      }
+    }
+    List<Boolean> outcomes = new ArrayList<>();
+
+    new KafkaInstance()
+        .runSession(
+            options,
+            "outcome",
+            session -> {
+              for (RecordMetadata record : records) {
+                outcomes.add(new WrittenRecords(options, session).isCommitted(record));
+              }
+            });
+
+    assertThat(outcomes).containsExactly(false, true, false);
+  }
+
+  @Test
+  void sinkDisablesUncleanElectionsOfItsStateTopic() throws Exception {
+    String key = "unclean.leader.election.enable";
+    createTopic("unclean", 1);
+    configureTopic("unclean", Map.of(key, "true"));
+    broker.waitUntil(() -> fetchSetting("unclean", key).equals("true"));
+
+    runSink("unclean", "", 0);
+
+    assertThat(fetchSetting("gtflow-connector-unclean", key)).isEqualTo("false");
   }
 
   @Test
@@ -138,6 +213,52 @@ class KafkaTopicChangeTest extends KafkaTestBase {
     assertThat(options.fetchEndOffsets(partitions, IsolationLevel.READ_UNCOMMITTED))
         .as("end offset after the restart")
         .isEqualTo(endOffsets);
+  }
+
+  /** Commits records as a running connector does, without the check at the start of a session. */
+  private static void writeRecords(String topic, int recordCount) throws IOException {
+    KafkaOptions options = createOptions(topic);
+    KafkaInstance.SessionBody body =
+        session ->
+            session.commitRecords(
+                Collections.nCopies(recordCount, new ProducerRecord<>(topic, "key", new byte[1])),
+                new WrittenRecords(options, session)::createEntries);
+    new KafkaInstance().runSession(options, topic, body);
+  }
+
+  private static void truncateTopic(String topic) throws Exception {
+    // A commit returns before its markers are written, and a restarted broker would append them to
+    // the truncated log. A new session waits until the previous transaction is complete.
+    new KafkaInstance().runSession(createOptions(topic), topic, session -> {});
+    broker.truncateLog(topic + "-0", 0);
+  }
+
+  private static String fetchSetting(String topic, String key) throws Exception {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try (Admin admin = Admin.create(config)) {
+      return admin.describeConfigs(List.of(resource)).all().get().get(resource).get(key).value();
+    }
+  }
+
+  private static List<String> readCursorsUntil(
+      ChildProcess connector, String name, Predicate<List<String>> condition) throws Exception {
+    List<String> cursors = new ArrayList<>();
+    Map<String, Object> consumerConfig = new HashMap<>(config);
+    consumerConfig.put("allow.auto.create.topics", false);
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(consumerConfig, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(new TopicPartition("gtflow-connector-" + name, 0)));
+      connector.waitUntil(
+          () -> {
+            for (var record : consumer.poll(Duration.ofMillis(50))) {
+              if (record.key().equals(KafkaSinkCommand.CURSOR_KEY)) {
+                cursors.add(record.value());
+              }
+            }
+            return condition.test(cursors);
+          });
+    }
+    return cursors;
   }
 
   private static String runSink(String topic, String options, int expectedCode) {
@@ -364,9 +485,9 @@ class KafkaTopicChangeTest extends KafkaTestBase {
   }
 
   @Test
-  void sourceCopiesOtherPartitionsWhileOneIsOffline() throws Exception {
+  void connectorsCopyOtherPartitionsWhileOneIsOffline() throws Exception {
     // Creates the state topic and Kafka's transaction log on the first broker.
-    createTopic("partial", 1);
+    Uuid topicId = createTopic("partial", 1);
     String source = "kafka-source words lines --name=partial --topic=partial";
     startConnector(source + " --until-end").awaitExit(0);
     Path secondDirectory = Files.createDirectory(directory.resolve("second"));
@@ -383,6 +504,15 @@ class KafkaTopicChangeTest extends KafkaTestBase {
     try (ChildProcess connector = startConnector(source)) {
       connector.waitForOutput("waiting for a leader of Kafka partitions [1]");
       connector.waitUntil(() -> readCounts("pa").equals(formatCounts("pa0")));
+    }
+
+    Map<String, String> savedRecord = Map.of("written:" + topicId + ":1", "0 1000 0");
+    new KafkaInstance()
+        .runSession(
+            createOptions("partial"), "partial-sink", session -> session.commitState(savedRecord));
+    try (ChildProcess connector =
+        startConnector("kafka-sink words counts --name=partial-sink --topic=partial")) {
+      readTopicUntil(connector, "partial", "pa0");
     }
   }
 }
