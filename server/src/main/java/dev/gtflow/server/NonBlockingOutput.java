@@ -10,7 +10,6 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 
@@ -22,11 +21,11 @@ final class NonBlockingOutput extends OutputStream {
   static final int MAX_QUEUED_BYTES = 1 << 20;
 
   private final PrintStream target;
-  private final Executor writer =
+  private final ThreadPoolExecutor writer =
       new ThreadPoolExecutor(
-          0,
           1,
-          5,
+          1,
+          0,
           SECONDS,
           new LinkedBlockingQueue<>(),
           new DefaultThreadFactory("gtflow-log", true));
@@ -35,6 +34,8 @@ final class NonBlockingOutput extends OutputStream {
 
   NonBlockingOutput(PrintStream target) {
     this.target = target;
+    // A thread that a task started would inherit, and so retain, the job's class loader.
+    writer.prestartCoreThread();
   }
 
   @Override

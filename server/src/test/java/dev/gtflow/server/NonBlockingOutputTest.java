@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -34,5 +35,26 @@ class NonBlockingOutputTest {
     assertThat(written.toString(StandardCharsets.UTF_8).replace("x", ""))
         .contains("gtflow: dropped")
         .endsWith("last");
+  }
+
+  /** A new thread also inherits the context class loader and the callers' protection domains. */
+  @Test
+  void writerThreadInheritsNothingFromAThreadThatLogs() {
+    InheritableThreadLocal<String> jobValue = new InheritableThreadLocal<>();
+    CompletableFuture<Boolean> isInherited = new CompletableFuture<>();
+    NonBlockingOutput output =
+        new NonBlockingOutput(
+            new PrintStream(new ByteArrayOutputStream(), false, StandardCharsets.UTF_8) {
+              @Override
+              public void flush() {
+                isInherited.complete(jobValue.get() != null);
+              }
+            });
+
+    jobValue.set("job");
+    output.write('x');
+    jobValue.remove();
+
+    assertThat(isInherited.join()).isFalse();
   }
 }
