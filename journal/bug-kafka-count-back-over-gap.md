@@ -21,3 +21,4 @@ records than the remaining range has markers and aborted records.
 in the deleted prefix can hide as many truncated records. Nothing stored distinguishes that from a prefix of records.
 
 **Test.** `KafkaRestoreTest.rewindDoesNotCountBackOverAGap` and `rewindDoesNotTakeATruncatedRecordForAnExpiredOne`.
+`rewindRepeatsNoRecordAfterATruncationThatThePreviousReleaseAccepted` is marked as a known issue.

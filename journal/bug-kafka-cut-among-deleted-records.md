@@ -27,5 +27,8 @@ checksums for some value of the lost record at offset 1, since four unknown byte
 | Keep old intents in the state topic | It grows by 8 bytes a record for the age of the oldest backup, and a new `--name` does not have it |
 | Send each record's offset with it | Exact, since a checkpoint can fall inside a batch. It changes the batches, the relays and the checkpoint format of all sources, and was not built |
 
+The last option was considered again, and is neither small nor safe. It changes the per-record path and the deduplication state of every producer, needs a second encoding
+until `cluster finalize`, and must carry offsets through a repartitioning. A mistake there would lose records silently in ordinary use, whereas this bug stops the connector.
+
 **Test.** `KafkaRestoreTest.rewindFindsTheCutAmongExpiredRecords`, `rewindFindsTheCutAfterCompactedRecords` and `skipUnverifiedSendsNoRecordTwice`;
 `skipDeletedSendsEveryRemainingRecordThatTheJobLacks` is marked as a known issue.
