@@ -14,3 +14,8 @@ The earlier guesses, the leak detector's walk and its exception, were wrong.
 **Cost.** Two idle threads on each node.
 
 **Test.** `NonBlockingOutputTest.writerThreadInheritsNothingFromAThreadThatLogs`.
+The reviewer's case, with 7 s without output before the leak, ended a node in 4 of 6 runs before the fix, and in 1 of 6 after it. `FatalJobCodeTest.leakOverManyTasksSuspendsOnlyItsJob` passed five times, twice on one busy core.
+
+**What remains.** That one exit had another cause, which also occurred before the fix. The first recovery freed 340 MiB, but on the next full heap two tasks got an `OutOfMemoryError` for a buffer of 128 KiB,
+and the recovery found its reserve consumed. The guess that a task held the reserve during `SoftReference.get` was not confirmed by 1,029 full heaps in a separate program.
+`FatalJobCodeTest.fastLeakOfJdkResultsEndsNoServer`, whose leak passes no inserted check, is expected to fail.

@@ -14,4 +14,5 @@ Reading the log at the next start would be too late for the majority.
 Nothing is reported either if the crash is on a thread of the job's own, if it blocks a safepoint, or before `cluster finalize`.
 A crash in `sun.misc.Unsafe` blocks safepoints. It ended one node of an idle cluster, and two when safepoints were frequent. No Java thread runs once a safepoint is pending, so the node cannot report it.
 
-**Test.** `FatalJobCodeTest.nativeCrashEndsOnlyOneServer`, `JobClassLoaderTest.harmfulCodeThrows`; `FatalJobCodeTest.untracedExitEndsOnlyOneServer` and `taskThatCrashesInUnsafeIsSuspended` show what remains.
+**Test.** `FatalJobCodeTest.nativeCrashEndsOnlyOneServer`, `JobClassLoaderTest.harmfulCodeThrows`; `FatalJobCodeTest.untracedExitEndsOnlyOneServer`, `crashOnAThreadOfTheJobEndsAServerOnlyOnce` and `taskThatCrashesInUnsafeIsSuspended` show what remains.
+The test of the thread restarts a single server: with three, the second had not ended after 30 s in one of five runs, which is unexplained.

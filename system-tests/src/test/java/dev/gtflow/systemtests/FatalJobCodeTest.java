@@ -32,7 +32,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,7 @@ class FatalJobCodeTest {
     private static final ThreadLocal<List<byte[]>> RETAINED =
         ThreadLocal.withInitial(ArrayList::new);
     private static final CompletableFuture<Byte> CALLBACKS = new CompletableFuture<>();
+    private static final List<String> STRINGS = new ArrayList<>();
 
     @Override
     public void define(Pipeline pipeline, JobParameters parameters) {
@@ -94,6 +97,14 @@ class FatalJobCodeTest {
                       Runtime.getRuntime(),
                       new Object[] {1});
           case "crash" -> crashInNativeCode();
+          case "thread-crash" ->
+              CompletableFuture.runAsync(
+                      () -> runAction("crash", cache), task -> new Thread(task).start())
+                  .join();
+          case "strings" ->
+              IntStream.generate(new AtomicInteger(64 << 10)::get)
+                  .mapToObj("x"::repeat)
+                  .forEach(STRINGS::add);
           case "unsafe" -> crashInUnsafe();
           case "field" -> cache.add(new byte[2000]);
           case "thread-local" -> RETAINED.get().add(new byte[64 << 10]);
@@ -183,12 +194,7 @@ class FatalJobCodeTest {
   @Test
   @KnownIssue(title = "Some job code can still end nodes", failurePattern = "running servers")
   void untracedExitEndsOnlyOneServer() throws Exception {
-    startServers(3);
-    deployJob(JOB, 1).sendLine("halt,0");
-
-    scenario.waitUntil("the exit", Scenario.REPAIR_TIMEOUT, () -> countRunningServers() < 3);
-    waitForExitOrTimeout(2);
-    assertThat(countRunningServers()).as("running servers").isEqualTo(2);
+    assertActionEndsOnlyOneServer("halt");
   }
 
   @Test
@@ -210,12 +216,32 @@ class FatalJobCodeTest {
   @SlowTest
   @KnownIssue(title = "Some job code can still end nodes", failurePattern = "running servers")
   void taskThatCrashesInUnsafeIsSuspended() throws Exception {
-    startServers(3);
-    deployJob(JOB, 1).sendLine("unsafe,0");
+    assertActionEndsOnlyOneServer("unsafe");
+  }
 
-    scenario.waitUntil("the exit", Scenario.REPAIR_TIMEOUT, () -> countRunningServers() < 3);
-    waitForExitOrTimeout(2);
-    assertThat(countRunningServers()).as("running servers").isEqualTo(2);
+  @Test
+  @SlowTest
+  @KnownIssue(title = "Some job code can still end nodes", failurePattern = "running servers")
+  void crashOnAThreadOfTheJobEndsAServerOnlyOnce() throws Exception {
+    startServers(1);
+    deployJob(JOB, 1).sendLine("thread-crash,0");
+    scenario.waitUntil("the exit", Scenario.REPAIR_TIMEOUT, () -> countRunningServers() == 0);
+    scenario.cluster.start();
+
+    waitForExitOrTimeout(1);
+    assertThat(countRunningServers()).as("running servers").isOne();
+  }
+
+  /** The loop is in the JDK, so no inserted check stops it before it has consumed the reserve. */
+  @Test
+  @SlowTest
+  @KnownIssue(title = "Some job code can still end nodes", failurePattern = "running servers")
+  void fastLeakOfJdkResultsEndsNoServer() throws Exception {
+    startServers(1);
+    deployJob(JOB, 1).sendLine("strings,0");
+
+    waitForExitOrTimeout(1);
+    assertThat(countRunningServers()).as("running servers").isOne();
   }
 
   @ParameterizedTest
@@ -239,6 +265,15 @@ class FatalJobCodeTest {
   @SlowTest
   void leakOfLargeBuffersSuspendsOnlyItsJob() throws Exception {
     leakOverManyTasksSuspendsOnlyItsJob("buffer", 60_000);
+  }
+
+  private void assertActionEndsOnlyOneServer(String action) throws Exception {
+    startServers(3);
+    deployJob(JOB, 1).sendLine(action + ",0");
+
+    scenario.waitUntil("the exit", Scenario.REPAIR_TIMEOUT, () -> countRunningServers() < 3);
+    waitForExitOrTimeout(2);
+    assertThat(countRunningServers()).as("running servers").isEqualTo(2);
   }
 
   private void waitForExitOrTimeout(int runningCount) throws Exception {
