@@ -16,12 +16,12 @@ was sending to the majority, `--prefix` retired none, and `producers` printed st
 | `ReadRequest` below the end | [Trimmed records](bug-superseded-owner-serves-trimmed-records.md) | Now confirmed |
 | `RelayRequest` that only repeats records | [A low `nextSequence`](bug-superseded-relay-answers-repeat.md) | Now confirmed |
 | Other `RelayRequest`s, `BookmarkRequest`, `KeyImage.Request`, `FlushTask`, `GetWatermark`, a read to the end | Wrong positions or state | Already confirmed, directly or by a checkpoint |
-| A follower's `ReadRequest` at the end | No records, which does not assert an end | Unchanged |
+| A follower's `ReadRequest` at the end | No records, which does not assert an end | [Confirmed while a checkpoint is in flight](bug-follower-gets-trimmed-checkpoint.md) |
 | A repeated batch, trim, retirement or HTTP reservation | None: it reports a durable fact that is never undone | Unchanged |
 | A producer's probe, repeated claim, close or release | None: the next claim, reservation or batch is checked again, and needs a checkpoint | Unchanged |
 | `DrainTask`, `FindLastWrite` | None: the first names its epoch, and the second asks a stopped job | Unchanged |
 | `FindJob`, `GetNextJobId` | A change of the wrong job | Already refresh the metadata |
-| `RouteRequest`, `FindOwner` | A superseded owner's address, to which the rows above apply. A new client may also get the endpoints from before an upgrade | Unchanged, so that clients can connect during an election |
+| `RouteRequest`, `FindOwner` | A superseded owner's address, to which the rows above apply. A new client may also get the endpoints from before an upgrade | [Delayed](bug-stale-first-routes.md), but not refused, so that clients can connect without a leader |
 | `GetStatus`, `CheckHealth` | Stale figures, marked as not connected | Unchanged |
 
 **Cost.** One quorum round trip for each page of a listing. `producers` waits while there is no quorum.

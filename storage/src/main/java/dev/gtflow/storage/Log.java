@@ -43,6 +43,11 @@ public interface Log {
   /** Completes once a write quorum has confirmed that no higher epoch has sealed the log. */
   CompletableFuture<Void> confirmOwnership();
 
+  /** Like {@link #confirmOwnership}, but also completes while the quorum's disks cannot write. */
+  default CompletableFuture<Void> confirmOwnershipForQuery() {
+    return confirmOwnership();
+  }
+
   /** Returns why the log has made no progress for a second or more, if that is the case. */
   Optional<String> findStallCause();
 

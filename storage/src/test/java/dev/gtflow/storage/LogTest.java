@@ -280,6 +280,47 @@ class LogTest {
         .isLessThan(Duration.ofSeconds(3));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9})
+  void confirmsOwnershipForQueriesWhileEveryWriteFails(int serverCount) {
+    Log log = openLogAndFailWrites(serverCount);
+    CompletableFuture<Void> marksUpdate = log.confirmOwnership();
+
+    for (int index = 0; index < 20; index++) {
+      CompletableFuture<Void> query = log.confirmOwnershipForQuery();
+      cluster.simulator.runFor(Duration.ofSeconds(2));
+      assertThat(query).isDone();
+    }
+
+    assertThat(marksUpdate).isNotDone();
+    cluster.servers.forEach(server -> server.getDisk().failWritesIf(path -> false));
+    cluster.awaitResult(marksUpdate);
+  }
+
+  @Test
+  void fencesTheQueryOfASupersededOwnerWhileEveryWriteFails() {
+    Log log = openLogAndFailWrites(3);
+    cluster.awaitResult(log.confirmOwnershipForQuery());
+    getServer(0).getReplica().withholdMetadata(Duration.ofMinutes(1).toNanos());
+    cluster.controller.assignTask(logId.task(), getServer(1).getId());
+    cluster.simulator.runFor(Duration.ofMillis(200));
+
+    CompletableFuture<Void> query = log.confirmOwnershipForQuery();
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(query).isNotDone();
+    assertThat(fencedEpochs).containsExactly(1L);
+  }
+
+  private Log openLogAndFailWrites(int serverCount) {
+    cluster = TestCluster.startCluster(1, serverCount, TestCluster.SMALL_FILES);
+    Log log = openLog(0);
+    appendEntries(log, 3);
+    cluster.servers.forEach(server -> server.getDisk().failWritesIf(path -> true));
+    log.append(Bytes.EMPTY);
+    return log;
+  }
+
   @Test
   void namesASlowDiskWithoutWaitingForIt() {
     Log log = openLog(0);

@@ -36,6 +36,14 @@ public interface TaskLog extends RestoreSource {
   /** Completes once a write quorum has confirmed that no higher epoch has sealed the log. */
   CompletableFuture<Void> confirmOwnership();
 
+  /**
+   * Like {@link #confirmOwnership}, for a request that its client repeats. It needs no writable
+   * disk, and fails with a transient error while earlier confirmations are overdue.
+   */
+  default CompletableFuture<Void> confirmOwnershipForQuery() {
+    return confirmOwnership();
+  }
+
   @Override
   default CompletableFuture<Optional<CheckpointPage>> readPage(long fromIndex) {
     long index = Math.max(fromIndex, getFirstIndex());

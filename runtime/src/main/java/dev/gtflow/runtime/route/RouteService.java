@@ -42,12 +42,17 @@ public final class RouteService {
   private static final int MAX_VIEW_LAG_MILLIS = 5_000;
   private static final int MAX_WAITER_COUNT = 100_000;
 
+  /** The time that a new client has to find a node with a controller. */
+  private static final long STALE_ROUTES_DELAY_NANOS = SECONDS.toNanos(2);
+
   private static final class Waiter {
     final RouteRequest request;
+    final long staleRoutesAllowedNanos;
     final CompletableFuture<RouteRequest.Response> response = new CompletableFuture<>();
     Cancellable timeout = Cancellable.NONE;
 
-    Waiter(RouteRequest request) {
+    Waiter(RouteRequest request, long staleRoutesAllowedNanos) {
+      this.staleRoutesAllowedNanos = staleRoutesAllowedNanos;
       this.request = request;
     }
   }
@@ -85,7 +90,7 @@ public final class RouteService {
         Permission.ANY,
         (sender, request) -> {
           recordClientJob(sender, request.jobName());
-          return handleRequest(request);
+          return handleRequest(sender, request);
         });
     messenger.addDisconnectListener((peer, cause, detail) -> jobIdsByClient.remove(peer));
     cluster.addListener(
@@ -108,11 +113,14 @@ public final class RouteService {
     }
   }
 
-  private CompletableFuture<RouteRequest.Response> handleRequest(RouteRequest request) {
+  private CompletableFuture<RouteRequest.Response> handleRequest(
+      Peer sender, RouteRequest request) {
     if (waiters.size() >= MAX_WAITER_COUNT) {
       throw createUnavailableError("has " + MAX_WAITER_COUNT + " clients waiting");
     }
-    Waiter waiter = new Waiter(request);
+    // A node without a controller ends its HTTP requests sooner than this delay.
+    long delayNanos = sender.isClient() ? STALE_ROUTES_DELAY_NANOS : 0;
+    Waiter waiter = new Waiter(request, loop.nowNanos() + delayNanos);
     respondIfChanged(waiter);
     if (!waiter.response.isDone()) {
       clientCount = Math.max(clientCount, waiters.size());
@@ -170,17 +178,35 @@ public final class RouteService {
             ? null
             : cachedRoutes.computeIfAbsent(job.id(), jobId -> createRoutes(job));
     if (routes != null && routes.version().isNewerThan(waiter.request.knownVersion())) {
-      removeWaiter(waiter).complete(new RouteRequest.Response(Optional.of(routes), clientCount));
+      sendRoutes(waiter, routes);
     } else if (!isViewCurrent.getAsBoolean()) {
       // A node in a minority would otherwise hide the majority's reassignments from the client.
-      removeWaiter(waiter)
-          .completeExceptionally(createUnavailableError("has no contact with the controller"));
+      refuseWithoutController(waiter);
     } else if (job == null) {
       removeWaiter(waiter)
           .completeExceptionally(
               new RequestException(
                   RouteRequest.UNKNOWN_JOB, "there is no job \"" + jobName + "\""));
     }
+  }
+
+  /**
+   * A client checks its schemas and cursors against its first routes, so current ones must arrive
+   * first. Others are still sent, since tasks serve clients while no node has a controller.
+   */
+  private void sendRoutes(Waiter waiter, JobRoutes routes) {
+    if (isViewCurrent.getAsBoolean()
+        || waiter.request.knownVersion().isSameJob(routes.version())
+        || loop.nowNanos() - waiter.staleRoutesAllowedNanos >= 0) {
+      removeWaiter(waiter).complete(new RouteRequest.Response(Optional.of(routes), clientCount));
+    } else if (waiter.request.waitMillis() <= 0) {
+      refuseWithoutController(waiter);
+    }
+  }
+
+  private void refuseWithoutController(Waiter waiter) {
+    removeWaiter(waiter)
+        .completeExceptionally(createUnavailableError("has no contact with the controller"));
   }
 
   private RequestException createUnavailableError(String reason) {

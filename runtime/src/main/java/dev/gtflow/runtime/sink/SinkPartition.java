@@ -107,6 +107,10 @@ final class SinkPartition implements SinkWriter, CheckpointParticipant {
     return committedOffset;
   }
 
+  boolean isCommittingRecords() {
+    return checkpointedOffset > committedOffset;
+  }
+
   @Override
   public void write(byte[] array, int offset, int length) {
     openChunk.writeVarInt(length);

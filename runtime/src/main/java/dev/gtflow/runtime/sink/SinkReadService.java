@@ -39,10 +39,13 @@ final class SinkReadService {
     partition.setCommitListener(() -> waiters.releaseUpTo(partition.getCommittedOffset()));
   }
 
-  /** A follower at the end needs no confirmation, since it gets only records of a later commit. */
+  /**
+   * A follower at the end needs no confirmation if its records come from a later checkpoint. One in
+   * flight may have reached its quorum before a takeover.
+   */
   CompletableFuture<ReadRequest.Response> handleRequest(ReadRequest request) {
     boolean isAtEnd = Math.max(0, request.offset()) == partition.getCommittedOffset();
-    return confirmOwnershipIf(request.confirmsEnd() || !isAtEnd)
+    return confirmOwnershipIf(request.confirmsEnd() || !isAtEnd || partition.isCommittingRecords())
         .thenCompose(unused -> waitForRecords(request))
         .thenCompose(unused -> readRecords(request));
   }
@@ -83,21 +86,21 @@ final class SinkReadService {
 
   CompletableFuture<FindOffset.Response> findOffset(long steadyMillis) {
     return context
-        .confirmOwnership()
+        .confirmOwnershipForQuery()
         .thenApply(unused -> findCommittedOffset(steadyMillis))
         .thenApply(offset -> createOffsetResponse(offset == 0 ? ReadRequest.EARLIEST : offset));
   }
 
   CompletableFuture<FindOffset.Response> findDeletedOffset() {
     return context
-        .confirmOwnership()
+        .confirmOwnershipForQuery()
         .thenApply(unused -> createOffsetResponse(partition.getHistory().getDeletedOffset()));
   }
 
   /** Reads a record, since only the log knows what earlier releases have deleted. */
   CompletableFuture<FindOffset.Response> findFirstOffset() {
     return context
-        .confirmOwnership()
+        .confirmOwnershipForQuery()
         .thenCompose(unused -> partition.readRecords(0, 1, /* isSizeStrict= */ false))
         .thenApply(
             chunks ->
@@ -172,7 +175,9 @@ final class SinkReadService {
 
   /** A superseded owner's end is too low, and it has records that its successor has trimmed. */
   private CompletableFuture<Void> confirmOwnershipIf(boolean isRequired) {
-    return isRequired ? context.confirmOwnership() : CompletableFuture.completedFuture(null);
+    return isRequired
+        ? context.confirmOwnershipForQuery()
+        : CompletableFuture.completedFuture(null);
   }
 
   private void checkCursor(long offset, Optional<Integer> historyId) {

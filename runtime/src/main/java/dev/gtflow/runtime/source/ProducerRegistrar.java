@@ -66,7 +66,7 @@ final class ProducerRegistrar {
 
   /** A superseded owner lacks new ids and ages active ones, and clients retire ids by this list. */
   CompletableFuture<ListProducersRequest.Response> listProducers(ListProducersRequest request) {
-    return context.confirmOwnership().thenApply(unused -> createPage(request));
+    return context.confirmOwnershipForQuery().thenApply(unused -> createPage(request));
   }
 
   private ListProducersRequest.Response createPage(ListProducersRequest request) {
@@ -97,7 +97,7 @@ final class ProducerRegistrar {
   CompletableFuture<FindUnlistedProducers.Response> findUnlistedProducers(
       List<String> producerIds) {
     return context
-        .confirmOwnership()
+        .confirmOwnershipForQuery()
         .thenApply(
             unused ->
                 new FindUnlistedProducers.Response(
@@ -156,7 +156,7 @@ final class ProducerRegistrar {
           "a checkpoint of task " + context.getTaskId() + " is not durable yet");
     }
     return context
-        .confirmOwnership()
+        .confirmOwnershipForQuery()
         .thenApply(unused -> createResponse(entry, ProducerRequest.NO_GRANT));
   }
 

@@ -1,17 +1,24 @@
 package dev.gtflow.runtime.task;
 
+import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.wire.Bytes;
 import dev.gtflow.runtime.checkpoint.TaskLog;
 import dev.gtflow.storage.Log;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Lets a task's loop use a {@link Log}, which lives on the main loop. */
 final class LogBridge implements TaskLog {
+  /** Above a client's longest timeout, so the waiting queries have been abandoned. */
+  private static final long QUERY_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Log log;
   private final TaskLoop loop;
   private long firstIndex;
   private long endIndex;
+  private int pendingQueryCount;
+  private long queryProgressNanos;
 
   /** Called on the main loop. */
   LogBridge(Log log, TaskLoop loop) {
@@ -51,6 +58,25 @@ final class LogBridge implements TaskLog {
   @Override
   public CompletableFuture<Void> confirmOwnership() {
     return loop.callMainLoop(log::confirmOwnership);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmOwnershipForQuery() {
+    if (pendingQueryCount == 0) {
+      queryProgressNanos = loop.nowNanos();
+    } else if (loop.nowNanos() - queryProgressNanos >= QUERY_STALL_NANOS) {
+      // Each retry would otherwise stay in the heap until a quorum answers.
+      return CompletableFuture.failedFuture(
+          new RequestException(
+              RequestException.UNAVAILABLE, "no write quorum confirms the task's owner"));
+    }
+    pendingQueryCount++;
+    return loop.callMainLoop(log::confirmOwnershipForQuery)
+        .thenRun(
+            () -> {
+              pendingQueryCount--;
+              queryProgressNanos = loop.nowNanos();
+            });
   }
 
   @Override

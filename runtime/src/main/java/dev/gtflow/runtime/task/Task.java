@@ -301,10 +301,8 @@ public final class Task implements TaskContext, ChannelContext {
   }
 
   @Override
-  public CompletableFuture<Void> confirmOwnership() {
-    return checkpointLog == null
-        ? CompletableFuture.completedFuture(null)
-        : checkpointLog.confirmOwnership();
+  public Optional<TaskLog> findCheckpointLog() {
+    return Optional.ofNullable(checkpointLog);
   }
 
   @Override

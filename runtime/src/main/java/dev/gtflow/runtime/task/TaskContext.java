@@ -9,6 +9,7 @@ import dev.gtflow.protocol.net.Peer;
 import dev.gtflow.runtime.checkpoint.CheckpointParticipant;
 import dev.gtflow.runtime.checkpoint.CheckpointSection;
 import dev.gtflow.runtime.checkpoint.TaskLog;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -62,8 +63,22 @@ public interface TaskContext {
   /** Finds out whether any epoch has opened a sink's output log. */
   CompletableFuture<Boolean> hasOutputLog(String sinkName);
 
+  /** Returns empty if the task writes no checkpoints, or has not opened its log yet. */
+  Optional<TaskLog> findCheckpointLog();
+
   /** See {@link TaskLog#confirmOwnership}; applies to the checkpoint log. */
-  CompletableFuture<Void> confirmOwnership();
+  default CompletableFuture<Void> confirmOwnership() {
+    return findCheckpointLog()
+        .map(TaskLog::confirmOwnership)
+        .orElseGet(() -> CompletableFuture.completedFuture(null));
+  }
+
+  /** See {@link TaskLog#confirmOwnershipForQuery}; applies to the checkpoint log. */
+  default CompletableFuture<Void> confirmOwnershipForQuery() {
+    return findCheckpointLog()
+        .map(TaskLog::confirmOwnershipForQuery)
+        .orElseGet(() -> CompletableFuture.completedFuture(null));
+  }
 
   /** Sends from the main loop. The sends of one pass of the task's loop share one wake-up. */
   void send(Peer peer, Message message);

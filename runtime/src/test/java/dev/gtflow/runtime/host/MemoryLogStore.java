@@ -23,6 +23,9 @@ public final class MemoryLogStore {
 
   private final Map<LogId, Content> logs = new TreeMap<>();
 
+  private long appendResponseNanos = LATENCY_NANOS;
+  private CompletableFuture<Void> quorum = CompletableFuture.completedFuture(null);
+
   private static final class Content {
     final NavigableMap<Long, Bytes> entries = new TreeMap<>();
     long epoch;
@@ -42,6 +45,16 @@ public final class MemoryLogStore {
   /** Returns how many entries of the task's checkpoint log have been read. */
   long countReadEntries(TaskId task) {
     return Objects.requireNonNull(logs.get(new LogId(task, LogId.Kind.CHECKPOINT))).readEntryCount;
+  }
+
+  /** Sets the time between an entry becoming durable and its owner learning of that. */
+  public void setAppendResponseNanos(long delayNanos) {
+    appendResponseNanos = delayNanos;
+  }
+
+  /** Makes each confirmation of ownership a dependent of {@code release}. */
+  public void blockConfirmations(CompletableFuture<Void> release) {
+    quorum = release;
   }
 
   public void eraseLog(TaskId task) {
@@ -75,7 +88,7 @@ public final class MemoryLogStore {
     };
   }
 
-  private static final class OpenLog implements Log {
+  private final class OpenLog implements Log {
     private final EventLoop loop;
     private final Content content;
     private final long epoch;
@@ -114,7 +127,8 @@ public final class MemoryLogStore {
               () -> {
                 content.entries.put(content.endIndex, entry);
                 return content.endIndex++;
-              })
+              },
+              appendResponseNanos)
           .thenRun(() -> {});
     }
 
@@ -148,7 +162,7 @@ public final class MemoryLogStore {
 
     @Override
     public CompletableFuture<Void> confirmOwnership() {
-      return runIfOwner(() -> epoch).thenRun(() -> {});
+      return quorum.thenCompose(unused -> runIfOwner(() -> epoch)).thenRun(() -> {});
     }
 
     @Override
@@ -161,13 +175,17 @@ public final class MemoryLogStore {
 
     /** The owner can fail after an operation has taken effect and before it learns the result. */
     private <R> CompletableFuture<R> runIfOwner(Supplier<R> operation) {
+      return runIfOwner(operation, LATENCY_NANOS);
+    }
+
+    private <R> CompletableFuture<R> runIfOwner(Supplier<R> operation, long responseNanos) {
       CompletableFuture<R> result = new CompletableFuture<>();
       loop.schedule(
           LATENCY_NANOS,
           () -> {
             if (content.epoch == epoch) {
               R value = operation.get();
-              loop.schedule(LATENCY_NANOS, () -> result.complete(value));
+              loop.schedule(responseNanos, () -> result.complete(value));
             } else {
               onFenced.run();
             }

@@ -242,6 +242,10 @@ public final class CopyJobCluster {
     isolatedNodeIds.add(process.getAddress().host());
   }
 
+  public void isolateAllNodes() {
+    isolatedNodeIds.addAll(nodes.keySet());
+  }
+
   /** Kills a node, moves its tasks and starts it again. */
   public void restartNode(SimulatedProcess process) {
     process.kill();

@@ -1,10 +1,15 @@
 package dev.gtflow.runtime.route;
 
 import static dev.gtflow.runtime.route.CopyJobCluster.createLines;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gtflow.client.AsyncProducer;
+import dev.gtflow.client.AsyncReader;
 import dev.gtflow.client.ProducerOptions;
+import dev.gtflow.client.ReaderOptions;
+import dev.gtflow.client.route.RouteWatcher;
 import dev.gtflow.protocol.cluster.TaskId;
 import dev.gtflow.protocol.ingest.FindUnlistedProducers;
 import dev.gtflow.protocol.ingest.ListProducersRequest;
@@ -13,7 +18,9 @@ import dev.gtflow.protocol.net.Message;
 import dev.gtflow.protocol.net.RequestException;
 import dev.gtflow.protocol.read.FindOffset;
 import dev.gtflow.protocol.read.ReadRequest;
+import dev.gtflow.protocol.read.TrimRequest;
 import dev.gtflow.simulator.SimulatedProcess;
+import dev.gtflow.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -58,14 +65,100 @@ class SupersededOwnerTest {
         ReadRequest.Response.class);
   }
 
+  @Test
+  void doesNotReturnTrimmedRecordsOfACheckpointInFlight() {
+    AsyncProducer producer = cluster.openProducer(ProducerOptions.DEFAULT);
+    cluster.sendLines(producer, createLines(0, 1));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    cluster.logs.setAppendResponseNanos(SECONDS.toNanos(4));
+    CopyJobCluster.appendLines(producer, createLines(1, 2));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    cluster.logs.setAppendResponseNanos(0);
+    SimulatedProcess superseded = supersedeOwner();
+    cluster.await(
+        callNode(
+            cluster.getOwner(0),
+            new TrimRequest(task, SINK, 2, Optional.empty()),
+            TrimRequest.Response.class));
+
+    ReadRequest request =
+        new ReadRequest(task, SINK, 1, Optional.empty(), 1_000, false, 4_000, false);
+
+    assertThat(cluster.awaitErrorCode(callNode(superseded, request, ReadRequest.Response.class)))
+        .isEqualTo(RequestException.UNAVAILABLE);
+  }
+
+  @Test
+  void retainsNoFurtherRetriesWithoutAQuorum() {
+    cluster.sendLines(cluster.openProducer(ProducerOptions.DEFAULT), createLines(0, 10));
+    CompletableFuture<Void> quorum = new CompletableFuture<>();
+    cluster.logs.blockConfirmations(quorum);
+    AsyncReader reader = client.createReader(SINK, ReaderOptions.TO_END);
+    cluster.simulator.runFor(Duration.ofSeconds(15));
+    int retainedCount = quorum.getNumberOfDependents();
+
+    cluster.simulator.runFor(Duration.ofMinutes(2));
+
+    assertThat(quorum.getNumberOfDependents()).isPositive().isEqualTo(retainedCount);
+    cluster.getOwner(0).getMainLoop().execute(() -> quorum.complete(null));
+    assertThat(cluster.readToEnd(reader)).isEqualTo(createLines(0, 10));
+  }
+
+  @Test
+  void newClientsStartWithTheRoutesOfTheMajority() {
+    supersedeOwner();
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(fetchFirstEpoch(cluster.startClient())).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void newClientGetsRoutesWhileNoNodeHasAController() {
+    cluster.isolateAllNodes();
+
+    assertThat(fetchFirstEpoch(cluster.startClient())).isEqualTo(1);
+  }
+
+  @Test
+  @KnownIssue(
+      title = "An isolated server can make a new client fail",
+      failurePattern = "first epoch")
+  void newClientThatReachesOnlyAnIsolatedServerStartsWithCurrentRoutes() {
+    SimulatedProcess superseded = supersedeOwner();
+    client.connection().getDirectory().getServers().stream()
+        .filter(server -> !server.equals(superseded.getAddress()))
+        .forEach(
+            server ->
+                cluster.simulator.getNetwork().blockLink(server, client.process().getAddress()));
+    client
+        .connection()
+        .getLoop()
+        .schedule(SECONDS.toNanos(10), cluster.simulator.getNetwork()::heal);
+
+    assertThat(fetchFirstEpoch(client)).as("first epoch").isEqualTo(2);
+  }
+
+  /** Returns the task's epoch in the first routes of a new client. */
+  private long fetchFirstEpoch(CopyJobCluster.Client newClient) {
+    RouteWatcher watcher = newClient.connection().watchRoutes("job");
+    return cluster.await(
+        watcher.whenResolved().thenApply(routes -> requireNonNull(routes.findOwner(task)).epoch()));
+  }
+
+  private SimulatedProcess supersedeOwner() {
+    SimulatedProcess owner = cluster.getOwner(0);
+    cluster.isolateNode(owner);
+    cluster.moveTasks(owner);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    return owner;
+  }
+
   private void assertOnlySuccessorResponds(Message request, Class<? extends Record> responseType) {
     cluster.sendLines(
         cluster.openProducer(ProducerOptions.DEFAULT.withProducerId("gateway")),
         createLines(0, 10));
-    SimulatedProcess superseded = cluster.getOwner(0);
-    cluster.isolateNode(superseded);
-    cluster.moveTasks(superseded);
-    cluster.simulator.runFor(Duration.ofSeconds(1));
+    SimulatedProcess superseded = supersedeOwner();
 
     cluster.await(callNode(cluster.getOwner(0), request, responseType));
     assertThat(cluster.awaitErrorCode(callNode(superseded, request, responseType)))

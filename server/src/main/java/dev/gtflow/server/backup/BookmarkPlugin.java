@@ -34,7 +34,7 @@ public final class BookmarkPlugin implements TaskPlugin {
       }
       CompletableFuture<Void> confirmed;
       if (request.bookmark().isEmpty()) {
-        confirmed = context.confirmOwnership();
+        confirmed = context.confirmOwnershipForQuery();
       } else {
         table.setBookmark(request.producerId(), request.bookmark().get());
         confirmed = table.whenDurable();

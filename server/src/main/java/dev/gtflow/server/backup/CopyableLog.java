@@ -82,6 +82,11 @@ final class CopyableLog implements Log {
   }
 
   @Override
+  public CompletableFuture<Void> confirmOwnershipForQuery() {
+    return log.confirmOwnershipForQuery();
+  }
+
+  @Override
   public Optional<String> findStallCause() {
     return log.findStallCause();
   }

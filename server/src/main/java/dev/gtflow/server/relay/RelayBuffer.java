@@ -254,7 +254,7 @@ final class RelayBuffer {
     Futures.onCompletion(call.response(), (unused, cause) -> pendingAction.set(() -> {}));
     Futures.reportFailure(
         context
-            .confirmOwnership()
+            .confirmOwnershipForQuery()
             .thenRun(() -> Objects.requireNonNull(pendingAction.get()).run()));
   }
 

@@ -1,23 +1,37 @@
 package dev.gtflow.storage.log;
 
 import dev.gtflow.protocol.cluster.Segment;
-import java.util.ArrayList;
+import dev.gtflow.storage.journal.LogMarks;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has a write quorum of the last published segment record the owner's marks, which also shows that
  * no higher epoch has sealed the log. Requests that arrive during a poll share the next one.
+ *
+ * <p>While that stalls, queries use a second poll with only the epoch, which needs no write.
  */
 final class OwnershipConfirmer {
+  private static final class Request {
+    final CompletableFuture<Void> result = new CompletableFuture<>();
+  }
+
   private final LogContext context;
   private final StripedLog log;
-  private final List<CompletableFuture<Void>> requests = new ArrayList<>();
+  private final Set<Request> requests = new LinkedHashSet<>();
+
+  /** The subset of {@code requests} that need no durable marks. */
+  private final Set<Request> queries = new LinkedHashSet<>();
+
   private @Nullable MarksPoll poll;
-  private int polledRequestCount;
+  private @Nullable MarksPoll epochPoll;
+  private boolean isAwaitingMarks;
+  private long waitStartNanos;
 
   OwnershipConfirmer(LogContext context, StripedLog log) {
     this.context = context;
@@ -25,10 +39,19 @@ final class OwnershipConfirmer {
   }
 
   CompletableFuture<Void> requestConfirmation() {
-    CompletableFuture<Void> request = new CompletableFuture<>();
+    return addRequest(new Request());
+  }
+
+  CompletableFuture<Void> requestQueryConfirmation() {
+    Request query = new Request();
+    queries.add(query);
+    return addRequest(query);
+  }
+
+  private CompletableFuture<Void> addRequest(Request request) {
     requests.add(request);
     startPoll();
-    return request;
+    return request.result;
   }
 
   Optional<QuorumDelay> findDelay() {
@@ -46,9 +69,16 @@ final class OwnershipConfirmer {
       cancelPoll();
     }
     if (poll == null && !requests.isEmpty() && segment.isPresent()) {
-      polledRequestCount = requests.size();
-      poll = new MarksPoll(context, segment.get(), log.getMarks(), this::checkQuorum, log::fence);
+      if (!isAwaitingMarks) {
+        isAwaitingMarks = true;
+        waitStartNanos = context.loop().nowNanos();
+      }
+      List<Request> polled = List.copyOf(requests);
+      poll =
+          new MarksPoll(
+              context, segment.get(), log.getMarks(), () -> checkQuorum(polled), log::fence);
     }
+    startEpochPollIfStalled();
   }
 
   /** Abandons the poll; its requests wait for the next one. */
@@ -57,20 +87,62 @@ final class OwnershipConfirmer {
       poll.cancel();
       poll = null;
     }
+    cancelEpochPoll();
   }
 
-  private void checkQuorum() {
+  private void cancelEpochPoll() {
+    if (epochPoll != null) {
+      epochPoll.cancel();
+      epochPoll = null;
+    }
+  }
+
+  private void startEpochPollIfStalled() {
+    if (poll != null
+        && epochPoll == null
+        && !queries.isEmpty()
+        && context.loop().nowNanos() - waitStartNanos >= QuorumDelay.STALL_NANOS) {
+      List<Request> polled = List.copyOf(queries);
+      LogMarks marks = new LogMarks(log.getEpoch(), 0, 0, 0);
+      epochPoll =
+          log.findFencingSegment()
+              .map(
+                  segment ->
+                      new MarksPoll(
+                          context, segment, marks, () -> checkEpochQuorum(polled), log::fence))
+              .orElse(null);
+    }
+  }
+
+  private void checkEpochQuorum(List<Request> polled) {
+    if (hasQuorum(Objects.requireNonNull(epochPoll))) {
+      cancelEpochPoll();
+      completeRequests(polled);
+    }
+  }
+
+  private void checkQuorum(List<Request> polled) {
     MarksPoll current = Objects.requireNonNull(poll);
-    QuorumDelay delay = current.getDelay();
-    if (delay.confirmedMask().cardinality() < delay.segment().writeQuorum()) {
+    if (!hasQuorum(current)) {
       findDelay().ifPresent(log::onDelay);
+      startEpochPollIfStalled();
       return;
     }
     cancelPoll();
     log.recordConfirmedMarks(current.getMarks());
-    List<CompletableFuture<Void>> confirmed = List.copyOf(requests.subList(0, polledRequestCount));
-    requests.subList(0, polledRequestCount).clear();
+    isAwaitingMarks = false;
+    completeRequests(polled);
+  }
+
+  private static boolean hasQuorum(MarksPoll poll) {
+    QuorumDelay delay = poll.getDelay();
+    return delay.confirmedMask().cardinality() >= delay.segment().writeQuorum();
+  }
+
+  private void completeRequests(List<Request> confirmed) {
+    confirmed.forEach(requests::remove);
+    confirmed.forEach(queries::remove);
     startPoll();
-    confirmed.forEach(request -> request.complete(null));
+    confirmed.forEach(request -> request.result.complete(null));
   }
 }

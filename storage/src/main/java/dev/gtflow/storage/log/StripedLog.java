@@ -146,6 +146,11 @@ final class StripedLog implements Log, SegmentWriter.Listener {
   }
 
   @Override
+  public CompletableFuture<Void> confirmOwnershipForQuery() {
+    return confirmer.requestQueryConfirmation();
+  }
+
+  @Override
   public Optional<String> findStallCause() {
     if (recovery != null) {
       return recovery.findStallCause();
