@@ -101,11 +101,14 @@ public final class StatusCollector {
     return collectReports(owners)
         .thenApply(
             reports -> {
-              // Starts the probes by which this node finds a broken link.
-              if (owners.size() <= MAX_DIRECT_COUNT) {
+              // Starts the probes by which this node finds a broken link. A report that a relay
+              // omits says nothing about this node's links, unless no relay has answered.
+              if (owners.size() <= MAX_DIRECT_COUNT || reports.isEmpty()) {
                 owners.stream()
+                    .filter(NodeInfo::isRunning)
                     .map(NodeInfo::id)
                     .filter(id -> !reports.containsKey(id) && !id.equals(cluster.getLocalNodeId()))
+                    .limit(MAX_DIRECT_COUNT)
                     .forEach(failureReporter::reportUnresponsive);
               }
               Map<TaskId, TaskStatus> statuses = mergeStatuses(reports.values());
